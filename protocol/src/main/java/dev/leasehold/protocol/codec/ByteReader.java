@@ -1,0 +1,97 @@
+package dev.leasehold.protocol.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Objects;
+
+/** Reads what {@link ByteWriter} wrote. Malformed input throws {@link DecodingException}. */
+public final class ByteReader {
+  private static final byte[] EMPTY = {};
+  private final byte[] buffer;
+  private final int limit;
+  private int position;
+
+  public ByteReader(byte[] buffer) {
+    this(buffer, 0, buffer.length);
+  }
+
+  public ByteReader(byte[] buffer, int offset, int length) {
+    this.buffer = buffer;
+    this.position = Objects.checkFromIndexSize(offset, length, buffer.length);
+    this.limit = offset + length;
+  }
+
+  public int getPosition() {
+    return position;
+  }
+
+  public boolean hasRemaining() {
+    return position < limit;
+  }
+
+  /** Returns an unsigned byte. */
+  public int readByte() {
+    if (position >= limit) {
+      throw new DecodingException("Input ends at offset " + position);
+    }
+    return buffer[position++] & 0xFF;
+  }
+
+  public boolean readBoolean() {
+    return readByte() != 0;
+  }
+
+  public int readInt() {
+    long value = readLong();
+    if ((int) value != value) {
+      throw new DecodingException("Value " + value + " exceeds 32 bits");
+    }
+    return (int) value;
+  }
+
+  public long readLong() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = readByte();
+      value |= (long) (next & 0x7F) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new DecodingException("Integer before offset " + position + " exceeds 64 bits");
+  }
+
+  public double readDouble() {
+    return Double.longBitsToDouble(Long.reverseBytes(readLong()));
+  }
+
+  /** Reads a byte or element count, which cannot exceed the number of remaining bytes. */
+  public int readLength() {
+    return checkLength(readInt());
+  }
+
+  public void skipBytes(int length) {
+    position += checkLength(length);
+  }
+
+  public String readString() {
+    int length = readLength();
+    position += length;
+    return new String(buffer, position - length, length, UTF_8);
+  }
+
+  public byte[] readBytes() {
+    int length = readLength();
+    position += length;
+    return length == 0 ? EMPTY : Arrays.copyOfRange(buffer, position - length, position);
+  }
+
+  private int checkLength(int length) {
+    if (length < 0 || length > limit - position) {
+      throw new DecodingException(
+          "Length " + length + " is outside the remaining " + (limit - position) + " bytes");
+    }
+    return length;
+  }
+}

@@ -1,0 +1,57 @@
+package dev.leasehold.protocol.codec;
+
+/**
+ * A binary codec whose schema is the declaration of a record or sealed interface.
+ *
+ * <p>Components are written in declaration order, without names. Their types may be {@code int},
+ * {@code long}, {@code boolean}, {@code double}, their boxes, {@code String}, {@code byte[]},
+ * {@code List}, {@code Map} (iteration order is kept), enums (by ordinal), records, and sealed
+ * interfaces whose records have a {@link Tag}. A reference may be {@code @Nullable}. Recursive
+ * types are not supported, so the schema bounds the nesting depth of any input. Changing a
+ * declaration changes the format.
+ *
+ * <p>A codec is thread-safe. Keep it in a static final field.
+ */
+public final class Codec<T> {
+  private final Class<T> type;
+  private final CodecHandles handles;
+
+  private Codec(Class<T> type) {
+    this.type = type;
+    this.handles = CodecCompiler.compileClass(type).eraseType();
+  }
+
+  public static <T> Codec<T> of(Class<T> type) {
+    return new Codec<>(type);
+  }
+
+  public void write(ByteWriter output, T value) {
+    handles.writeValue(output, value);
+  }
+
+  public T read(ByteReader input) {
+    try {
+      return type.cast(handles.readValue(input));
+    } catch (IllegalArgumentException error) {
+      throw new DecodingException(
+          "Invalid " + type.getSimpleName() + ": " + error.getMessage(), error);
+    }
+  }
+
+  public byte[] encode(T value) {
+    ByteWriter output = new ByteWriter();
+    write(output, value);
+    return output.toByteArray();
+  }
+
+  /** Decodes exactly one value, or throws {@link DecodingException}. */
+  public T decode(byte[] bytes) {
+    ByteReader input = new ByteReader(bytes);
+    T value = read(input);
+    if (input.hasRemaining()) {
+      throw new DecodingException(
+          type.getSimpleName() + " ends at offset " + input.getPosition() + " of " + bytes.length);
+    }
+    return value;
+  }
+}

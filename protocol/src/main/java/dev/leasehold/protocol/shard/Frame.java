@@ -1,0 +1,16 @@
+package dev.leasehold.protocol.shard;
+
+import dev.leasehold.protocol.codec.Codec;
+
+/**
+ * The content of one transport frame between a client and a store node.
+ *
+ * @param groupId a shard ID, or {@link #CONTROL_GROUP_ID}
+ * @param linkId chosen by the client; 0 in messages that belong to no link
+ */
+public record Frame(int groupId, long linkId, Message message) {
+  public static final int PROTOCOL_VERSION = 1;
+  public static final int MAX_SHARD_COUNT = 64;
+  public static final int CONTROL_GROUP_ID = MAX_SHARD_COUNT;
+  public static final Codec<Frame> CODEC = Codec.of(Frame.class);
+}

@@ -1,0 +1,44 @@
+package dev.leasehold.protocol.shard;
+
+/**
+ * The bits of {@link TurnRecord#flags}. Each record restates the status bits; the other bits are
+ * actions.
+ */
+public final class ObjectFlags {
+  /** Status: the object was created and not destroyed. */
+  public static final int EXISTS = 1;
+
+  /** Status: the object ticks, so the shard keeps it owned. */
+  public static final int TICKING = 1 << 1;
+
+  /**
+   * Status: a handler is suspended, or an exchange or hook is open. The shard keeps the object
+   * owned, and the world is not idle.
+   */
+  public static final int OPEN_WORK = 1 << 2;
+
+  /** Action: this record's data is the beginning of a snapshot. */
+  public static final int BEGIN_SNAPSHOT = 1 << 3;
+
+  /**
+   * Action: drop the object log before the latest {@link #BEGIN_SNAPSHOT}, which must be of this
+   * epoch and may be in this record.
+   */
+  public static final int END_SNAPSHOT = 1 << 4;
+
+  /** Action: end the lease. The shard keeps unconsumed inputs for the next owner. */
+  public static final int RELEASE = 1 << 5;
+
+  /** Action: keep the failure count, which a record without this bit resets to 0. */
+  public static final int RECOVERING = 1 << 6;
+
+  /** Status: the object was destroyed; its ID is never reused. */
+  public static final int DESTROYED = 1 << 7;
+
+  /** Status: the owner is about to run a suspect input in isolation. */
+  public static final int PROBING = 1 << 8;
+
+  public static final int STATUS_MASK = EXISTS | TICKING | OPEN_WORK | DESTROYED | PROBING;
+
+  private ObjectFlags() {}
+}

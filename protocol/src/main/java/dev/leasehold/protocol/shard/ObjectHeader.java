@@ -1,0 +1,22 @@
+package dev.leasehold.protocol.shard;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a shard knows about an object without decoding its log.
+ *
+ * @param flags the status bits of {@link ObjectFlags}; 0 for an object that was never created
+ * @param failureCount consecutive activations that ended by lease expiry; see {@link
+ *     ObjectFlags#RECOVERING}
+ */
+public record ObjectHeader(
+    String objectId,
+    long epoch,
+    long version,
+    int release,
+    long tickNumber,
+    int flags,
+    long wakeTimeMillis,
+    long eventCount,
+    int failureCount,
+    @Nullable Quarantine quarantine) {}

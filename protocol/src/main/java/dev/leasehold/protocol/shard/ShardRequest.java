@@ -1,0 +1,98 @@
+package dev.leasehold.protocol.shard;
+
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.codec.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Administrative requests to a shard leader. Each is idempotent. Listings are paged in ascending
+ * UTF-8 order of ID; start with "" and stop at an empty page.
+ */
+public sealed interface ShardRequest {
+  Codec<ShardRequest> CODEC = Codec.of(ShardRequest.class);
+
+  enum ObjectFilter {
+    ALL,
+    ACTIVE,
+    OPEN_WORK,
+    QUARANTINED
+  }
+
+  /** Answered with {@link ShardResponse.Status}. */
+  @Tag(0)
+  record GetStatus() implements ShardRequest {}
+
+  /** Answered with {@link ShardResponse.Done} once these or newer settings are committed. */
+  @Tag(1)
+  record SetSettings(WorldSettings settings) implements ShardRequest {}
+
+  /** Answered with {@link ShardResponse.ObjectPage}. */
+  @Tag(2)
+  record ListObjects(ObjectFilter filter, String prefix, String afterObjectId, int limit)
+      implements ShardRequest {}
+
+  /** Answered with {@link ShardResponse.Done} once {@code workerName} owns the object. */
+  @Tag(3)
+  record MoveObject(String objectId, String workerName) implements ShardRequest {}
+
+  /**
+   * Sets or lifts the quarantine and revokes the lease. Answered with {@link ShardResponse.Done}.
+   */
+  @Tag(4)
+  record SetQuarantine(String objectId, @Nullable Quarantine quarantine) implements ShardRequest {}
+
+  /** Answered with {@link ShardResponse.DeadLetterPage}. */
+  @Tag(5)
+  record ListDeadLetters(String afterObjectId, long afterVersion, int limit)
+      implements ShardRequest {}
+
+  @Tag(6)
+  record DeleteDeadLetter(String objectId, long version) implements ShardRequest {}
+
+  /** A new object whose log is {@code data}. It starts at version 1 and release 0. */
+  record ImportedObject(
+      String objectId, int flags, long tickNumber, long wakeTimeMillis, byte[] data) {}
+
+  /**
+   * Creates those of {@code objects} that never existed; send about 1 MiB at a time. Answered with
+   * {@link ShardResponse.Imported}.
+   */
+  @Tag(7)
+  record ImportObjects(List<ImportedObject> objects) implements ShardRequest {}
+
+  /**
+   * Step 1 of a consistent cut; finish each step on all shards before the next. The leader defers
+   * incoming channel messages until {@link ResumeChannels}, for 2 s at most. All steps are answered
+   * with {@link ShardResponse.Done}. After any {@link ShardResponse.Failure} (timeout, or a new
+   * leader), start again with another {@code cutId}.
+   */
+  @Tag(8)
+  record HoldChannels(long cutId) implements ShardRequest {}
+
+  /** Step 2: captures the shard's state. */
+  @Tag(9)
+  record CaptureCut(long cutId) implements ShardRequest {}
+
+  /** Step 3: succeeds only if this leader held its channels without interruption. */
+  @Tag(10)
+  record ResumeChannels(long cutId) implements ShardRequest {}
+
+  /**
+   * Reads the cut's raw keys above {@code afterKey}; writing all of them to empty storage restores
+   * the shard. Answered with {@link ShardResponse.EntryPage}.
+   */
+  @Tag(11)
+  record ReadCutEntries(long cutId, byte[] afterKey) implements ShardRequest {}
+
+  /**
+   * Reads the cut's objects, destroyed ones included. Answered with {@link
+   * ShardResponse.ImagePage}.
+   */
+  @Tag(12)
+  record ReadCutObjects(long cutId, String afterObjectId) implements ShardRequest {}
+
+  /** Frees the cut, as 5 minutes without a read also do. */
+  @Tag(13)
+  record ReleaseCut(long cutId) implements ShardRequest {}
+}

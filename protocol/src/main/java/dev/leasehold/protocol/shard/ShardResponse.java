@@ -1,0 +1,71 @@
+package dev.leasehold.protocol.shard;
+
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.codec.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Answers to {@link ShardRequest}s. Any request may be answered with {@link Failure}. */
+public sealed interface ShardResponse {
+  Codec<ShardResponse> CODEC = Codec.of(ShardResponse.class);
+
+  @Tag(0)
+  record Done() implements ShardResponse {}
+
+  @Tag(1)
+  record Failure(ErrorCode code, String message) implements ShardResponse {}
+
+  record RegistrationStatus(
+      long registrationId,
+      String workerName,
+      int objectCount,
+      int loadPermille,
+      boolean isAttached) {}
+
+  /**
+   * The world is idle if two consecutive rounds over all shards find each one {@link #isIdle} with
+   * the same {@code sentMessageCount}.
+   *
+   * @param rejectedRecordCount records that were refused by fencing since the shard was created
+   */
+  @Tag(2)
+  record Status(
+      WorldSettings settings,
+      List<RegistrationStatus> registrations,
+      long objectCount,
+      long unownedObjectCount,
+      long openWorkCount,
+      long queuedInputCount,
+      long outboxMessageCount,
+      long sentMessageCount,
+      long rejectedRecordCount,
+      long expiredRegistrationCount)
+      implements ShardResponse {
+    public boolean isIdle() {
+      return openWorkCount == 0 && queuedInputCount == 0 && outboxMessageCount == 0;
+    }
+  }
+
+  record ObjectSummary(ObjectHeader header, @Nullable String workerName) {}
+
+  @Tag(3)
+  record ObjectPage(List<ObjectSummary> objects) implements ShardResponse {}
+
+  record DeadLetter(String objectId, long version, byte[] payload) {}
+
+  @Tag(4)
+  record DeadLetterPage(List<DeadLetter> deadLetters) implements ShardResponse {}
+
+  /** The objects in {@code existingObjectIds} were left unchanged. */
+  @Tag(5)
+  record Imported(List<String> existingObjectIds) implements ShardResponse {}
+
+  record StorageEntry(byte[] key, byte[] value) {}
+
+  @Tag(6)
+  record EntryPage(List<StorageEntry> entries) implements ShardResponse {}
+
+  @Tag(7)
+  record ImagePage(List<ObjectImage> objects) implements ShardResponse {}
+}

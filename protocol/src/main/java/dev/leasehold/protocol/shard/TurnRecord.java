@@ -1,0 +1,44 @@
+package dev.leasehold.protocol.shard;
+
+import dev.leasehold.protocol.codec.Codec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that one turn did. It takes effect as a whole when the shard accepts it.
+ *
+ * @param version the object's previous version plus 1, in every record
+ * @param release the object's release after this turn; never lower than before
+ * @param flags see {@link ObjectFlags}
+ * @param wakeTimeMillis wall-clock time of the earliest timer, or 0; restated by every record
+ * @param data bytes to append to the object log; may be empty
+ * @param events opaque; the shard numbers them from 1 for each object
+ * @param deadLetter opaque; stored under {@code (objectId, version)} until an operator deletes it
+ */
+public record TurnRecord(
+    String objectId,
+    long epoch,
+    long version,
+    int release,
+    TurnInput input,
+    int flags,
+    long wakeTimeMillis,
+    byte[] data,
+    List<OutgoingMessage> messages,
+    List<CallReply> replies,
+    List<byte[]> events,
+    byte @Nullable [] deadLetter) {
+  public static final Codec<TurnRecord> CODEC = Codec.of(TurnRecord.class);
+
+  /**
+   * One opaque payload for each of {@code targets}, which must be valid IDs. Delivery is exactly
+   * once, and FIFO per sender and target.
+   */
+  public record OutgoingMessage(List<String> targets, byte[] payload) {}
+
+  /**
+   * The final reply to a client's call. A null {@code key} means the call that this record
+   * consumes.
+   */
+  public record CallReply(@Nullable CallKey key, byte[] reply) {}
+}

@@ -1,0 +1,143 @@
+package dev.leasehold.protocol.shard;
+
+import dev.leasehold.protocol.codec.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Messages between a worker and a shard leader.
+ *
+ * <p>When an executor's link closes, it drops every delivery that no record has consumed and every
+ * unsent read result, and keeps its activations and unacknowledged batches. When a link opens, it
+ * seals its open batch, sends {@link Attach}, and resends the unacknowledged batches in order. Once
+ * those are applied, the leader sends {@link Attached}, revokes or grants again the leases on which
+ * the two disagree, and delivers every unconsumed input again. The executor therefore never sees an
+ * input that it has consumed.
+ */
+public sealed interface WorkerMessage extends Message {
+  /** How long a confirmed renewal or attachment is valid, from its send time. */
+  long LEASE_DURATION_NANOS = 1_000_000_000L;
+
+  long RENEWAL_INTERVAL_NANOS = 250_000_000L;
+
+  record Lease(String objectId, long epoch) {}
+
+  /**
+   * Executor to leader: the first message on a link, and the next message after {@link Expired}.
+   *
+   * @param registrationId 0 requests a new registration, whose batch numbers start at 1
+   * @param lastBatchNumber the highest batch number sealed under this registration
+   * @param leases the current activations, without those whose release is in a sealed batch
+   */
+  @Tag(10)
+  record Attach(long registrationId, String workerName, long lastBatchNumber, List<Lease> leases)
+      implements WorkerMessage {}
+
+  /**
+   * Leader to executor: batches up to {@code lastBatchNumber} are committed. Credit starts at 0.
+   * Only {@link Renewed} confirms the lease.
+   */
+  @Tag(11)
+  record Attached(long registrationId, long lastBatchNumber, WorldSettings settings)
+      implements WorkerMessage {}
+
+  /**
+   * Leader to executor or lease loop: the registration has ended. Discard its activations and
+   * batches.
+   */
+  @Tag(12)
+  record Expired(long registrationId) implements WorkerMessage {}
+
+  /**
+   * Lease loop to leader, on a link of its own, without {@link Attach}. Send the first one as soon
+   * as the registration is known.
+   *
+   * @param sendTimeNanos returned in {@link Renewed}
+   * @param loadPermille the share of recent time in which the executor was busy, from 0 to 1000
+   */
+  @Tag(13)
+  record Renew(long registrationId, long sendTimeNanos, int loadPermille)
+      implements WorkerMessage {}
+
+  /** Leader to lease loop: a quorum confirmed the renewal. */
+  @Tag(14)
+  record Renewed(long registrationId, long sendTimeNanos) implements WorkerMessage {}
+
+  /**
+   * Executor to leader: adds to the credit for grants. Return what each {@link Grant} used (1
+   * object, and its log's length) once it is loaded.
+   */
+  @Tag(15)
+  record Credit(int objectCount, long byteCount) implements WorkerMessage {}
+
+  /**
+   * Executor to leader: while {@code isDraining}, grant nothing. Repeat it after each {@link
+   * Attached}, before {@link Credit}.
+   */
+  @Tag(16)
+  record Drain(boolean isDraining) implements WorkerMessage {}
+
+  /**
+   * Leader to executor: new leases, each before the first delivery under it. A grant replaces any
+   * activation with a lower epoch.
+   */
+  @Tag(17)
+  record Grant(List<ObjectImage> objects) implements WorkerMessage {}
+
+  /**
+   * Leader to executor: leading elements of the log of the first object in the next {@link Grant}.
+   * Keeps frames small.
+   */
+  @Tag(18)
+  record GrantPrefix(List<byte[]> log) implements WorkerMessage {}
+
+  /** Leader to executor: discard the activation if it has this epoch. */
+  @Tag(19)
+  record Revoked(Lease lease) implements WorkerMessage {}
+
+  /**
+   * Executor to leader: {@code records} is a concatenation of encoded {@link TurnRecord}s. Seal a
+   * batch at about 1 MiB at the latest.
+   */
+  @Tag(20)
+  record Batch(long batchNumber, byte[] records) implements WorkerMessage {}
+
+  /**
+   * Leader to executor: batches up to {@code committedBatchNumber} are committed, and these inputs
+   * are new.
+   */
+  @Tag(21)
+  record Deliveries(long committedBatchNumber, List<Delivery> deliveries)
+      implements WorkerMessage {}
+
+  /**
+   * The unlogged answer to a delivery. A null {@code reply} rejects a call or read as overloaded.
+   * The leader holds a read's reply until {@code version} is committed under {@code epoch}.
+   */
+  record Answer(long deliveryId, long epoch, long version, byte @Nullable [] reply) {}
+
+  /**
+   * Executor to leader. A call may be answered this way only if it ran no script and changed
+   * nothing; the reply is not saved.
+   */
+  @Tag(22)
+  record Answers(List<Answer> answers) implements WorkerMessage {}
+
+  /** Leader to executor: applies to every later delivery. */
+  @Tag(23)
+  record SettingsChanged(WorldSettings settings) implements WorkerMessage {}
+
+  /**
+   * Leader to executor: release {@code objectIds}, and {@code objectCount} more objects that are
+   * cheap to move.
+   */
+  @Tag(24)
+  record Shed(List<String> objectIds, int objectCount) implements WorkerMessage {}
+
+  /**
+   * Leader to executor: messages from these objects wait at a congested receiver, so delay their
+   * ticks by {@code delayMillis}.
+   */
+  @Tag(25)
+  record Throttle(List<String> objectIds, int delayMillis) implements WorkerMessage {}
+}

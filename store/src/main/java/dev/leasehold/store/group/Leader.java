@@ -1,0 +1,19 @@
+package dev.leasehold.store.group;
+
+import dev.leasehold.protocol.shard.Message;
+import dev.leasehold.transport.Link;
+
+/** Serves a group's clients for one term. All methods run on the group's loop. */
+public interface Leader {
+  /** Returns the handler for a new link. */
+  LinkHandler acceptLink(Link link);
+
+  /** Ends the term. Its links are closed without {@link LinkHandler#onClosed}. */
+  void stop();
+
+  interface LinkHandler {
+    void onMessage(Message message);
+
+    void onClosed();
+  }
+}

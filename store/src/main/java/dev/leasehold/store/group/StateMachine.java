@@ -1,0 +1,22 @@
+package dev.leasehold.store.group;
+
+/**
+ * The deterministic state of one replica of a group. It is created from a {@link StorageView},
+ * whose reference it takes over. All methods run on the group's loop.
+ */
+public interface StateMachine extends AutoCloseable {
+  /** Applies the next committed entry. */
+  void apply(byte[] entry);
+
+  /**
+   * Captures the state as of the last applied entry. Earlier checkpoints may still be incomplete.
+   */
+  Checkpoint captureCheckpoint();
+
+  /** Starts serving clients. Every entry of earlier terms has been applied. */
+  Leader startLeader(ReplicatedLog log);
+
+  /** Releases the storage view. Incomplete checkpoints are never completed afterwards. */
+  @Override
+  void close();
+}

@@ -1,0 +1,115 @@
+package dev.leasehold.store.group;
+
+import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.protocol.shard.Frame;
+import dev.leasehold.protocol.shard.LinkMessage;
+import dev.leasehold.transport.Connection;
+import dev.leasehold.transport.EventLoop;
+import dev.leasehold.transport.Link;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Routes the frames of a store node's client connections to its groups. Pass {@link
+ * #createListener} to {@code Network.listen} with the same loop. The other methods are callable
+ * from any thread.
+ */
+public final class StoreServer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoreServer.class);
+
+  private final EventLoop loop;
+  private final Map<Integer, GroupHost> groups = new HashMap<>();
+  private final Set<Connection> connections = new LinkedHashSet<>();
+  private LinkMessage.Welcome welcome;
+
+  public StoreServer(
+      EventLoop loop, String clusterId, int shardCount, List<String> storeAddresses) {
+    this.loop = loop;
+    this.welcome =
+        new LinkMessage.Welcome(Frame.PROTOCOL_VERSION, clusterId, shardCount, storeAddresses);
+  }
+
+  public void addGroup(GroupHost group) {
+    loop.execute(
+        () -> {
+          groups.put(group.getGroupId(), group);
+          connections.forEach(
+              connection -> group.getLoop().execute(() -> group.addConnection(connection)));
+        });
+  }
+
+  /** Stops routing to a group, whose host the caller closes. */
+  public void removeGroup(int groupId) {
+    loop.execute(() -> groups.remove(groupId));
+  }
+
+  /** Tells all clients the addresses of the cluster's store nodes. */
+  public void setStoreAddresses(List<String> storeAddresses) {
+    loop.execute(
+        () -> {
+          welcome =
+              new LinkMessage.Welcome(
+                  Frame.PROTOCOL_VERSION,
+                  welcome.clusterId(),
+                  welcome.shardCount(),
+                  storeAddresses);
+          connections.forEach(connection -> Link.create(connection, 0, 0).send(welcome));
+        });
+  }
+
+  public Connection.Listener createListener() {
+    return new ClientListener();
+  }
+
+  private final class ClientListener implements Connection.Listener {
+    /** Null before the connection opens and after it has closed or sent a malformed frame. */
+    private @Nullable Connection client;
+
+    @Override
+    public void onOpened(Connection connection) {
+      client = connection;
+      connections.add(connection);
+      Link.create(connection, 0, 0).send(welcome);
+      groups
+          .values()
+          .forEach(group -> group.getLoop().execute(() -> group.addConnection(connection)));
+    }
+
+    @Override
+    public void onFrame(byte[] bytes) {
+      Connection connection = client;
+      if (connection == null) {
+        return;
+      }
+      try {
+        Frame frame = Frame.CODEC.decode(bytes);
+        GroupHost group = groups.get(frame.groupId());
+        if (group != null) {
+          group.getLoop().execute(() -> group.receiveFrame(connection, frame));
+        }
+      } catch (DecodingException error) {
+        LOGGER.warn("Closing a connection after a malformed frame: {}", error.getMessage());
+        connection.close();
+        onClosed();
+      }
+    }
+
+    @Override
+    public void onClosed() {
+      Connection connection = client;
+      client = null;
+      if (connection != null) {
+        connections.remove(connection);
+        groups
+            .values()
+            .forEach(group -> group.getLoop().execute(() -> group.removeConnection(connection)));
+      }
+    }
+  }
+}

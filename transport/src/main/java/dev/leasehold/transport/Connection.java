@@ -1,0 +1,33 @@
+package dev.leasehold.transport;
+
+/**
+ * An ordered, checksummed stream of frames. It loses frames only by closing. All methods are
+ * callable from any thread.
+ */
+public interface Connection {
+  /** Holds one turn that replaces the largest permitted state. */
+  int MAX_FRAME_BYTES = 160 << 20;
+
+  /**
+   * Queues {@code frame}, which the caller must not modify afterwards. Does nothing once the
+   * connection is closed.
+   */
+  void send(byte[] frame);
+
+  void close();
+
+  /**
+   * Callbacks run on the connection's loop, never from within a call to the connection or network.
+   */
+  interface Listener {
+    void onOpened(Connection connection);
+
+    void onFrame(byte[] frame);
+
+    /**
+     * Called once: after a failed connect, a close by either side, or several seconds without a
+     * heartbeat.
+     */
+    void onClosed();
+  }
+}

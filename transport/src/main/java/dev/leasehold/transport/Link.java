@@ -1,0 +1,30 @@
+package dev.leasehold.transport;
+
+import dev.leasehold.protocol.shard.Frame;
+import dev.leasehold.protocol.shard.Message;
+
+/** Either end of a FIFO stream between a client and one term of a group's leader. */
+public interface Link {
+  /**
+   * Encodes {@code message} before returning, so the caller may reuse its lists. The message is
+   * dropped if the link has closed.
+   */
+  void send(Message message);
+
+  /** Returns the link {@code linkId} to or from group {@code groupId} over {@code connection}. */
+  static Link create(Connection connection, int groupId, long linkId) {
+    return message -> connection.send(Frame.CODEC.encode(new Frame(groupId, linkId, message)));
+  }
+
+  /**
+   * A client's callbacks, which run on its router's loop. Opened and closed alternate for each
+   * group.
+   */
+  interface Listener {
+    void onLinkOpened(int groupId, Link link);
+
+    void onMessage(int groupId, Message message);
+
+    void onLinkClosed(int groupId);
+  }
+}
