@@ -1,0 +1,206 @@
+package dev.leasehold.testkit.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A blocking, thread-safe HTTP client for operator commands and tests. Before each request it
+ * selects a worker that answers, so a dead or paused one costs at most 200 ms. It never repeats a
+ * request. An error response is thrown as {@link AdminException}.
+ */
+public final class AdminClient {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
+  private static final long PROBE_STAGGER_MILLIS = 200;
+
+  static {
+    // An inspected ByteArray is one base64 string, which can exceed Jackson's default limit.
+    JSON.getFactory()
+        .setStreamReadConstraints(
+            StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build());
+  }
+
+  private record Probe(int index, int status, @Nullable Throwable failure) {}
+
+  private final HttpClient http;
+  private final List<URI> urls;
+  private final String token;
+  private volatile int preferredIndex;
+
+  public AdminClient(List<URI> urls, String token) {
+    this(createHttpClientBuilder().build(), urls, token);
+  }
+
+  public AdminClient(HttpClient http, List<URI> urls, String token) {
+    this.http = http;
+    this.urls = List.copyOf(urls);
+    this.token = token;
+  }
+
+  public static HttpClient.Builder createHttpClientBuilder() {
+    return HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .connectTimeout(PROBE_TIMEOUT);
+  }
+
+  /** Percent-encodes one path segment or query value. */
+  public static String encode(String value) {
+    return URLEncoder.encode(value, UTF_8).replace("+", "%20");
+  }
+
+  /** Returns {@code /v1/objects/TYPE/KEY}. */
+  public static String formatObjectPath(String objectId) {
+    int slash = objectId.indexOf('/');
+    if (slash <= 0 || slash == objectId.length() - 1) {
+      throw new IllegalArgumentException(
+          "object ID '" + objectId + "' must have the form type/key");
+    }
+    return "/v1/objects/%s/%s"
+        .formatted(encode(objectId.substring(0, slash)), encode(objectId.substring(slash + 1)));
+  }
+
+  public List<URI> getUrls() {
+    return urls;
+  }
+
+  public String getToken() {
+    return token;
+  }
+
+  public JsonNode get(String path) throws IOException, InterruptedException {
+    return readJson(openStream("GET", path, BodyPublishers.noBody(), REQUEST_TIMEOUT));
+  }
+
+  /** Posts {@code body}, which is any value that Jackson can serialize. */
+  public JsonNode post(String path, Object body) throws IOException, InterruptedException {
+    return readJson(openStream("POST", path, toJson(body), REQUEST_TIMEOUT));
+  }
+
+  /** Returns the object's state, custody and lease. */
+  public JsonNode inspect(String objectId) throws IOException, InterruptedException {
+    return get(formatObjectPath(objectId));
+  }
+
+  /** Makes one attempt at a call and returns {@code {result, version}}. */
+  public JsonNode call(String objectId, String method, Object arguments, @Nullable String callId)
+      throws IOException, InterruptedException {
+    String path = formatObjectPath(objectId) + "/calls/" + encode(method);
+    HttpRequest.Builder request = createRequest(path).POST(toJson(arguments));
+    return readJson(send(callId == null ? request : request.header("Idempotency-Key", callId)));
+  }
+
+  /** Deploys the scripts of {@code worldDirectory} and returns when the release is active. */
+  public JsonNode deploy(Path worldDirectory) throws IOException, InterruptedException {
+    return post("/v1/admin/releases", Map.of("files", WorldFiles.readScripts(worldDirectory)));
+  }
+
+  /**
+   * Returns the body of a successful response, which the caller must close.
+   *
+   * @param timeout the limit until the response headers arrive
+   */
+  public InputStream openStream(String method, String path, BodyPublisher body, Duration timeout)
+      throws IOException, InterruptedException {
+    return send(createRequest(path).method(method, body).timeout(timeout));
+  }
+
+  private HttpRequest.Builder createRequest(String path) throws IOException, InterruptedException {
+    return HttpRequest.newBuilder(selectUrl().resolve(path))
+        .header("Authorization", "Bearer " + token)
+        .header("Content-Type", "application/json")
+        .timeout(REQUEST_TIMEOUT);
+  }
+
+  private InputStream send(HttpRequest.Builder request) throws IOException, InterruptedException {
+    HttpResponse<InputStream> response = http.send(request.build(), BodyHandlers.ofInputStream());
+    if (response.statusCode() / 100 == 2) {
+      return response.body();
+    }
+    JsonNode problem;
+    try {
+      problem = readJson(response.body());
+    } catch (JsonProcessingException e) {
+      problem = JSON.createObjectNode().put("detail", response.uri() + " did not answer with JSON");
+    }
+    throw new AdminException(response.statusCode(), problem);
+  }
+
+  /** Returns the first worker that is ready, or else any that answers. */
+  private URI selectUrl() throws IOException, InterruptedException {
+    BlockingQueue<Probe> probes = new LinkedBlockingQueue<>();
+    int firstIndex = preferredIndex;
+    URI unreadyUrl = null;
+    Throwable failure = null;
+    for (int startedCount = 0, finishedCount = 0; finishedCount < urls.size(); ) {
+      if (startedCount < urls.size()) {
+        startProbe((firstIndex + startedCount++) % urls.size(), probes);
+      }
+      Probe probe = probes.poll(PROBE_STAGGER_MILLIS, TimeUnit.MILLISECONDS);
+      if (probe == null) {
+        continue;
+      }
+      finishedCount++;
+      if (probe.status() == 200) {
+        preferredIndex = probe.index();
+        return urls.get(probe.index());
+      } else if (probe.failure() == null) {
+        unreadyUrl = urls.get(probe.index());
+      } else {
+        failure = probe.failure().getCause();
+      }
+    }
+    if (unreadyUrl == null) {
+      throw new ConnectException(
+          "no worker answers at %s%s (%s); check that the cluster is running"
+              .formatted(
+                  urls.getFirst(),
+                  urls.size() == 1 ? "" : " or " + (urls.size() - 1) + " other URLs",
+                  failure));
+    }
+    return unreadyUrl;
+  }
+
+  private void startProbe(int index, BlockingQueue<Probe> probes) {
+    HttpRequest request =
+        HttpRequest.newBuilder(urls.get(index).resolve("/readyz")).timeout(PROBE_TIMEOUT).build();
+    http.sendAsync(request, BodyHandlers.discarding())
+        .whenComplete(
+            (response, failure) ->
+                probes.add(
+                    new Probe(index, response == null ? 0 : response.statusCode(), failure)));
+  }
+
+  private static BodyPublisher toJson(Object value) throws IOException {
+    return BodyPublishers.ofByteArray(JSON.writeValueAsBytes(value));
+  }
+
+  private static JsonNode readJson(InputStream body) throws IOException {
+    try (body) {
+      return JSON.readTree(body.readAllBytes());
+    }
+  }
+}

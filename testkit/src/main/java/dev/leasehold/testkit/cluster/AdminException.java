@@ -1,0 +1,47 @@
+package dev.leasehold.testkit.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+
+/** An error response of the HTTP API. */
+public final class AdminException extends IOException {
+  private static final long serialVersionUID = 1;
+
+  private final int status;
+  private final transient JsonNode problem;
+
+  AdminException(int status, JsonNode problem) {
+    super(describe(status, problem));
+    this.status = status;
+    this.problem = problem;
+  }
+
+  public int getStatus() {
+    return status;
+  }
+
+  /** Returns the RFC 9457 problem document. */
+  public JsonNode getProblem() {
+    return problem;
+  }
+
+  public String getCode() {
+    return problem.path("code").asText();
+  }
+
+  private static String describe(int status, JsonNode problem) {
+    StringBuilder text = new StringBuilder(problem.path("code").asText("HTTP " + status));
+    String detail = problem.path("detail").asText("");
+    String reason = problem.path("reason").asText("");
+    if (!detail.contains(reason)) {
+      text.append(": ").append(reason);
+    }
+    if (!detail.isEmpty()) {
+      text.append(": ").append(detail);
+    }
+    if (problem.hasNonNull("details")) {
+      text.append(' ').append(problem.get("details"));
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,53 @@
+package dev.leasehold.testkit.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.leasehold.protocol.control.NodeRole;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Chooses the JVM options of nodes that share one machine. By default every JVM sizes its heap,
+ * collector and compiler threads as if it were alone. See journal/local-cluster-jvm-options.md.
+ */
+record JvmOptions(int coreCount, long memoryMebibytes) {
+  static JvmOptions forThisMachine() {
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return new JvmOptions(Runtime.getRuntime().availableProcessors(), memoryBytes >> 20);
+  }
+
+  /** Returns the options in {@code LEASEHOLD_WORKER_JAVA_OPTIONS} or its store counterpart. */
+  static List<String> readOverrides(NodeRole role) {
+    String value = System.getenv("LEASEHOLD_" + role + "_JAVA_OPTIONS");
+    return value == null || value.isBlank() ? List.of() : List.of(value.strip().split("\\s+"));
+  }
+
+  /** Returns the defaults followed by {@code overrides}; the JVM uses an option's last value. */
+  List<String> select(NodeRole role, int workerCount, int storeCount, List<String> overrides) {
+    int peerCount = role == NodeRole.WORKER ? workerCount : storeCount;
+    long roleMebibytes = memoryMebibytes * (role == NodeRole.WORKER ? 40 : 30) / 100;
+    long heapMebibytes = Math.clamp(roleMebibytes / peerCount, 128, 8192);
+    int processorCount = Math.clamp(2L * coreCount / peerCount, 2, Math.max(2, coreCount / 2));
+
+    List<String> options = new ArrayList<>();
+    options.add("--enable-native-access=ALL-UNNAMED");
+    options.add("--sun-misc-unsafe-memory-access=allow");
+    options.add("-XX:+ExitOnOutOfMemoryError");
+    // Writing the memory-mapped statistics file can block a safepoint while the disk is syncing.
+    options.add("-XX:+PerfDisableSharedMem");
+    options.add("-XX:ActiveProcessorCount=" + processorCount);
+    options.add("-Xmx" + heapMebibytes + "m");
+    if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      // A serial full collection of a larger heap could outlast a lease.
+      options.add(heapMebibytes <= 384 ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
+      options.add("-XX:MaxGCPauseMillis=25");
+    }
+    if (workerCount + storeCount > 2 * coreCount) {
+      // Each JVM would repeat the same optimizing compilation, on cores that the load needs.
+      options.add("-XX:TieredStopAtLevel=1");
+    }
+    options.addAll(overrides);
+    return options;
+  }
+}

@@ -1,0 +1,387 @@
+package dev.leasehold.testkit.cluster;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.protocol.control.NodeRole;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster on this machine in which every node is its own JVM, with the class path of the calling
+ * process. Nothing restarts by itself. {@link #close} kills all nodes; without it they outlive the
+ * caller. Methods may be called from several threads for different nodes.
+ *
+ * <p>The directory holds {@code cluster.json}, {@code cluster.secret}, {@code admin.token}, {@code
+ * logs/NAME.log}, {@code run/NAME.pid} and one data directory per store node.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final String LAYOUT_FILE = "cluster.json";
+  private static final String SECRET_FILE = "cluster.secret";
+
+  /** Exists until the first start has succeeded. Afterwards an empty disk never bootstraps. */
+  private static final String BOOTSTRAP_FILE = "bootstrap";
+
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(40);
+
+  private final Path directory;
+  private volatile ClusterLayout layout;
+  private volatile BiFunction<LocalNode, LocalNode, String> addressMapper =
+      (source, store) -> store.formatAddress();
+  private volatile Function<LocalNode, List<String>> extraArguments = node -> List.of();
+  private volatile Function<LocalNode, List<String>> extraJvmOptions = node -> List.of();
+  private @Nullable HttpClient http;
+
+  private LocalCluster(Path directory, ClusterLayout layout) throws IOException {
+    this.directory = directory.toRealPath();
+    this.layout = layout;
+  }
+
+  public static boolean exists(Path directory) {
+    return Files.exists(directory.resolve(LAYOUT_FILE));
+  }
+
+  /**
+   * Writes the settings of a new cluster and starts nothing.
+   *
+   * @param firstPort the first of the consecutive ports, or 0 for any free range
+   */
+  public static LocalCluster create(Path directory, ClusterSize size, int firstPort)
+      throws IOException {
+    ClusterLayout layout = ClusterLayout.create(size, firstPort);
+    if (exists(directory) || Files.exists(directory.resolve("store-1"))) {
+      throw new IOException(directory + " already contains the data of a cluster");
+    }
+    for (LocalNode node : layout.nodes()) {
+      requireFreePorts(node);
+    }
+    PrivateFiles.createDirectories(directory);
+    PrivateFiles.writeRandomSecret(directory.resolve(SECRET_FILE));
+    Files.writeString(directory.resolve(BOOTSTRAP_FILE), "");
+    layout.write(directory.resolve(LAYOUT_FILE));
+    return new LocalCluster(directory, layout);
+  }
+
+  /** Opens an existing cluster, whether or not its nodes are running. */
+  public static LocalCluster open(Path directory) throws IOException {
+    if (!exists(directory)) {
+      throw new IOException(
+          directory + " is not the data directory of a cluster: it has no " + LAYOUT_FILE);
+    }
+    return new LocalCluster(directory, ClusterLayout.read(directory.resolve(LAYOUT_FILE)));
+  }
+
+  /** Creates a cluster on free ports, starts it and deploys {@code worldDirectory}. */
+  public static LocalCluster start(Path directory, ClusterSize size, Path worldDirectory)
+      throws IOException, InterruptedException {
+    LocalCluster cluster = create(directory, size, 0);
+    try {
+      cluster.startMissingNodes();
+      cluster.waitUntilReady();
+      cluster.createAdminClient().deploy(worldDirectory);
+      return cluster;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Sets the {@code host:port} through which a node (first argument) connects to a store node
+   * (second argument), such as that of a proxy. It applies to nodes that start afterwards.
+   */
+  public void setAddressMapper(BiFunction<LocalNode, LocalNode, String> mapper) {
+    addressMapper = mapper;
+  }
+
+  /** Adds arguments to the {@code store} or {@code worker} command of nodes started afterwards. */
+  public void setExtraArguments(Function<LocalNode, List<String>> arguments) {
+    extraArguments = arguments;
+  }
+
+  /** Adds JVM options to nodes that start afterwards. */
+  public void setExtraJvmOptions(Function<LocalNode, List<String>> options) {
+    extraJvmOptions = options;
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public String getClusterId() {
+    return layout.clusterId();
+  }
+
+  public int getShardCount() {
+    return layout.shardCount();
+  }
+
+  public List<LocalNode> getNodes() {
+    return layout.nodes();
+  }
+
+  public List<LocalNode> getWorkers() {
+    return layout.listNodes(NodeRole.WORKER);
+  }
+
+  public List<LocalNode> getStores() {
+    return layout.listNodes(NodeRole.STORE);
+  }
+
+  public LocalNode getNode(String name) {
+    return getNodes().stream()
+        .filter(node -> node.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("the cluster has no node '" + name + "'"));
+  }
+
+  public List<URI> getWorkerUrls() {
+    return getWorkers().stream().map(LocalNode::toUrl).toList();
+  }
+
+  public Path getDataDirectory(String storeName) {
+    return directory.resolve(getNode(storeName).name());
+  }
+
+  public Path getLogFile(String name) {
+    return getProcess(name).getLogFile();
+  }
+
+  public Path getAdminTokenFile() {
+    return directory.resolve("admin.token");
+  }
+
+  public String readAdminToken() throws IOException {
+    return PrivateFiles.read(getAdminTokenFile());
+  }
+
+  public AdminClient createAdminClient() throws IOException {
+    return new AdminClient(getHttpClient(), getWorkerUrls(), readAdminToken());
+  }
+
+  /** Returns the node's process if it is running or paused. */
+  public Optional<ProcessHandle> findProcess(String name) throws IOException {
+    return getProcess(name).find();
+  }
+
+  /** Returns the document of {@code cluster status --json}, also while nodes are down or paused. */
+  public JsonNode getStatus() throws IOException, InterruptedException {
+    return LocalStatus.collect(this);
+  }
+
+  /** Adds a node to the settings without starting it. */
+  public synchronized LocalNode addNode(NodeRole role) throws IOException {
+    ClusterLayout extended = layout.addNode(role);
+    extended.write(directory.resolve(LAYOUT_FILE));
+    layout = extended;
+    return extended.nodes().getLast();
+  }
+
+  /** Starts every node that has no process, and returns those nodes without waiting for them. */
+  public List<LocalNode> startMissingNodes() throws IOException {
+    List<LocalNode> missing = new ArrayList<>();
+    for (LocalNode node : Stream.concat(getStores().stream(), getWorkers().stream()).toList()) {
+      if (findProcess(node.name()).isEmpty()) {
+        requireFreePorts(node);
+        missing.add(node);
+      }
+    }
+    for (LocalNode node : missing) {
+      startNode(node.name());
+    }
+    return missing;
+  }
+
+  /** Starts one node without waiting for it. */
+  public void startNode(String name) throws IOException {
+    LocalNode node = getNode(name);
+    if (findProcess(name).isPresent()) {
+      throw new IOException(name + " is already running");
+    }
+    List<String> overrides = new ArrayList<>(extraJvmOptions.apply(node));
+    overrides.addAll(JvmOptions.readOverrides(node.role()));
+    List<String> jvmOptions =
+        JvmOptions.forThisMachine()
+            .select(node.role(), getWorkers().size(), getStores().size(), overrides);
+    getProcess(name).start(jvmOptions, buildArguments(node));
+  }
+
+  /** Returns the {@code store} or {@code worker} command line of {@code node}. */
+  public List<String> buildArguments(LocalNode node) {
+    List<String> arguments = new ArrayList<>();
+    arguments.add(node.role().getLabel());
+    arguments.add("--name=" + node.name());
+    arguments.add("--port=" + node.port());
+    arguments.add("--cluster-id=" + getClusterId());
+    arguments.add("--secret-file=" + directory.resolve(SECRET_FILE));
+    arguments.add("--stores=" + formatStoreAddresses());
+    for (LocalNode store : getStores()) {
+      String address =
+          store.equals(node) ? store.formatAddress() : addressMapper.apply(node, store);
+      if (!address.equals(store.formatAddress())) {
+        arguments.add("--connect-via=" + store.formatAddress() + "=" + address);
+      }
+    }
+    arguments.add("--shards=" + getShardCount());
+    if (node.role() == NodeRole.WORKER) {
+      arguments.add("--admin-token-file=" + getAdminTokenFile());
+    } else {
+      arguments.add("--data-dir=" + getDataDirectory(node.name()));
+      arguments.add("--http-port=" + node.httpPort());
+      if (Files.exists(directory.resolve(BOOTSTRAP_FILE))) {
+        arguments.add("--bootstrap");
+      }
+    }
+    arguments.addAll(extraArguments.apply(node));
+    return arguments;
+  }
+
+  /** Waits until every node is ready. Fails at once, with its log, if one has no process. */
+  public void waitUntilReady() throws IOException, InterruptedException {
+    waitUntilReady(getNodes());
+    completeBootstrap();
+  }
+
+  /** Waits until the node {@code name} is ready. */
+  public void waitUntilReady(String name) throws IOException, InterruptedException {
+    waitUntilReady(List.of(getNode(name)));
+  }
+
+  private void waitUntilReady(List<LocalNode> nodes) throws IOException, InterruptedException {
+    Duration timeout = Duration.ofSeconds(120L + nodes.size());
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    for (LocalNode node : nodes) {
+      while (!probe(node, "/readyz").join()) {
+        for (LocalNode other : nodes) {
+          if (findProcess(other.name()).isEmpty()) {
+            throw createStartFailure(other, "has exited");
+          }
+        }
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw createStartFailure(node, "is not ready after " + timeout.toSeconds() + " s");
+        }
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  /** Records that the cluster exists, so that no store node is started with --bootstrap again. */
+  public void completeBootstrap() throws IOException {
+    if (Files.deleteIfExists(directory.resolve(BOOTSTRAP_FILE))) {
+      try (FileChannel channel = FileChannel.open(directory)) {
+        channel.force(true);
+      }
+    }
+  }
+
+  /** Sends SIGKILL and waits until the process has ended. */
+  public void killNode(String name) throws IOException, InterruptedException {
+    terminate(List.of(getNode(name)), /* force= */ true);
+  }
+
+  /** Sends SIGTERM, on which the node drains, and waits until the process has ended. */
+  public void stopNode(String name) throws IOException, InterruptedException {
+    terminate(List.of(getNode(name)), /* force= */ false);
+  }
+
+  /** Sends SIGSTOP. */
+  public void pauseNode(String name) throws IOException, InterruptedException {
+    getProcess(name).sendSignal("STOP");
+  }
+
+  /** Sends SIGCONT. */
+  public void resumeNode(String name) throws IOException, InterruptedException {
+    getProcess(name).sendSignal("CONT");
+  }
+
+  /** Sends SIGKILL to every node, and then waits until all have ended. */
+  public void killAllNodes() throws IOException, InterruptedException {
+    terminate(getNodes(), /* force= */ true);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      killAllNodes();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for killed nodes to exit");
+    }
+  }
+
+  /** Completes with whether the node answers {@code path} with status 200 within 2 s. */
+  CompletableFuture<Boolean> probe(LocalNode node, String path) {
+    HttpRequest request =
+        HttpRequest.newBuilder(node.toUrl().resolve(path)).timeout(Duration.ofSeconds(2)).build();
+    return getHttpClient()
+        .sendAsync(request, BodyHandlers.discarding())
+        .handle((response, failure) -> response != null && response.statusCode() == 200);
+  }
+
+  private void terminate(List<LocalNode> nodes, boolean force)
+      throws IOException, InterruptedException {
+    Map<String, ProcessHandle> processes = new LinkedHashMap<>();
+    for (LocalNode node : nodes) {
+      findProcess(node.name()).ifPresent(process -> processes.put(node.name(), process));
+    }
+    processes.values().forEach(force ? ProcessHandle::destroyForcibly : ProcessHandle::destroy);
+    for (Map.Entry<String, ProcessHandle> entry : processes.entrySet()) {
+      if (!getProcess(entry.getKey()).waitForExit(entry.getValue(), STOP_TIMEOUT)) {
+        throw new IOException(
+            "%s (pid %d) has not exited after %d s"
+                .formatted(entry.getKey(), entry.getValue().pid(), STOP_TIMEOUT.toSeconds()));
+      }
+    }
+  }
+
+  private String formatStoreAddresses() {
+    return getStores().stream()
+        .map(store -> store.name() + "=" + store.formatAddress())
+        .collect(joining(","));
+  }
+
+  private NodeProcess getProcess(String name) {
+    return new NodeProcess(directory, getNode(name));
+  }
+
+  /** Creates the client on first use, because that takes longer than starting the processes. */
+  private synchronized HttpClient getHttpClient() {
+    if (http == null) {
+      http = AdminClient.createHttpClientBuilder().build();
+    }
+    return http;
+  }
+
+  private IOException createStartFailure(LocalNode node, String condition) throws IOException {
+    NodeProcess process = getProcess(node.name());
+    return new IOException(
+        "%s %s; %s ends with:%n%s"
+            .formatted(node.name(), condition, process.getLogFile(), process.readLogTail()));
+  }
+
+  private static void requireFreePorts(LocalNode node) throws IOException {
+    for (int port : new int[] {node.port(), node.httpPort()}) {
+      if (!Ports.isFree(port)) {
+        throw new IOException("port %d, which %s needs, is in use".formatted(port, node.name()));
+      }
+    }
+  }
+}
