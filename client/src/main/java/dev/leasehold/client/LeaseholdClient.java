@@ -1,0 +1,209 @@
+package dev.leasehold.client;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread-safe client that hides failovers: it assigns call IDs, retries across gateways and
+ * resumes subscriptions.
+ *
+ * <pre>{@code
+ * try (LeaseholdClient client = LeaseholdClient.builder(gatewayUrls, () -> token).build()) {
+ *   JsonNode result = client.call("orc/1", "hit", Map.of("damage", 3)).result();
+ * }
+ * }</pre>
+ */
+public final class LeaseholdClient implements AutoCloseable {
+  private final Duration callTimeout;
+  private final HttpClient httpClient;
+  private final ScheduledThreadPoolExecutor executor;
+  private final Session session;
+
+  private LeaseholdClient(Builder builder) {
+    callTimeout = builder.callTimeout;
+    httpClient = builder.httpClientBuilder.build();
+    executor =
+        new ScheduledThreadPoolExecutor(
+            1,
+            Thread.ofVirtual().name("leasehold-client").factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    executor.setRemoveOnCancelPolicy(true);
+    executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    session =
+        new Session(
+            new Session.Settings(builder.gateways, builder.tokenSupplier, builder.pingInterval),
+            httpClient,
+            executor);
+    executor.execute(session::connect);
+  }
+
+  /**
+   * Returns a builder.
+   *
+   * @param gateways the workers' base URLs, such as {@code http://127.0.0.1:7400}. They are tried
+   *     in order, so shuffle the list to spread many clients over them.
+   * @param tokenSupplier called for every new connection, so it can replace an expired token
+   */
+  public static Builder builder(List<URI> gateways, Supplier<String> tokenSupplier) {
+    return new Builder(gateways, tokenSupplier);
+  }
+
+  /**
+   * Runs a method or query and waits for its result.
+   *
+   * @param arguments anything that Jackson can serialize; null means <code>{}</code>
+   * @throws LeaseholdException on a final error or when the call timeout has passed
+   */
+  public CallResult call(String objectId, String method, @Nullable Object arguments) {
+    return call(objectId, method, arguments, CallOptions.DEFAULTS);
+  }
+
+  /** Like {@link #call(String, String, Object)}, with options. */
+  public CallResult call(
+      String objectId, String method, @Nullable Object arguments, CallOptions options) {
+    return awaitResult(submitCall(objectId, method, arguments, options));
+  }
+
+  /** Starts a call. The future completes on a virtual thread, so its callbacks may block. */
+  public CompletableFuture<CallResult> callAsync(
+      String objectId, String method, @Nullable Object arguments) {
+    return callAsync(objectId, method, arguments, CallOptions.DEFAULTS);
+  }
+
+  /** Like {@link #callAsync(String, String, Object)}, with options. */
+  public CompletableFuture<CallResult> callAsync(
+      String objectId, String method, @Nullable Object arguments, CallOptions options) {
+    return submitCall(objectId, method, arguments, options)
+        .whenCompleteAsync((_, _) -> {}, Thread::startVirtualThread);
+  }
+
+  /**
+   * Subscribes to an object's events. Every event emitted after this returns is delivered or is
+   * covered by a gap.
+   *
+   * @throws IllegalStateException if this client already has a subscription to {@code objectId}
+   */
+  public Subscription subscribe(String objectId, Consumer<Notification> listener) {
+    return startSubscription(objectId, null, listener);
+  }
+
+  /** Like {@link #subscribe(String, Consumer)}, starting at event {@code afterEventId + 1}. */
+  public Subscription subscribe(
+      String objectId, long afterEventId, Consumer<Notification> listener) {
+    return startSubscription(objectId, afterEventId, listener);
+  }
+
+  /** Closes the connection, fails unfinished calls and ends all subscriptions. */
+  @Override
+  public synchronized void close() {
+    executor.execute(
+        () -> {
+          session.close();
+          httpClient.shutdownNow();
+        });
+    executor.shutdown();
+  }
+
+  private CompletableFuture<CallResult> submitCall(
+      String objectId, String method, @Nullable Object arguments, CallOptions options) {
+    try {
+      PendingCall call = new PendingCall(objectId, method, arguments, options);
+      Duration timeout = options.timeout() == null ? callTimeout : options.timeout();
+      runInSession(() -> session.submitCall(call, timeout));
+      return call.outcome;
+    } catch (LeaseholdException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private Subscription startSubscription(
+      String objectId, @Nullable Long afterEventId, Consumer<Notification> listener) {
+    Subscription subscription =
+        new Subscription(
+            objectId,
+            afterEventId,
+            listener,
+            closed -> executor.execute(() -> session.removeSubscription(closed)));
+    runInSession(() -> session.addSubscription(subscription, callTimeout));
+    return awaitResult(subscription.started);
+  }
+
+  /** Synchronized with {@link #close}, so that no accepted task is discarded. */
+  private synchronized void runInSession(Runnable task) {
+    if (executor.isShutdown()) {
+      throw new IllegalStateException("the client is closed");
+    }
+    executor.execute(task);
+  }
+
+  private static <T> T awaitResult(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof RuntimeException cause) {
+        // The session thread's stack is of no use to the caller.
+        throw (RuntimeException) cause.fillInStackTrace();
+      }
+      throw e;
+    }
+  }
+
+  /** Optional settings of a client. */
+  public static final class Builder {
+    private final List<URI> gateways;
+    private final Supplier<String> tokenSupplier;
+    private final HttpClient.Builder httpClientBuilder = HttpClient.newBuilder();
+    private Duration callTimeout = Duration.ofSeconds(30);
+    private Duration pingInterval = Duration.ofSeconds(1);
+
+    private Builder(List<URI> gateways, Supplier<String> tokenSupplier) {
+      if (gateways.isEmpty()) {
+        throw new IllegalArgumentException("gateways must not be empty");
+      }
+      this.gateways = gateways.stream().map(Builder::toWebSocketUri).toList();
+      this.tokenSupplier = tokenSupplier;
+    }
+
+    /** Sets the total time for all attempts of a call. The default is 30 s. */
+    public Builder callTimeout(Duration timeout) {
+      callTimeout = timeout;
+      return this;
+    }
+
+    /** Sets the liveness interval: a gateway silent for four of them is replaced. Default 1 s. */
+    public Builder pingInterval(Duration interval) {
+      pingInterval = interval;
+      return this;
+    }
+
+    /** Sets the TLS context, for example one that trusts the cluster's own CA. */
+    public Builder sslContext(SSLContext context) {
+      httpClientBuilder.sslContext(context);
+      return this;
+    }
+
+    /** Returns a client, which connects in the background. */
+    public LeaseholdClient build() {
+      return new LeaseholdClient(this);
+    }
+
+    private static URI toWebSocketUri(URI gateway) {
+      String url = gateway.toString();
+      if (gateway.getHost() == null || !url.matches("(http|ws)s?://[^?#]+")) {
+        throw new IllegalArgumentException(
+            "gateway (" + url + ") must be an HTTP or HTTPS base URL");
+      }
+      return URI.create(url.replaceFirst("^http", "ws").replaceFirst("/*$", "/v1/ws"));
+    }
+  }
+}

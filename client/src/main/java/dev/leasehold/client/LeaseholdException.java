@@ -1,0 +1,40 @@
+package dev.leasehold.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import org.jspecify.annotations.Nullable;
+
+/** A call or subscription that failed, after any retries. */
+public sealed class LeaseholdException extends RuntimeException permits RefusedException {
+  private static final long serialVersionUID = 1;
+
+  private final ErrorCode code;
+  private final @Nullable String callId;
+
+  LeaseholdException(ErrorCode code, String message, @Nullable String callId) {
+    super(message);
+    this.code = code;
+    this.callId = callId;
+  }
+
+  static LeaseholdException fromProblem(JsonNode problem, @Nullable String callId) {
+    ErrorCode code = ErrorCode.parse(problem.path("code").asText());
+    String message = describeProblem(problem);
+    return code == ErrorCode.REFUSED
+        ? new RefusedException(
+            message, callId, problem.path("reason").asText(), problem.path("details"))
+        : new LeaseholdException(code, message, callId);
+  }
+
+  static String describeProblem(JsonNode problem) {
+    return problem.path("code").asText() + ": " + problem.path("detail").asText();
+  }
+
+  public ErrorCode getCode() {
+    return code;
+  }
+
+  /** Returns the ID with which the call can be repeated safely, or null if it was never sent. */
+  public @Nullable String getCallId() {
+    return callId;
+  }
+}

@@ -1,0 +1,97 @@
+package dev.leasehold.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import java.security.SecureRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A call from its submission to its final outcome, across attempts. */
+final class PendingCall {
+  private static final int MAX_ARGUMENT_BYTES = 1 << 20;
+  private static final int MAX_NAME_LENGTH = 1024;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  final CompletableFuture<CallResult> outcome = new CompletableFuture<>();
+
+  /** Whether an attempt on the current connection has no response yet. */
+  boolean inFlight;
+
+  /** Whether a finished attempt may have been executed. */
+  boolean possiblyExecuted;
+
+  ErrorCode lastErrorCode = ErrorCode.UNAVAILABLE;
+  @Nullable String lastErrorMessage;
+
+  private final ObjectNode request;
+  private @Nullable String callId;
+
+  /**
+   * Serializes the call, so that later changes to {@code arguments} do not affect a retry. Sizes
+   * are checked here because the server closes the connection on an oversized message.
+   */
+  PendingCall(String objectId, String method, @Nullable Object arguments, CallOptions options) {
+    callId = options.callId();
+    for (String name : new String[] {objectId, method, "" + callId, "" + options.caller()}) {
+      if (name.length() > MAX_NAME_LENGTH || !UTF_8.newEncoder().canEncode(name)) {
+        throw createError(
+            ErrorCode.INVALID_REQUEST,
+            "objectId, method, callId or caller is too long or has an unpaired surrogate");
+      }
+    }
+    request = Json.createRequest("call").put("object", objectId).put("method", method);
+    if (options.caller() != null) {
+      request.put("caller", options.caller());
+    }
+    if (arguments != null) {
+      request.putRawValue("args", new RawValue(serializeArguments(arguments)));
+    }
+  }
+
+  /** Returns the next attempt's request. The first attempt fixes the call ID. */
+  ObjectNode startAttempt(long serverTimeMillis) {
+    if (callId == null) {
+      callId = generateUuidV7(serverTimeMillis);
+    }
+    inFlight = true;
+    return request.put("callId", callId);
+  }
+
+  @Nullable String getCallId() {
+    return callId;
+  }
+
+  /** Fails the call with {@code code}, unless that would wrongly claim it was not executed. */
+  void abandon(ErrorCode code, String message) {
+    outcome.completeExceptionally(
+        createError(inFlight || possiblyExecuted ? ErrorCode.OUTCOME_UNKNOWN : code, message));
+  }
+
+  private String serializeArguments(Object arguments) {
+    try {
+      byte[] json = Json.MAPPER.writeValueAsBytes(arguments);
+      if (json.length > MAX_ARGUMENT_BYTES) {
+        throw createError(
+            ErrorCode.TOO_LARGE,
+            "arguments (%d bytes) exceed %d bytes".formatted(json.length, MAX_ARGUMENT_BYTES));
+      }
+      return new String(json, UTF_8);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("arguments cannot be serialized as JSON", e);
+    }
+  }
+
+  private LeaseholdException createError(ErrorCode code, String message) {
+    return new LeaseholdException(code, message, callId);
+  }
+
+  private static String generateUuidV7(long timestampMillis) {
+    long high = (timestampMillis << 16) | 0x7000 | RANDOM.nextInt(0x1000);
+    long low = (RANDOM.nextLong() >>> 2) | Long.MIN_VALUE;
+    return new UUID(high, low).toString();
+  }
+}

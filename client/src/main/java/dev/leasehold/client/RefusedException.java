@@ -1,0 +1,28 @@
+package dev.leasehold.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import org.jspecify.annotations.Nullable;
+
+/** A call that a game rule or an exchange refused. */
+public final class RefusedException extends LeaseholdException {
+  private static final long serialVersionUID = 1;
+
+  private final String reason;
+  private final transient JsonNode details;
+
+  RefusedException(String message, @Nullable String callId, String reason, JsonNode details) {
+    super(ErrorCode.REFUSED, message, callId);
+    this.reason = reason;
+    this.details = details;
+  }
+
+  /** Returns the first argument of the script's {@code refuse}, or the runtime's reason. */
+  public String getReason() {
+    return reason;
+  }
+
+  /** Returns the second argument of {@code refuse}; a missing node if there was none. */
+  public JsonNode getDetails() {
+    return details;
+  }
+}

@@ -1,0 +1,137 @@
+package dev.leasehold.gateway.auth;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.crypto.MACVerifier;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import dev.leasehold.gateway.ApiException;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.auth.Role;
+import dev.leasehold.protocol.auth.TokenKey;
+import java.text.ParseException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Issues and verifies access tokens: HS256 JWTs with the header {@code kid} and the claims {@code
+ * sub}, {@code role} and {@code exp}.
+ */
+public final class Tokens {
+  /** Longer tokens are refused before parsing. */
+  public static final int MAX_TOKEN_LENGTH = 4096;
+
+  /** The limit on a subject, and on a caller that a service names, in UTF-16 units. */
+  public static final int MAX_SUBJECT_LENGTH = 256;
+
+  /** How far an issuer's clock may be ahead of ours before its {@code nbf} claim is refused. */
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(60);
+
+  private static final String ROLE_CLAIM = "role";
+
+  private Tokens() {}
+
+  /** Returns a token that expires at {@code now + lifetime}. */
+  public static String issue(
+      TokenKey key, Role role, String subject, Instant now, Duration lifetime) {
+    if (!key.maxRole().includes(role)) {
+      throw new IllegalArgumentException(describeExcessRole(key, role));
+    }
+    SignedJWT token =
+        new SignedJWT(
+            new JWSHeader.Builder(JWSAlgorithm.HS256)
+                .type(JOSEObjectType.JWT)
+                .keyID(key.id())
+                .build(),
+            new JWTClaimsSet.Builder()
+                .subject(subject)
+                .claim(ROLE_CLAIM, role.getExternalName())
+                .issueTime(Date.from(now))
+                .expirationTime(Date.from(now.plus(lifetime)))
+                .build());
+    try {
+      token.sign(new MACSigner(key.secret()));
+    } catch (JOSEException e) {
+      throw new IllegalStateException("cannot sign with key " + key.id(), e);
+    }
+    return token.serialize();
+  }
+
+  /**
+   * Returns the claims of {@code token}.
+   *
+   * @throws ApiException with {@code unauthenticated}, and a message that omits the token, unless
+   *     one of {@code keys} signed it and it is valid at {@code now}
+   */
+  public static Principal verify(String token, List<TokenKey> keys, Instant now) {
+    if (token.length() > MAX_TOKEN_LENGTH) {
+      throw createError("token is longer than " + MAX_TOKEN_LENGTH + " characters");
+    }
+    try {
+      SignedJWT jwt = SignedJWT.parse(token);
+      if (!JWSAlgorithm.HS256.equals(jwt.getHeader().getAlgorithm())) {
+        throw createError("token header alg must be HS256");
+      }
+      TokenKey key = findKey(keys, jwt.getHeader().getKeyID());
+      if (key == null || !jwt.verify(new MACVerifier(key.secret()))) {
+        throw createError("token is not signed by a current key of this cluster");
+      }
+      return readClaims(jwt.getJWTClaimsSet(), key, now);
+    } catch (ApiException e) {
+      throw e;
+    } catch (ParseException | JOSEException | RuntimeException e) {
+      // The parser's message may quote the token. It also throws unchecked exceptions on bad input.
+      throw new ApiException(
+          ErrorCode.UNAUTHENTICATED, "token is not a well-formed JWT with a known role", e);
+    }
+  }
+
+  static @Nullable TokenKey findKey(List<TokenKey> keys, @Nullable String keyId) {
+    for (TokenKey key : keys) {
+      if (key.id().equals(keyId)) {
+        return key;
+      }
+    }
+    return null;
+  }
+
+  private static Principal readClaims(JWTClaimsSet claims, TokenKey key, Instant now)
+      throws ParseException {
+    String subject = claims.getSubject();
+    String roleName = claims.getStringClaim(ROLE_CLAIM);
+    if (subject == null || roleName == null || claims.getExpirationTime() == null) {
+      throw createError("token must have the claims sub, role and exp");
+    }
+    if (subject.isEmpty() || subject.length() > MAX_SUBJECT_LENGTH) {
+      throw createError("token claim sub must have 1 to " + MAX_SUBJECT_LENGTH + " characters");
+    }
+    Instant expiresAt = claims.getExpirationTime().toInstant();
+    if (!now.isBefore(expiresAt)) {
+      throw createError("token expired at " + expiresAt);
+    }
+    Date notBefore = claims.getNotBeforeTime();
+    if (notBefore != null && now.plus(MAX_CLOCK_SKEW).isBefore(notBefore.toInstant())) {
+      throw createError("token is not valid before " + notBefore.toInstant());
+    }
+    Role role = Role.parse(roleName);
+    if (!key.maxRole().includes(role)) {
+      throw createError(describeExcessRole(key, role));
+    }
+    return new Principal(role, subject, expiresAt.toEpochMilli(), key.id());
+  }
+
+  private static String describeExcessRole(TokenKey key, Role role) {
+    return "role (%s) exceeds the highest role of key %s (%s)"
+        .formatted(role.getExternalName(), key.id(), key.maxRole().getExternalName());
+  }
+
+  private static ApiException createError(String message) {
+    return new ApiException(ErrorCode.UNAUTHENTICATED, message);
+  }
+}

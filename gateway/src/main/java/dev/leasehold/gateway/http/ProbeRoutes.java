@@ -1,0 +1,32 @@
+package dev.leasehold.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.leasehold.gateway.ApiException;
+import dev.leasehold.protocol.ErrorCode;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.function.BooleanSupplier;
+
+/** The routes that every node serves: {@code /healthz}, {@code /readyz} and {@code /metrics}. */
+public final class ProbeRoutes {
+  private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
+
+  private ProbeRoutes() {}
+
+  /** Adds the routes. {@code readiness} is called from arbitrary threads. */
+  public static void register(
+      Routes routes, BooleanSupplier readiness, PrometheusMeterRegistry registry) {
+    routes.addPublic("/healthz", _ -> RouteResponse.text(200, "ok\n"));
+    routes.addPublic(
+        "/readyz",
+        _ -> {
+          if (!readiness.getAsBoolean()) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "this node is not ready");
+          }
+          return RouteResponse.text(200, "ready\n");
+        });
+    routes.addPublic(
+        "/metrics",
+        _ -> new RouteResponse.Complete(200, PROMETHEUS_TEXT, registry.scrape().getBytes(UTF_8)));
+  }
+}

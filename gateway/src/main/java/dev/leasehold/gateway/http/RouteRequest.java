@@ -1,0 +1,59 @@
+package dev.leasehold.gateway.http;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.leasehold.gateway.ApiException;
+import dev.leasehold.protocol.ErrorCode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A complete request for a {@link RouteHandler}. Parameters are percent-decoded. */
+public record RouteRequest(
+    Map<String, String> pathParameters, Map<String, List<String>> queryParameters, byte[] body) {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  /** Returns the path segment that matched <code>{name}</code> in the route's template. */
+  public String getPathParameter(String name) {
+    String value = pathParameters.get(name);
+    if (value == null) {
+      throw new IllegalArgumentException("the route's template has no parameter " + name);
+    }
+    return value;
+  }
+
+  /** Returns the first value of the query parameter, or null if it is absent. */
+  public @Nullable String getQueryParameter(String name) {
+    List<String> values = queryParameters.get(name);
+    return values == null ? null : values.getFirst();
+  }
+
+  /** Returns an integer query parameter; a malformed one is an {@code invalid_request}. */
+  public long getLongQueryParameter(String name, long defaultValue) {
+    String value = getQueryParameter(name);
+    try {
+      return value == null ? defaultValue : Long.parseLong(value);
+    } catch (NumberFormatException e) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST, "%s (%s) must be an integer".formatted(name, value), e);
+    }
+  }
+
+  /** Binds the body to {@code type}; a mismatch is an {@code invalid_request}. */
+  public <T> T readJson(Class<T> type) {
+    try {
+      T value = MAPPER.readValue(body, type);
+      if (value == null) {
+        throw new ApiException(ErrorCode.INVALID_REQUEST, "request body must not be null");
+      }
+      return value;
+    } catch (JsonProcessingException e) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST, "invalid request body: " + e.getOriginalMessage(), e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
