@@ -1,0 +1,58 @@
+package dev.leasehold.protocol.object;
+
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.codec.Tag;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The payload of a client's call. Gateways encode it and workers decode it; shards do neither. The
+ * answer is an {@link ObjectReply}.
+ */
+public sealed interface ObjectRequest {
+  Codec<ObjectRequest> CODEC = Codec.of(ObjectRequest.class);
+
+  /**
+   * Runs a method, or a query if the call's mode is {@code READ}.
+   *
+   * @param arguments UTF-8 JSON
+   * @param subject the value of {@code ctx.caller}
+   */
+  @Tag(0)
+  record Invoke(String method, byte[] arguments, @Nullable String subject)
+      implements ObjectRequest {}
+
+  /** Mode {@code READ}. The result is the body of {@code GET /v1/objects/{type}/{key}}. */
+  @Tag(1)
+  record Inspect() implements ObjectRequest {}
+
+  /**
+   * Mode {@code WRITE}. Replaces the whole state with {@code state}, which is JSON in the export
+   * format. Refused with reason {@code version_mismatch} unless the object is at {@code
+   * expectedVersion}.
+   */
+  @Tag(2)
+  record Edit(long expectedVersion, byte[] state) implements ObjectRequest {}
+
+  /**
+   * Mode {@code READ}. The result is an array with one JSON object for each suspended handler:
+   * {@code handlerId}, {@code method}, {@code release}, {@code caller}, {@code callId} and {@code
+   * startTimeMillis}.
+   */
+  @Tag(3)
+  record ListHandlers() implements ObjectRequest {}
+
+  /** Mode {@code WRITE}. Fails the suspended handler and aborts its undecided exchanges. */
+  @Tag(4)
+  record CancelHandler(long handlerId) implements ObjectRequest {}
+
+  /** Mode {@code READ}. The result describes the item's recent moves. */
+  @Tag(5)
+  record GetHistory() implements ObjectRequest {}
+
+  /**
+   * Mode {@code CREATE}. Runs the letter's method with its original sender as {@code ctx.caller}.
+   * The requester deletes the letter after a successful reply.
+   */
+  @Tag(6)
+  record RetryDeadLetter(DeadLetterContent letter) implements ObjectRequest {}
+}
