@@ -1,0 +1,60 @@
+package dev.leasehold.testkit.history;
+
+import dev.leasehold.testkit.history.HistoryEvent.Completion;
+import dev.leasehold.testkit.history.HistoryEvent.Fault;
+import dev.leasehold.testkit.history.HistoryEvent.Invocation;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * P5: a worker without a confirmed lease answers {@code unavailable}, which means "not executed".
+ */
+final class LeaseChecker {
+  /** The default lease of 1 s, and as much again for a delayed thread to notice its end. */
+  private static final long LEASE_EXPIRY_MICROS = 2_000_000;
+
+  private LeaseChecker() {}
+
+  static void check(History history, Consumer<String> violations) {
+    List<Fault> isolations =
+        history.listEvents(Fault.class).stream()
+            .filter(fault -> fault.kind().equals(Fault.ISOLATE_WORKER))
+            .toList();
+    for (Call call : history.getCalls()) {
+      Operation operation = call.operation();
+      if (call.findEarliestExecutionMicros().isEmpty()
+          && history.findFirstEntry(operation) != null) {
+        violations.accept(
+            "%s took effect on %s, although every attempt was reported as not executed"
+                .formatted(operation.token(), operation.object()));
+      }
+      for (Call.Attempt attempt : call.attempts()) {
+        Completion completion = attempt.completion();
+        if (completion != null) {
+          isolations.forEach(
+              isolation -> checkAttempt(isolation, attempt.invocation(), completion, violations));
+        }
+      }
+    }
+  }
+
+  private static void checkAttempt(
+      Fault isolation, Invocation invocation, Completion completion, Consumer<String> violations) {
+    if (!invocation.gateway().equals(isolation.target())
+        || invocation.timeMicros() < isolation.startMicros()
+        || completion.timeMicros() > isolation.endMicros()) {
+      return;
+    }
+    boolean leaseExpired = invocation.timeMicros() > isolation.startMicros() + LEASE_EXPIRY_MICROS;
+    boolean notExecuted = completion.isRetryable() && completion.outcome() == Outcome.FAILED;
+    if (leaseExpired ? !notExecuted : !completion.isRetryable()) {
+      violations.accept(
+          "%s, cut off from the store since %d, answered an attempt sent at %d with %s"
+              .formatted(
+                  isolation.target(),
+                  isolation.startMicros(),
+                  invocation.timeMicros(),
+                  completion));
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.leasehold.testkit.history;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.testkit.history.HistoryEvent.Notification;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** P3: each object has one order that every reader sees, and ticks are neither lost nor doubled. */
+final class OrderChecker {
+  /**
+   * How late the last tick before a counter's {@code stop} may be, beyond the first tick's phase.
+   */
+  private static final long MAX_FINAL_TICK_DELAY_MILLIS = 1000;
+
+  private OrderChecker() {}
+
+  static void check(History history, Consumer<String> violations) {
+    LinearizabilityChecker.check(history, violations);
+    history
+        .getDocuments()
+        .forEach(
+            (object, document) -> {
+              checkTickNumbers(object, history.getLog(object), document, violations);
+              checkSendAndVersionOrder(history, object, violations);
+            });
+    checkNotifications(history, violations);
+    if (history.getHeader().checksTickSchedule()) {
+      for (Call call : history.getCalls()) {
+        ObjectLog.Entry stop = history.findFirstEntry(call.operation());
+        if (stop != null && call.operation().method().equals("stop")) {
+          checkTickCount(
+              call.operation().object(),
+              history.getLog(call.operation().object()),
+              stop,
+              violations);
+        }
+      }
+    }
+  }
+
+  private static void checkTickNumbers(
+      String object, ObjectLog log, JsonNode document, Consumer<String> violations) {
+    long tickNumber = 0;
+    for (ObjectLog.Entry tick : log.listTicks()) {
+      tickNumber++;
+      if (!tick.token().equals(ObjectLog.TICK_PREFIX + tickNumber)) {
+        violations.accept(
+            "%s ran %s where tick %d was expected".formatted(object, tick.token(), tickNumber));
+        return;
+      }
+    }
+    if (document.path("tickNumber").asLong() != tickNumber) {
+      violations.accept(
+          "%s has tickNumber %s but logged %d ticks"
+              .formatted(object, document.path("tickNumber"), tickNumber));
+    }
+  }
+
+  private static void checkTickCount(
+      String object, ObjectLog log, ObjectLog.Entry stop, Consumer<String> violations) {
+    long intervalMillis = TestWorld.getTickIntervalMillis(object);
+    long elapsedMillis = stop.timeMillis() - log.getEntries().getFirst().timeMillis();
+    long minCount = (elapsedMillis - MAX_FINAL_TICK_DELAY_MILLIS) / intervalMillis - 1;
+    long maxCount = elapsedMillis / intervalMillis + 1;
+    int tickCount = log.listTicks().size();
+    if (tickCount < minCount || tickCount > maxCount) {
+      violations.accept(
+          "%s ran %d ticks in %d ms; expected %d to %d"
+              .formatted(object, tickCount, elapsedMillis, minCount, maxCount));
+    }
+  }
+
+  private static void checkSendAndVersionOrder(
+      History history, String object, Consumer<String> violations) {
+    Map<String, ObjectLog.Entry> latestSendBySender = new HashMap<>();
+    long previousVersion = Long.MIN_VALUE;
+    for (ObjectLog.Entry entry : history.getLog(object).getEntries()) {
+      Call call = history.findCall(entry.getRootToken());
+      if (call == null) {
+        continue;
+      }
+      ObjectLog.Entry send = history.findFirstEntry(call.operation());
+      if (send != null && entry.token().endsWith("/send")) {
+        ObjectLog.Entry previous = latestSendBySender.put(call.operation().object(), send);
+        if (previous != null && previous.index() > send.index()) {
+          violations.accept(
+              "%s received %s before %s, but %s sent them in the opposite order"
+                  .formatted(object, previous.token(), send.token(), call.operation().object()));
+        }
+      }
+      if (call.operation().method().equals("append") && !call.listSuccesses().isEmpty()) {
+        long version = call.listSuccesses().getFirst().version();
+        if (version <= previousVersion) {
+          violations.accept(
+              "%s on %s returned version %d, but an earlier turn returned %d"
+                  .formatted(entry.token(), object, version, previousVersion));
+        }
+        previousVersion = version;
+      }
+    }
+  }
+
+  /** Event numbers must follow the log's order, and one number must always carry the same data. */
+  private static void checkNotifications(History history, Consumer<String> violations) {
+    List<Notification> notifications = new ArrayList<>(history.listEvents(Notification.class));
+    notifications.sort(
+        Comparator.comparing(Notification::object).thenComparingLong(Notification::eventNumber));
+    for (int index = 1; index < notifications.size(); index++) {
+      Notification previous = notifications.get(index - 1);
+      Notification current = notifications.get(index);
+      if (previous.object().equals(current.object())
+          && Long.signum(current.eventNumber() - previous.eventNumber())
+              != Long.signum(
+                  current.data().path("length").asLong()
+                      - previous.data().path("length").asLong())) {
+        violations.accept(
+            "event numbers disagree with the log's order: %s and %s".formatted(previous, current));
+      }
+    }
+  }
+}

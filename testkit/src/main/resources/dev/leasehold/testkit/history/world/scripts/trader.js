@@ -1,0 +1,68 @@
+import { defineObject, refuse } from "leasehold";
+import { holderDefinition } from "./lib/holding.js";
+import { appendEntry } from "./lib/log.js";
+
+/** Runs `action` between a first and a last log entry; the last one records a refusal. */
+async function runLogged(ctx, token, action) {
+  const entered = appendEntry(ctx, token);
+  let nested;
+  try {
+    nested = await action();
+  } catch (error) {
+    if (error.code !== "refused" && error.code !== "not_found") throw error;
+    return [entered, appendEntry(ctx, `${token}/end`, { refusal: error.reason ?? error.code })];
+  }
+  return [entered, ...nested, appendEntry(ctx, `${token}/end`)];
+}
+
+/** Moves an item and gold in one exchange, and logs its terms in the deciding turn. */
+async function runTrade(ctx, token, terms) {
+  const { item, from, to, payer, payee, price } = terms;
+  const { result: committed, moves } = await ctx.exchange(() => ({
+    moves: [{ item, from, to, data: { token: `${token}/item` } }],
+    transfers: [
+      { currency: "gold", amount: price, from: payer, to: payee, data: { token: `${token}/gold` } },
+    ],
+    commit: () => appendEntry(ctx, `${token}/commit`, { ...terms }),
+  }));
+  return [committed, appendEntry(ctx, `${token}/settled`, { moveCount: moves[0].moveCount })];
+}
+
+export default defineObject({
+  ...holderDefinition,
+  methods: {
+    provision: (ctx, { token, gold, items }) =>
+      runLogged(ctx, token, async () => {
+        ctx.balances.mint("gold", gold);
+        await Promise.all(items.map((item) => ctx.create(item, {}, { holder: ctx.id })));
+        return [];
+      }),
+    consume: (ctx, { token, item }) =>
+      runLogged(ctx, token, async () => {
+        await ctx.call(item, "destroySelf", {});
+        return [];
+      }),
+    move: (ctx, { token, item, to, payee, price }) =>
+      runLogged(ctx, token, async () => {
+        const from = await ctx.call(item, "getHolder", {});
+        if (from === null || from === to) refuse("no_move", { item });
+        return runTrade(ctx, token, { item, from, to, payer: ctx.id, payee, price });
+      }),
+    purchase: (ctx, { token, seller, itemIndex, price }) =>
+      runLogged(ctx, token, () => ctx.call(seller, "sell", { token, itemIndex, price })),
+    async sell(ctx, { token, itemIndex, price }) {
+      appendEntry(ctx, `${token}/sell`);
+      const buyer = ctx.caller;
+      // The item is chosen before the await, so that concurrent purchases race for it.
+      const items = ctx.inventory.list({ limit: 16 });
+      await ctx.call(buyer, "confirmPurchase", { token });
+      if (items.length === 0) refuse("sold_out", {});
+      const item = items[itemIndex % items.length];
+      const terms = { item, from: ctx.id, to: buyer, payer: buyer, payee: ctx.id, price };
+      return runTrade(ctx, token, terms);
+    },
+    confirmPurchase(ctx, { token }) {
+      appendEntry(ctx, `${token}/confirm`);
+    },
+  },
+});
