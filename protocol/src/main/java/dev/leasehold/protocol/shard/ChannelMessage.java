@@ -5,7 +5,8 @@ import java.util.List;
 
 /** Messages on the link from a source shard's leader to a receiving shard's leader. */
 public sealed interface ChannelMessage extends Message {
-  record Envelope(long sequence, String sender, String target, byte[] payload) {}
+  /** One message for each of {@code targets}, under consecutive sequence numbers. */
+  record Envelope(long firstSequence, String sender, List<String> targets, byte[] payload) {}
 
   /** Bit {@code i} of {@code bits} stands for sequence number {@code 64 * index + i}. */
   record BitmapWord(long index, long bits) {}

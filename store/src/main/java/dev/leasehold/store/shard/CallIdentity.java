@@ -1,0 +1,18 @@
+package dev.leasehold.store.shard;
+
+import dev.leasehold.protocol.CallIds;
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.shard.CallKey;
+
+/** The scope within which a call takes effect at most once. */
+record CallIdentity(String objectId, CallKey key) {
+  private static final Codec<CallIdentity> CODEC = Codec.of(CallIdentity.class);
+
+  long getTimestampMillis() {
+    return CallIds.getTimestampMillis(key.callId());
+  }
+
+  byte[] toStorageKey() {
+    return StorageKeys.encodeTimedKey(StorageKeys.CALL, getTimestampMillis(), CODEC.encode(this));
+  }
+}

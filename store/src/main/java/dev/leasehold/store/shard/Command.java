@@ -1,0 +1,57 @@
+package dev.leasehold.store.shard;
+
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.codec.Tag;
+import dev.leasehold.protocol.shard.ChannelMessage;
+import dev.leasehold.protocol.shard.Quarantine;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.WorldSettings;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A change to a shard's replicated state. */
+sealed interface Command {
+  /** One entry of the replicated log. */
+  record Entry(int formatVersion, List<Command> commands) {
+    static final int FORMAT_VERSION = 1;
+    static final Codec<Entry> CODEC = Codec.of(Entry.class);
+  }
+
+  /** Changes nothing; its callback runs after all earlier proposals. */
+  @Tag(0)
+  record Barrier() implements Command {}
+
+  @Tag(1)
+  record Register(String workerName) implements Command {}
+
+  @Tag(2)
+  record Expire(long registrationId) implements Command {}
+
+  /** Raises the epoch and sets the owner of each unowned object. */
+  @Tag(3)
+  record Acquire(long registrationId, List<String> objectIds) implements Command {}
+
+  @Tag(4)
+  record Revoke(String objectId, long epoch) implements Command {}
+
+  @Tag(5)
+  record Batch(long registrationId, long batchNumber, byte[] records) implements Command {}
+
+  @Tag(6)
+  record TrimOutbox(int targetShardId, ChannelMessage.SequenceSet consumed) implements Command {}
+
+  @Tag(7)
+  record AdvanceWatermark(long timeMillis) implements Command {}
+
+  @Tag(8)
+  record SetSettings(WorldSettings settings) implements Command {}
+
+  @Tag(9)
+  record SetQuarantine(String objectId, @Nullable Quarantine quarantine) implements Command {}
+
+  @Tag(10)
+  record DeleteDeadLetter(String objectId, long version) implements Command {}
+
+  @Tag(11)
+  record Import(List<ShardRequest.ImportedObject> objects) implements Command {}
+}

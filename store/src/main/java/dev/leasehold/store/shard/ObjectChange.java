@@ -1,0 +1,50 @@
+package dev.leasehold.store.shard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.leasehold.store.group.StorageWriter;
+import java.util.List;
+
+/**
+ * One object's part of a checkpoint. Segments {@code firstObsoleteSegment <= n <
+ * endObsoleteSegment} are deleted.
+ */
+record ObjectChange(
+    StoredObject.Row row,
+    long lastFragment,
+    long firstObsoleteSegment,
+    long endObsoleteSegment,
+    boolean wasResident,
+    boolean isResident,
+    long previousTimerMillis,
+    long timerMillis) {
+  void writeTo(StorageWriter writer, Arena arena) {
+    String id = row.header().objectId();
+    writer.put(
+        StorageKeys.encodeObjectKey(StorageKeys.HEADER, id), StoredObject.Row.CODEC.encode(row));
+    for (long segment = firstObsoleteSegment; segment < endObsoleteSegment; segment++) {
+      writer.delete(StorageKeys.encodeNumberedKey(StorageKeys.SEGMENT, id, segment));
+    }
+    List<byte[]> segments = ObjectLogs.readArenaSegments(arena, lastFragment, row.firstSegment());
+    long segmentNumber = row.endSegment() - segments.size();
+    for (byte[] segment : segments) {
+      writer.put(StorageKeys.encodeNumberedKey(StorageKeys.SEGMENT, id, segmentNumber++), segment);
+    }
+    if (isResident && !wasResident) {
+      writer.put(StorageKeys.encodeObjectKey(StorageKeys.RESIDENT, id), StorageKeys.EMPTY);
+    } else if (wasResident && !isResident) {
+      writer.delete(StorageKeys.encodeObjectKey(StorageKeys.RESIDENT, id));
+    }
+    if (timerMillis != previousTimerMillis) {
+      if (previousTimerMillis != 0) {
+        writer.delete(
+            StorageKeys.encodeTimedKey(StorageKeys.TIMER, previousTimerMillis, id.getBytes(UTF_8)));
+      }
+      if (timerMillis != 0) {
+        writer.put(
+            StorageKeys.encodeTimedKey(StorageKeys.TIMER, timerMillis, id.getBytes(UTF_8)),
+            StorageKeys.EMPTY);
+      }
+    }
+  }
+}

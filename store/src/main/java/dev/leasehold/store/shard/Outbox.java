@@ -1,0 +1,66 @@
+package dev.leasehold.store.shard;
+
+import dev.leasehold.protocol.shard.ChannelMessage;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The committed messages of one channel whose consumption is not yet known to be committed. */
+final class Outbox {
+  private static final int BYTES_PER_TARGET = 128;
+
+  private final List<ChannelMessage.Envelope> envelopes = new ArrayList<>();
+  private long nextSequence;
+  private long byteCount;
+
+  record Row(long nextSequence, List<ChannelMessage.Envelope> envelopes) {}
+
+  Outbox(Row row) {
+    nextSequence = row.nextSequence();
+    row.envelopes().forEach(this::addEnvelope);
+  }
+
+  Row toRow() {
+    return new Row(nextSequence, new ArrayList<>(envelopes));
+  }
+
+  List<ChannelMessage.Envelope> getEnvelopes() {
+    return envelopes;
+  }
+
+  long getSentCount() {
+    return nextSequence;
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  static long estimateBytes(ChannelMessage.Envelope envelope) {
+    return envelope.payload().length + (long) BYTES_PER_TARGET * envelope.targets().size();
+  }
+
+  ChannelMessage.Envelope append(String sender, List<String> targets, byte[] payload) {
+    ChannelMessage.Envelope envelope =
+        new ChannelMessage.Envelope(nextSequence, sender, targets, payload);
+    nextSequence += targets.size();
+    addEnvelope(envelope);
+    return envelope;
+  }
+
+  void trim(ConsumedSet consumed) {
+    envelopes.removeIf(
+        envelope -> {
+          boolean isConsumed =
+              consumed.containsRange(envelope.firstSequence(), envelope.targets().size());
+          if (isConsumed) {
+            byteCount -= estimateBytes(envelope);
+          }
+          return isConsumed;
+        });
+  }
+
+  private void addEnvelope(ChannelMessage.Envelope envelope) {
+    envelopes.add(envelope);
+    byteCount += estimateBytes(envelope);
+  }
+}

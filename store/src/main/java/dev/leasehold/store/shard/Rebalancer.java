@@ -1,0 +1,71 @@
+package dev.leasehold.store.shard;
+
+import dev.leasehold.protocol.shard.WorkerMessage;
+import java.util.List;
+
+/**
+ * Asks executors to release objects when they have far more than their peers, or are far busier.
+ */
+final class Rebalancer {
+  private static final long INTERVAL_MILLIS = 500;
+  private static final int MAX_OBJECTS_PER_ROUND = 250;
+  private static final double COUNT_TOLERANCE = 0.15;
+  // A busy executor gets no objects and an overloaded one sheds them. The gap prevents oscillation.
+  private static final int BUSY_PERMILLE = 500;
+  private static final double BUSY_RATIO = 1.5;
+  private static final int OVERLOADED_PERMILLE = 650;
+  private static final double OVERLOADED_RATIO = 1.8;
+
+  private final LeaderTerm term;
+  private final Placement placement;
+
+  Rebalancer(LeaderTerm term, Placement placement) {
+    this.term = term;
+    this.placement = placement;
+  }
+
+  void start() {
+    term.scheduleRepeating(INTERVAL_MILLIS, this::rebalance);
+  }
+
+  private void rebalance() {
+    List<WorkerSession> available =
+        placement.getSessions().stream().filter(WorkerSession::isAvailable).toList();
+    double meanLoad =
+        available.stream().mapToInt(session -> session.loadPermille).average().orElse(0);
+    for (WorkerSession session : available) {
+      session.isBusy = session.loadPermille > Math.max(BUSY_PERMILLE, BUSY_RATIO * meanLoad);
+      if (session.loadPermille > Math.max(OVERLOADED_PERMILLE, OVERLOADED_RATIO * meanLoad)) {
+        shedObjects(session, session.getObjectCount() / 10);
+      }
+    }
+    term.requestFlush(placement);
+    if (placement.getUnownedCount() < MAX_OBJECTS_PER_ROUND) {
+      balanceCounts(available.stream().filter(session -> !session.isBusy).toList());
+    }
+  }
+
+  private static void balanceCounts(List<WorkerSession> sessions) {
+    double mean = sessions.stream().mapToInt(WorkerSession::getObjectCount).average().orElse(0);
+    double tolerance = mean * COUNT_TOLERANCE + 2;
+    // An executor without credit cannot take objects, so shedding for its benefit would never end.
+    int minimum =
+        sessions.stream()
+            .filter(session -> session.objectCredit > 0)
+            .mapToInt(WorkerSession::getObjectCount)
+            .min()
+            .orElse(Integer.MAX_VALUE);
+    for (WorkerSession session : sessions) {
+      if (minimum < mean - tolerance
+          || (minimum < mean && session.getObjectCount() > mean + tolerance)) {
+        shedObjects(session, (int) (session.getObjectCount() - mean));
+      }
+    }
+  }
+
+  private static void shedObjects(WorkerSession session, int objectCount) {
+    if (objectCount > 0) {
+      session.send(new WorkerMessage.Shed(List.of(), Math.min(objectCount, MAX_OBJECTS_PER_ROUND)));
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package dev.leasehold.store.shard;
+
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.protocol.shard.WorkerMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Answers administrative requests. */
+final class RequestHandler {
+  private static final long MOVE_POLL_NANOS = 20_000_000L;
+  private static final int MOVE_POLL_COUNT = 400;
+
+  private final LeaderTerm term;
+  private final ShardState state;
+  private final Placement placement;
+  private final WorkerSessions sessions;
+  private final CutService cuts;
+
+  RequestHandler(LeaderTerm term, Placement placement, WorkerSessions sessions, CutService cuts) {
+    this.term = term;
+    this.state = term.state;
+    this.placement = placement;
+    this.sessions = sessions;
+    this.cuts = cuts;
+  }
+
+  void handleRequest(ShardRequest request, Consumer<ShardResponse> callback) {
+    switch (request) {
+      case ShardRequest.GetStatus _ -> readState(this::getStatus, callback);
+      case ShardRequest.ListObjects list ->
+          readState(() -> ObjectLister.listObjects(state.objects, list), callback);
+      case ShardRequest.ListDeadLetters list ->
+          readState(
+              () -> new ShardResponse.DeadLetterPage(state.deadLetters.listPage(list)), callback);
+      case ShardRequest.SetSettings set ->
+          term.proposer.propose(new Command.SetSettings(set.settings()), callback);
+      case ShardRequest.SetQuarantine set ->
+          term.proposer.propose(
+              new Command.SetQuarantine(set.objectId(), set.quarantine()), callback);
+      case ShardRequest.DeleteDeadLetter delete ->
+          term.proposer.propose(
+              new Command.DeleteDeadLetter(delete.objectId(), delete.version()), callback);
+      case ShardRequest.ImportObjects imported -> importObjects(imported.objects(), callback);
+      case ShardRequest.MoveObject move -> moveObject(move, MOVE_POLL_COUNT, callback);
+      case ShardRequest.HoldChannels hold -> callback.accept(cuts.holdChannels(hold.cutId()));
+      case ShardRequest.CaptureCut capture -> callback.accept(cuts.captureCut(capture.cutId()));
+      case ShardRequest.ResumeChannels resume -> {
+        ShardResponse response = cuts.resumeChannels(resume.cutId());
+        readState(() -> response, callback);
+      }
+      case ShardRequest.ReadCutEntries read -> cuts.readEntries(read, callback);
+      case ShardRequest.ReadCutObjects read -> cuts.readObjects(read, callback);
+      case ShardRequest.ReleaseCut release -> callback.accept(cuts.releaseCut(release.cutId()));
+    }
+  }
+
+  /** Answers only if this node still leads, so that a deposed leader reports nothing stale. */
+  private void readState(Supplier<ShardResponse> reader, Consumer<ShardResponse> callback) {
+    term.proposer.confirmLeadership(() -> callback.accept(reader.get()));
+  }
+
+  private ShardResponse getStatus() {
+    List<ShardResponse.RegistrationStatus> registrations = new ArrayList<>();
+    for (Registration registration : state.registrations.values()) {
+      WorkerSession session = sessions.getSession(registration);
+      registrations.add(
+          new ShardResponse.RegistrationStatus(
+              registration.id,
+              registration.workerName,
+              registration.objects.size(),
+              session == null ? 0 : session.loadPermille,
+              session != null && session.isAttached()));
+    }
+    return new ShardResponse.Status(
+        state.settings,
+        registrations,
+        state.objectCount,
+        placement.getUnownedCount(),
+        state.openWorkCount,
+        placement.getInputCount(),
+        state.getOutboxSize(),
+        state.getSentMessageCount(),
+        state.rejectedRecordCount,
+        state.getExpiredRegistrationCount());
+  }
+
+  private void importObjects(
+      List<ShardRequest.ImportedObject> objects, Consumer<ShardResponse> callback) {
+    for (ShardRequest.ImportedObject object : objects) {
+      if (!ObjectIds.isValid(object.objectId())
+          || ObjectIds.getShardId(object.objectId(), term.context.shardCount())
+              != term.context.shardId()) {
+        callback.accept(
+            new ShardResponse.Failure(
+                ErrorCode.INVALID_REQUEST,
+                object.objectId() + " is not an object ID of shard " + term.context.shardId()));
+        return;
+      }
+    }
+    term.proposer.propose(new Command.Import(objects), callback);
+  }
+
+  private void moveObject(
+      ShardRequest.MoveObject move, int remainingPolls, Consumer<ShardResponse> callback) {
+    StoredObject object = state.objects.load(move.objectId());
+    WorkerSession session = object.queue == null ? null : object.queue.getSession();
+    ShardResponse response;
+    if (!object.hasAnyFlag(ObjectFlags.EXISTS)) {
+      response =
+          new ShardResponse.Failure(ErrorCode.NOT_FOUND, "Object " + object.id + " does not exist");
+    } else if (session != null && session.registration.workerName.equals(move.workerName())) {
+      response = new ShardResponse.Done();
+    } else if (placement.findAvailableSession(move.workerName()) == null) {
+      response =
+          new ShardResponse.Failure(
+              ErrorCode.UNAVAILABLE,
+              "Worker " + move.workerName() + " is unknown, down or draining");
+    } else if (remainingPolls == 0) {
+      response =
+          new ShardResponse.Failure(
+              ErrorCode.UNAVAILABLE, "The owner of " + object.id + " did not release it in time");
+    } else {
+      placement.setRequestedWorker(object.id, move.workerName());
+      placement.requestOwner(object);
+      if (session != null) {
+        session.send(new WorkerMessage.Shed(List.of(object.id), 0));
+      }
+      term.schedule(MOVE_POLL_NANOS, () -> moveObject(move, remainingPolls - 1, callback));
+      return;
+    }
+    placement.setRequestedWorker(object.id, null);
+    state.objects.evictIfUnused(object);
+    callback.accept(response);
+  }
+}

@@ -1,0 +1,117 @@
+package dev.leasehold.store.shard;
+
+import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.WorldSettings;
+import dev.leasehold.store.group.Checkpoint;
+import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.group.StorageWriter;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A shard's replicated data, and its checkpoints. {@link CommandApplier} makes all changes. */
+final class ShardState {
+  private static final long RETAINED_EVENT_BYTES = 16 << 20;
+
+  final Map<Long, Registration> registrations = new LinkedHashMap<>();
+  final ObjectTable objects;
+  final CallTable calls;
+  final DeadLetterTable deadLetters;
+
+  /** Indexed by target shard. */
+  final Outbox[] outboxes;
+
+  /** Indexed by source shard. */
+  final ConsumedSet[] consumedSets;
+
+  WorldSettings settings;
+  long lastRegistrationId;
+  long objectCount;
+  long openWorkCount;
+  long rejectedRecordCount;
+
+  /**
+   * Recent events, tagged with their numbers. They are not checkpointed: a subscriber that misses
+   * them is told of the gap.
+   */
+  private final Arena events = new Arena();
+
+  ShardState(StorageView view, int shardCount) {
+    ShardMetadata metadata = ShardMetadata.readFrom(view, shardCount);
+    metadata.registrations().forEach(row -> registrations.put(row.id(), new Registration(row)));
+    objects = new ObjectTable(view, registrations);
+    calls = new CallTable(view, metadata.calls());
+    deadLetters = new DeadLetterTable(view);
+    outboxes = metadata.outboxes().stream().map(Outbox::new).toArray(Outbox[]::new);
+    consumedSets =
+        metadata.consumedSets().stream().map(ConsumedSet::new).toArray(ConsumedSet[]::new);
+    settings = metadata.settings();
+    lastRegistrationId = metadata.lastRegistrationId();
+    objectCount = metadata.objectCount();
+    rejectedRecordCount = metadata.rejectedRecordCount();
+    openWorkCount =
+        objects.getCachedObjects().stream()
+            .filter(object -> object.hasAnyFlag(ObjectFlags.OPEN_WORK))
+            .count();
+  }
+
+  long getExpiredRegistrationCount() {
+    return lastRegistrationId - registrations.size();
+  }
+
+  long getOutboxSize() {
+    return Arrays.stream(outboxes).mapToLong(outbox -> outbox.getEnvelopes().size()).sum();
+  }
+
+  long getSentMessageCount() {
+    return Arrays.stream(outboxes).mapToLong(Outbox::getSentCount).sum();
+  }
+
+  void appendEvent(StoredObject object, byte[] payload) {
+    object.lastEvent = events.append(object.lastEvent, ++object.eventCount, payload);
+    events.discardBefore(events.getEnd() - RETAINED_EVENT_BYTES);
+  }
+
+  List<GatewayMessage.Event> readEvents(StoredObject object, long afterNumber) {
+    if (afterNumber >= object.eventCount) {
+      return List.of();
+    }
+    return events.readChain(object.lastEvent, afterNumber + 1).stream()
+        .map(event -> new GatewayMessage.Event(object.id, event.tag(), event.data()))
+        .toList();
+  }
+
+  Checkpoint captureCheckpoint() {
+    ShardMetadata metadata =
+        new ShardMetadata(
+            settings,
+            lastRegistrationId,
+            registrations.values().stream().map(Registration::toRow).toList(),
+            objectCount,
+            rejectedRecordCount,
+            calls.toRow(),
+            Arrays.stream(outboxes).map(Outbox::toRow).toList(),
+            Arrays.stream(consumedSets).map(ConsumedSet::toSequenceSet).toList());
+    List<Checkpoint> tables =
+        List.of(
+            objects.captureCheckpoint(),
+            calls.captureCheckpoint(),
+            deadLetters.captureCheckpoint());
+    return new Checkpoint() {
+      @Override
+      public void writeTo(StorageWriter writer) {
+        tables.forEach(table -> table.writeTo(writer));
+        metadata.writeTo(writer);
+      }
+
+      @Override
+      public void complete(StorageView view) {
+        // The tables share one reference to the view.
+        objects.getView().close();
+        tables.forEach(table -> table.complete(view));
+      }
+    };
+  }
+}

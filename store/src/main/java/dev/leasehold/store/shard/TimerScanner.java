@@ -1,0 +1,75 @@
+package dev.leasehold.store.shard;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+
+/**
+ * Finds an owner for each unowned object shortly before its earliest timer is due. Only timers
+ * within a short horizon are held in memory.
+ */
+final class TimerScanner {
+  private static final long SCAN_INTERVAL_MILLIS = 2_000;
+  private static final long HORIZON_MILLIS = 5_000;
+  private static final long CHECK_INTERVAL_MILLIS = 100;
+  private static final int MAX_TIMERS_PER_SCAN = 50_000;
+
+  private final LeaderTerm term;
+  private final Placement placement;
+  private final TreeSet<DueTimer> timers =
+      new TreeSet<>(
+          Comparator.comparingLong(DueTimer::timeMillis).thenComparing(DueTimer::objectId));
+
+  private record DueTimer(long timeMillis, String objectId) {}
+
+  TimerScanner(LeaderTerm term, Placement placement) {
+    this.term = term;
+    this.placement = placement;
+    scanTimers();
+    term.scheduleRepeating(SCAN_INTERVAL_MILLIS, this::scanTimers);
+    term.scheduleRepeating(CHECK_INTERVAL_MILLIS, this::activateDueObjects);
+  }
+
+  void addUnowned(StoredObject object) {
+    if (object.wakeTimeMillis != 0
+        && object.wakeTimeMillis < term.loop.getTimeMillis() + HORIZON_MILLIS) {
+      timers.add(new DueTimer(object.wakeTimeMillis, object.id));
+    }
+  }
+
+  private void scanTimers() {
+    term.state.objects.getUnownedWithTimers().forEach(this::addUnowned);
+    byte[] endKey =
+        StorageKeys.encodeTimedKey(
+            StorageKeys.TIMER, term.loop.getTimeMillis() + HORIZON_MILLIS, StorageKeys.EMPTY);
+    term.readInBackground(
+        term.state.objects.getView(),
+        view -> {
+          List<DueTimer> found = new ArrayList<>();
+          view.scan(
+              StorageKeys.getFirstKey(StorageKeys.TIMER),
+              endKey,
+              (key, _) -> {
+                found.add(
+                    new DueTimer(
+                        StorageKeys.decodeTimedKeyTime(key), StorageKeys.decodeTimedKeyId(key)));
+                return found.size() < MAX_TIMERS_PER_SCAN;
+              });
+          return found;
+        },
+        timers::addAll);
+  }
+
+  private void activateDueObjects() {
+    long dueMillis = term.loop.getTimeMillis() + CHECK_INTERVAL_MILLIS;
+    while (!timers.isEmpty() && timers.getFirst().timeMillis() <= dueMillis) {
+      DueTimer timer = timers.removeFirst();
+      StoredObject object = term.state.objects.load(timer.objectId());
+      if (object.wakeTimeMillis == timer.timeMillis()) {
+        placement.requestOwner(object);
+      }
+      term.state.objects.evictIfUnused(object);
+    }
+  }
+}
