@@ -27,10 +27,13 @@ final class LeaseMonitor {
   private static final long SILENCE_TIMEOUT_NANOS = 2_000_000_000L;
   private static final long UNRESPONSIVE_NANOS = 3 * WorkerMessage.RENEWAL_INTERVAL_NANOS;
 
-  /** A registration that renews while its executor has no session would keep its objects from running. */
-private static final long DETACHED_TIMEOUT_NANOS = 10_000_000_000L;
+  /**
+   * A registration that renews while its executor has no session would keep its objects from
+   * running.
+   */
+  private static final long DETACHED_TIMEOUT_NANOS = 10_000_000_000L;
 
-private final LeaderTerm term;
+  private final LeaderTerm term;
   private final WorkerSessions sessions;
   private final Map<Long, LeaseTimer> timers = new HashMap<>();
   private List<Runnable> renewalReplies = new ArrayList<>();
@@ -41,16 +44,20 @@ private final LeaderTerm term;
     /** The link of the latest renewal in this term. */
     @Nullable ClientLink link;
 
-    long silenceNanos; long detachedNanos;
+    long silenceNanos;
+    long detachedNanos;
 
     /** Whether a renewal arrived in the current interval, which then does not count as silence. */
     boolean wasRenewed = true;
 
     boolean isExpiring;
 
-    boolean isOverdue() { return silenceNanos >= (isDisconnected() ? WorkerMessage.LEASE_DURATION_NANOS : SILENCE_TIMEOUT_NANOS); }
+    boolean isOverdue() {
+      return silenceNanos
+          >= (isDisconnected() ? WorkerMessage.LEASE_DURATION_NANOS : SILENCE_TIMEOUT_NANOS);
+    }
 
-boolean isDisconnected() {
+    boolean isDisconnected() {
       return link != null && link.isClosed();
     }
   }
@@ -124,8 +131,9 @@ boolean isDisconnected() {
       if (session != null) {
         session.isResponsive = timer.silenceNanos < UNRESPONSIVE_NANOS;
       }
-      timer.detachedNanos = session != null && session.isAttached() ? 0 : timer.detachedNanos + elapsedNanos;
-if (!timer.isExpiring && timer.isOverdue()) {
+      timer.detachedNanos =
+          session != null && session.isAttached() ? 0 : timer.detachedNanos + elapsedNanos;
+      if (!timer.isExpiring && timer.isOverdue()) {
         overdue.add(registration);
       }
     }

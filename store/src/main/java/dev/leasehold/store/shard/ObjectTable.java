@@ -77,11 +77,11 @@ final class ObjectTable {
   }
 
   private StoredObject.@Nullable Row readRow(String objectId) {
-  byte[] value = view.get(StorageKeys.encodeObjectKey(StorageKeys.HEADER, objectId));
-  return value == null ? null : StoredObject.Row.CODEC.decode(value);
-}
+    byte[] value = view.get(StorageKeys.encodeObjectKey(StorageKeys.HEADER, objectId));
+    return value == null ? null : StoredObject.Row.CODEC.decode(value);
+  }
 
-void markModified(StoredObject object) {
+  void markModified(StoredObject object) {
     if (object.modifiedGeneration != generation) {
       object.modifiedGeneration = generation;
       modified.add(object);

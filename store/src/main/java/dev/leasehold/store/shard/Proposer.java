@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Proposer extends LeaderTerm.BufferedOutput {
   private static final int MAX_ENTRY_BYTES = 2 << 20;
-  private static final Consumer<ShardResponse> NO_CALLBACK = _ -> {};
 
   private final LeaderTerm term;
   private final ArrayDeque<Proposal> pending = new ArrayDeque<>();
@@ -33,7 +32,7 @@ final class Proposer extends LeaderTerm.BufferedOutput {
   }
 
   void propose(Command command) {
-    propose(command, NO_CALLBACK);
+    propose(command, _ -> {});
   }
 
   /**

@@ -1,0 +1,188 @@
+package dev.leasehold.testkit.simulation;
+
+import dev.leasehold.store.group.GroupHost;
+import dev.leasehold.store.group.ReplicatedLog;
+import dev.leasehold.store.group.StorageView;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A model of what consensus guarantees to one group, and of nothing more: one committed log,
+ * leaders that need a majority, a random prefix of a deposed leader's proposals that survives, and
+ * deposed leaders that keep serving for a while.
+ */
+final class SimulatedGroup {
+  private static final long CHECK_INTERVAL_NANOS = 100 * Scheduler.MILLISECOND;
+
+  private final Scheduler scheduler;
+  private final SimulatedNetwork network;
+  private final RandomGenerator random;
+  private final List<byte[]> committedEntries = new ArrayList<>();
+  private final Map<String, SimulatedReplica> replicas = new TreeMap<>();
+
+  /** The replicas that lead, or do not know yet that they were deposed. */
+  private final Set<SimulatedReplica> servingReplicas = new HashSet<>();
+
+  private @Nullable Term current;
+  private long termNumber;
+
+  SimulatedGroup(Scheduler scheduler, SimulatedNetwork network, RandomGenerator random) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.random = random;
+    scheduler.scheduleWhile(
+        CHECK_INTERVAL_NANOS,
+        () -> {
+          checkLeader();
+          return true;
+        });
+  }
+
+  /**
+   * Starts a replica from its previous disk or, as after a snapshot install, from that of a random
+   * replica.
+   */
+  void startReplica(String name, GroupHost host) {
+    SimulatedReplica source = replicas.get(name);
+    if (source != null && random.nextInt(3) == 0) {
+      source = List.copyOf(replicas.values()).get(random.nextInt(replicas.size()));
+    }
+    replicas.put(
+        name,
+        new SimulatedReplica(
+            host,
+            source == null ? SimulatedReplica.DiskImage.EMPTY : source.getFlushedImage(),
+            committedEntries,
+            random));
+  }
+
+  /** Ends the current term. Its leader learns of that within {@code maxNoticeNanos}. */
+  void deposeLeader(long maxNoticeNanos) {
+    Term term = current;
+    if (term == null) {
+      return;
+    }
+    current = null;
+    for (int count = random.nextInt(term.proposals.size() + 1); count > 0; count--) {
+      committedEntries.add(term.proposals.remove());
+    }
+    term.leader.process.schedule(
+        Scheduler.MILLISECOND + random.nextLong(maxNoticeNanos),
+        () -> {
+          term.leader.host.stopLeading();
+          servingReplicas.remove(term.leader);
+        });
+  }
+
+  private void checkLeader() {
+    Term term = current;
+    if (term == null) {
+      electLeader();
+    } else if (hasQuorum(term.leader)) {
+      for (SimulatedReplica replica : replicas.values()) {
+        if (!servingReplicas.contains(replica) && canReach(term.leader, replica)) {
+          replica.applyEntries(committedEntries.size());
+        }
+      }
+    } else if (random.nextInt(4) == 0) {
+      deposeLeader(2 * Scheduler.SECOND);
+    }
+  }
+
+  private void electLeader() {
+    List<SimulatedReplica> candidates =
+        replicas.values().stream()
+            .filter(replica -> hasQuorum(replica) && !servingReplicas.contains(replica))
+            .toList();
+    if (candidates.isEmpty()) {
+      return;
+    }
+    SimulatedReplica leader = candidates.get(random.nextInt(candidates.size()));
+    leader.applyEntries(committedEntries.size());
+    servingReplicas.add(leader);
+    current = new Term(leader);
+    leader.host.startLeading(++termNumber, current);
+  }
+
+  private boolean canReach(SimulatedReplica from, SimulatedReplica to) {
+    return from.process.isRunning()
+        && to.process.isRunning()
+        && !network.isBlocked(from.process.name, to.process.name)
+        && !network.isBlocked(to.process.name, from.process.name);
+  }
+
+  private boolean hasQuorum(SimulatedReplica leader) {
+    int reachableCount = 0;
+    for (SimulatedReplica replica : replicas.values()) {
+      reachableCount += canReach(leader, replica) ? 1 : 0;
+    }
+    return reachableCount > replicas.size() / 2;
+  }
+
+  private final class Term implements ReplicatedLog {
+    private final SimulatedReplica leader;
+    private final ArrayDeque<byte[]> proposals = new ArrayDeque<>();
+
+    Term(SimulatedReplica leader) {
+      this.leader = leader;
+    }
+
+    @Override
+    public void propose(byte[] entry) {
+      proposals.add(entry);
+      confirmLeadership(
+          () -> {
+            committedEntries.add(proposals.remove());
+            leader.applyEntries(committedEntries.size());
+          });
+    }
+
+    @Override
+    public void confirmLeadership(Runnable callback) {
+      awaitQuorum(network.drawLatencyNanos() + network.drawLatencyNanos(), callback);
+    }
+
+    @Override
+    public long getMajorityTimeMillis() {
+      return replicas.values().stream()
+          .mapToLong(replica -> replica.process.getTimeMillis())
+          .sorted()
+          .toArray()[(replicas.size() - 1) / 2];
+    }
+
+    @Override
+    public void transferLeadership() {
+      if (equals(current)) {
+        deposeLeader(Scheduler.MILLISECOND);
+      }
+    }
+
+    @Override
+    public void forceCheckpoint(Consumer<StorageView> callback) {
+      leader.startCheckpoint(callback);
+    }
+
+    private void awaitQuorum(long delayNanos, Runnable callback) {
+      scheduler.schedule(
+          delayNanos,
+          () -> {
+            if (!equals(current)) {
+              return;
+            }
+            if (hasQuorum(leader)) {
+              callback.run();
+            } else {
+              awaitQuorum(CHECK_INTERVAL_NANOS, callback);
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package dev.leasehold.testkit.simulation;
+
+import dev.leasehold.transport.Connection;
+import dev.leasehold.transport.EventLoop;
+import dev.leasehold.transport.Network;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Connections that behave like TCP with heartbeats. A partition holds frames back and delivers them
+ * when it heals, also if their sender has closed meanwhile. Each end times out by itself.
+ */
+final class SimulatedNetwork implements Network {
+  private static final long HEARTBEAT_INTERVAL_NANOS = Scheduler.SECOND;
+  private static final int MAX_MISSED_HEARTBEATS = 4;
+
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final long maxLatencyNanos;
+  private final Map<String, Server> servers = new HashMap<>();
+  private final List<Endpoint> endpoints = new ArrayList<>();
+  private final List<Direction> blockedDirections = new ArrayList<>();
+  private long traceHash;
+
+  record Direction(String from, String to) {}
+
+  private record Server(SimulatedProcess process, Supplier<Connection.Listener> listenerFactory) {}
+
+  SimulatedNetwork(Scheduler scheduler, RandomGenerator random, long maxLatencyNanos) {
+    this.scheduler = scheduler;
+    this.random = random;
+    this.maxLatencyNanos = maxLatencyNanos;
+    scheduler.scheduleWhile(
+        HEARTBEAT_INTERVAL_NANOS,
+        () -> {
+          endpoints.removeIf(endpoint -> endpoint.isClosed);
+          endpoints.forEach(Endpoint::checkHeartbeat);
+          return true;
+        });
+  }
+
+  /** Returns a hash of the time and content of every frame sent so far. */
+  long getTraceHash() {
+    return traceHash;
+  }
+
+  /** Returns a one-way latency; about one in a thousand is far above the usual maximum. */
+  long drawLatencyNanos() {
+    return random.nextLong(50_000, maxLatencyNanos * (random.nextInt(1000) == 0 ? 30 : 1));
+  }
+
+  boolean isBlocked(String from, String to) {
+    return !blockedDirections.isEmpty() && blockedDirections.contains(new Direction(from, to));
+  }
+
+  void block(List<Direction> directions) {
+    blockedDirections.addAll(directions);
+  }
+
+  void unblock(List<Direction> directions) {
+    directions.forEach(blockedDirections::remove);
+    for (Endpoint endpoint : endpoints) {
+      if (endpoint.isStalled) {
+        scheduler.schedule(
+            random.nextLong(500 * Scheduler.MILLISECOND),
+            () -> {
+              endpoint.isStalled = false;
+              endpoint.receiveArrivals();
+            });
+      }
+    }
+  }
+
+  void closeRandomConnection() {
+    if (!endpoints.isEmpty()) {
+      endpoints.get(random.nextInt(endpoints.size())).close();
+    }
+  }
+
+  /** Closes the connections of a killed process, as its operating system would. */
+  void closeConnections(SimulatedProcess process) {
+    endpoints.stream()
+        .filter(endpoint -> endpoint.process.equals(process))
+        .forEach(Endpoint::close);
+  }
+
+  @Override
+  public AutoCloseable listen(
+      String address, EventLoop loop, Supplier<Connection.Listener> listenerFactory) {
+    servers.put(address, new Server((SimulatedProcess) loop, listenerFactory));
+    return () -> servers.remove(address);
+  }
+
+  @Override
+  public void connect(String address, EventLoop loop, Connection.Listener listener) {
+    SimulatedProcess process = (SimulatedProcess) loop;
+    process.schedule(
+        2 * drawLatencyNanos(),
+        () -> {
+          Server server = servers.get(address);
+          if (server == null || server.process().isKilled()) {
+            listener.onClosed();
+          } else if (isBlocked(process.name, address) || isBlocked(address, process.name)) {
+            process.schedule(Scheduler.SECOND, listener::onClosed);
+          } else {
+            Endpoint client = new Endpoint(process, listener);
+            Endpoint accepted = new Endpoint(server.process(), server.listenerFactory().get());
+            client.peer = accepted;
+            accepted.peer = client;
+            endpoints.add(client);
+            endpoints.add(accepted);
+            server.process().runTask(() -> accepted.listener.onOpened(accepted));
+            listener.onOpened(client);
+          }
+        });
+  }
+
+  private record Arrival(long dueNanos, Runnable action) {}
+
+  private final class Endpoint implements Connection {
+    private final SimulatedProcess process;
+    private final Listener listener;
+    private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
+    private Endpoint peer = this;
+    private int missedHeartbeats;
+    private boolean isStalled;
+    private boolean isClosed;
+
+    Endpoint(SimulatedProcess process, Listener listener) {
+      this.process = process;
+      this.listener = listener;
+    }
+
+    @Override
+    public void send(byte[] frame) {
+      if (!isClosed) {
+        traceHash = (traceHash * 31 + scheduler.getNanoTime()) * 31 + Arrays.hashCode(frame);
+        peer.addArrival(
+            () -> {
+              if (!peer.isClosed) {
+                peer.listener.onFrame(frame);
+              }
+            });
+      }
+    }
+
+    @Override
+    public void close() {
+      if (isClosed) {
+        return;
+      }
+      isClosed = true;
+      process.execute(listener::onClosed);
+      if (random.nextBoolean()) {
+        peer.arrivals.clear();
+      }
+      peer.addArrival(peer::close);
+    }
+
+    private void addArrival(Runnable action) {
+      long latencyNanos = drawLatencyNanos();
+      arrivals.add(new Arrival(scheduler.getNanoTime() + latencyNanos, action));
+      scheduler.schedule(latencyNanos, this::receiveArrivals);
+    }
+
+    private void receiveArrivals() {
+      isStalled |= isBlocked(peer.process.name, process.name);
+      while (!isStalled
+          && !arrivals.isEmpty()
+          && arrivals.getFirst().dueNanos() <= scheduler.getNanoTime()) {
+        process.runTask(arrivals.remove().action());
+      }
+    }
+
+    private void checkHeartbeat() {
+      if (!process.isRunning()) {
+        return;
+      }
+      missedHeartbeats =
+          peer.process.isRunning() && !isBlocked(peer.process.name, process.name)
+              ? 0
+              : missedHeartbeats + 1;
+      if (missedHeartbeats > MAX_MISSED_HEARTBEATS) {
+        close();
+      }
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package dev.leasehold.testkit.simulation;
+
+import dev.leasehold.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * One incarnation of a node. It is the event loop of everything in it, and can be paused or killed.
+ */
+final class SimulatedProcess implements EventLoop {
+  /** The wall-clock time at the start of every simulation. */
+  static final long START_TIME_MILLIS = 1_800_000_000_000L;
+
+  private static final long TASK_DELAY_NANOS = 20_000;
+
+  final String name;
+  private final Scheduler scheduler;
+  private final long nanoTimeOrigin;
+  private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
+  private long clockOffsetMillis;
+  private boolean isPaused;
+  private boolean isKilled;
+
+  SimulatedProcess(String name, Scheduler scheduler, long nanoTimeOrigin) {
+    this.name = name;
+    this.scheduler = scheduler;
+    this.nanoTimeOrigin = nanoTimeOrigin;
+  }
+
+  boolean isKilled() {
+    return isKilled;
+  }
+
+  boolean isRunning() {
+    return !isKilled && !isPaused;
+  }
+
+  void kill() {
+    isKilled = true;
+    deferredTasks.clear();
+  }
+
+  void pause() {
+    isPaused = true;
+  }
+
+  void setClockOffsetMillis(long offsetMillis) {
+    clockOffsetMillis = offsetMillis;
+  }
+
+  void resume() {
+    isPaused = false;
+    while (!deferredTasks.isEmpty()) {
+      deferredTasks.remove().run();
+    }
+  }
+
+  /** Runs {@code task} now, or when the process resumes. */
+  void runTask(Runnable task) {
+    if (isRunning()) {
+      task.run();
+    } else if (!isKilled) {
+      deferredTasks.add(task);
+    }
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    scheduler.schedule(TASK_DELAY_NANOS, () -> runTask(task));
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    AtomicBoolean isCancelled = new AtomicBoolean();
+    scheduler.schedule(
+        Math.max(delayNanos, TASK_DELAY_NANOS),
+        () ->
+            runTask(
+                () -> {
+                  if (!isCancelled.get()) {
+                    task.run();
+                  }
+                }));
+    return () -> isCancelled.set(true);
+  }
+
+  @Override
+  public long getNanoTime() {
+    return nanoTimeOrigin + scheduler.getNanoTime();
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return START_TIME_MILLIS + clockOffsetMillis + scheduler.getNanoTime() / Scheduler.MILLISECOND;
+  }
+}

@@ -1,0 +1,71 @@
+package dev.leasehold.testkit.simulation;
+
+import dev.leasehold.store.group.Checkpoint;
+import dev.leasehold.store.group.GroupHost;
+import dev.leasehold.store.group.StorageView;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * One replica of a group: it applies committed entries, and writes checkpoints to a disk that
+ * outlives its process.
+ */
+final class SimulatedReplica {
+  private final List<byte[]> committedEntries;
+  private final RandomGenerator random;
+  private final int meanCheckpointEntries;
+  private final ArrayDeque<Runnable> pendingWrites = new ArrayDeque<>();
+  final SimulatedProcess process;
+  final GroupHost host;
+  private DiskImage written;
+  private DiskImage flushed;
+  private int appliedCount;
+
+  record DiskImage(MemoryStorage storage, int appliedCount) {
+    static final DiskImage EMPTY = new DiskImage(new MemoryStorage(), 0);
+  }
+
+  SimulatedReplica(
+      GroupHost host, DiskImage disk, List<byte[]> committedEntries, RandomGenerator random) {
+    this.host = host;
+    this.process = (SimulatedProcess) host.getLoop();
+    this.committedEntries = committedEntries;
+    this.random = random;
+    meanCheckpointEntries = 1 << random.nextInt(6, 11);
+    written = disk;
+    flushed = disk;
+    appliedCount = disk.appliedCount();
+    host.restoreState(disk.storage().openView());
+  }
+
+  DiskImage getFlushedImage() {
+    return flushed;
+  }
+
+  void applyEntries(int entryCount) {
+    while (appliedCount < entryCount) {
+      host.apply(committedEntries.get(appliedCount++));
+      if (random.nextInt(meanCheckpointEntries) == 0) {
+        startCheckpoint(StorageView::close);
+      }
+    }
+  }
+
+  void startCheckpoint(Consumer<StorageView> callback) {
+    Checkpoint checkpoint = host.captureCheckpoint();
+    int capturedCount = appliedCount;
+    pendingWrites.add(
+        () -> {
+          written = new DiskImage(written.storage().writeCheckpoint(checkpoint), capturedCount);
+          if (random.nextBoolean()) {
+            flushed = written;
+          }
+          checkpoint.complete(written.storage().openView());
+          callback.accept(written.storage().openView());
+        });
+    process.schedule(
+        random.nextLong(300 * Scheduler.MILLISECOND), () -> pendingWrites.remove().run());
+  }
+}
