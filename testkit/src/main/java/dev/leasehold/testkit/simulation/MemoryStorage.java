@@ -1,11 +1,11 @@
 package dev.leasehold.testkit.simulation;
 
-import java.util.NavigableMap;
 import dev.leasehold.store.group.Checkpoint;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.group.StorageWriter;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
