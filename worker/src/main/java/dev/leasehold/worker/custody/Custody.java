@@ -1,0 +1,431 @@
+package dev.leasehold.worker.custody;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.codec.ByteReader;
+import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.custody.MoveRecord;
+import dev.leasehold.worker.custody.CustodyChange.AddMoveRecord;
+import dev.leasehold.worker.custody.CustodyChange.PutItem;
+import dev.leasehold.worker.custody.CustodyChange.RemoveItem;
+import dev.leasehold.worker.custody.CustodyChange.SetBalance;
+import dev.leasehold.worker.custody.CustodyChange.SetHolder;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One object's inventory, balances and holder, with the delta and the undo log of the current turn
+ * record.
+ *
+ * <p>Which items and amounts are reserved is not stored here. The owner of the reservations derives
+ * it when it loads them.
+ */
+public final class Custody {
+  /** JavaScript's {@code Number.MAX_SAFE_INTEGER}. */
+  public static final long MAX_BALANCE = (1L << 53) - 1;
+
+  public static final int MAX_CURRENCY_LENGTH = 64;
+  public static final int MAX_ITEM_COUNT = 1_000_000;
+  public static final int MAX_MOVE_RECORD_COUNT = 20;
+
+  private static final int ESTIMATED_ENTRY_BYTES = 32;
+
+  /** Invariant: {@code reserved <= total} and {@code total + incoming <= MAX_BALANCE}. */
+  private static final class Balance {
+    long total;
+    long reserved;
+    long incoming;
+  }
+
+  private record UnwrittenChange(CustodyChange change, @Nullable CustodyChange inverse) {}
+
+  // Collections are null until they are needed, because most objects hold nothing.
+  private @Nullable Inventory inventory;
+  private @Nullable Set<String> reservedItems;
+  private @Nullable Map<String, Balance> balances;
+  private @Nullable List<UnwrittenChange> unwrittenChanges;
+  private @Nullable NavigableMap<Long, MoveRecord> moveRecords;
+  private @Nullable String holder;
+  private long moveCount;
+  private long lastSequence;
+  private long snapshotSequence;
+
+  /**
+   * Returns whether {@code currency} has 1 to {@link #MAX_CURRENCY_LENGTH} characters and survives
+   * encoding as UTF-8.
+   */
+  public static boolean isValidCurrency(String currency) {
+    return !currency.isEmpty()
+        && currency.length() <= MAX_CURRENCY_LENGTH
+        && currency.equals(new String(currency.getBytes(UTF_8), UTF_8));
+  }
+
+  public @Nullable String getHolder() {
+    return holder;
+  }
+
+  public long getMoveCount() {
+    return moveCount;
+  }
+
+  /** Returns this object's latest moves between holders, oldest first. */
+  public List<MoveRecord> getMoveRecords() {
+    return moveRecords == null ? List.of() : List.copyOf(moveRecords.values());
+  }
+
+  /** Sets the holder of an object that is being created or imported. */
+  public void setInitialHolder(String initialHolder) {
+    recordChange(new SetHolder(initialHolder, 0), new SetHolder(holder, moveCount));
+  }
+
+  /**
+   * Records a move of this object, which cannot be undone. Moves by different initiators may arrive
+   * out of order.
+   */
+  public void recordMove(MoveRecord move) {
+    recordChange(new AddMoveRecord(move), null);
+  }
+
+  /** Returns whether {@code item} is held and not reserved. */
+  public boolean hasItem(String item) {
+    return holdsItem(item) && !isReserved(item);
+  }
+
+  /** Returns whether {@code item} is held, reserved or not. */
+  public boolean holdsItem(String item) {
+    return findEntry(item) != null;
+  }
+
+  public boolean isReserved(String item) {
+    return reservedItems != null && reservedItems.contains(item);
+  }
+
+  /** Returns the number of items that are not reserved. */
+  public int getItemCount() {
+    return (inventory == null ? 0 : inventory.size())
+        - (reservedItems == null ? 0 : reservedItems.size());
+  }
+
+  /** Returns the move count with which {@code item}, which must be held, arrived here. */
+  public long getItemMoveCount(String item) {
+    return getEntry(item).moveCount();
+  }
+
+  /**
+   * Lists items that are not reserved, oldest first.
+   *
+   * @param after the last item of the previous page. If it is no longer held, the list starts at
+   *     the oldest item, so paging never skips an item.
+   */
+  public List<String> listItems(@Nullable String type, @Nullable String after, int limit) {
+    List<String> items = new ArrayList<>();
+    if (inventory != null) {
+      PutItem cursor = after == null ? null : inventory.getEntry(after);
+      for (PutItem entry :
+          inventory.getEntriesAfter(cursor == null ? 0 : cursor.sequence(), type)) {
+        if (items.size() >= limit) {
+          break;
+        }
+        if (!isReserved(entry.item())) {
+          items.add(entry.item());
+        }
+      }
+    }
+    return items;
+  }
+
+  /** Lists the reserved items, oldest first. */
+  public List<String> listReservedItems() {
+    if (reservedItems == null) {
+      return List.of();
+    }
+    List<String> items = new ArrayList<>(reservedItems);
+    items.sort(Comparator.comparingLong(item -> getEntry(item).sequence()));
+    return items;
+  }
+
+  public void addItem(String item, long itemMoveCount) {
+    PutItem previous = findEntry(item);
+    recordChange(
+        new PutItem(item, lastSequence + 1, itemMoveCount),
+        previous == null ? new RemoveItem(item) : previous);
+  }
+
+  public void removeItem(String item) {
+    recordChange(new RemoveItem(item), getEntry(item));
+  }
+
+  public void setReserved(String item, boolean isReserved) {
+    if (reservedItems == null) {
+      reservedItems = new HashSet<>(2);
+    }
+    if (isReserved) {
+      reservedItems.add(item);
+    } else if (reservedItems.remove(item) && reservedItems.isEmpty()) {
+      reservedItems = null;
+    }
+  }
+
+  /** Returns the amount that is not reserved. */
+  public long getBalance(String currency) {
+    Balance balance = findBalance(currency);
+    return balance == null ? 0 : balance.total - balance.reserved;
+  }
+
+  public long getReservedBalance(String currency) {
+    Balance balance = findBalance(currency);
+    return balance == null ? 0 : balance.reserved;
+  }
+
+  /** Returns the amount that this object has agreed to receive in unsettled exchanges. */
+  public long getIncomingBalance(String currency) {
+    Balance balance = findBalance(currency);
+    return balance == null ? 0 : balance.incoming;
+  }
+
+  /** Returns how much more this object can mint or agree to receive. */
+  public long getBalanceCapacity(String currency) {
+    Balance balance = findBalance(currency);
+    return balance == null ? MAX_BALANCE : MAX_BALANCE - balance.total - balance.incoming;
+  }
+
+  /** Returns the positive amounts that are not reserved, sorted by currency. */
+  public Map<String, Long> getBalances() {
+    return collectAmounts(balance -> balance.total - balance.reserved);
+  }
+
+  /** Returns the positive reserved amounts, sorted by currency. */
+  public Map<String, Long> getReservedBalances() {
+    return collectAmounts(balance -> balance.reserved);
+  }
+
+  /** Adds {@code amount}, or returns false if it exceeds {@link #getBalanceCapacity}. */
+  public boolean mint(String currency, long amount) {
+    checkAmount(amount);
+    if (amount > getBalanceCapacity(currency)) {
+      return false;
+    }
+    adjustBalance(currency, amount);
+    return true;
+  }
+
+  /** Removes {@code amount}, or returns false if it exceeds {@link #getBalance}. */
+  public boolean burn(String currency, long amount) {
+    checkAmount(amount);
+    if (amount > getBalance(currency)) {
+      return false;
+    }
+    adjustBalance(currency, -amount);
+    return true;
+  }
+
+  /** Adds {@code difference}, which the caller has checked against the balance and its capacity. */
+  public void adjustBalance(String currency, long difference) {
+    long available = getBalance(currency);
+    if (-difference > available || difference > getBalanceCapacity(currency)) {
+      throw new IllegalStateException(
+          "difference (%d) takes the balance of %s (%d) out of range"
+              .formatted(difference, currency, available));
+    }
+    if (difference != 0) {
+      long total = available + getReservedBalance(currency);
+      recordChange(new SetBalance(currency, total + difference), new SetBalance(currency, total));
+    }
+  }
+
+  public void adjustReservedBalance(
+      String currency, long reservedDifference, long incomingDifference) {
+    Balance balance = getOrAddBalance(currency);
+    balance.reserved += reservedDifference;
+    balance.incoming += incomingDifference;
+    removeIfZero(currency, balance);
+  }
+
+  /** Returns whether this object has no item and no balance, reserved ones included. */
+  public boolean holdsNothing() {
+    return (inventory == null || inventory.size() == 0)
+        && collectAmounts(balance -> balance.total).isEmpty();
+  }
+
+  /** Returns a position for {@link #rollBack}. It is valid until {@link #writeChanges}. */
+  public int getSavepoint() {
+    return unwrittenChanges == null ? 0 : unwrittenChanges.size();
+  }
+
+  /** Undoes the changes made since {@code savepoint}. */
+  public void rollBack(int savepoint) {
+    while (unwrittenChanges != null && unwrittenChanges.size() > savepoint) {
+      applyChange(
+          requireNonNull(unwrittenChanges.removeLast().inverse(), "The change has no inverse"));
+    }
+  }
+
+  public boolean hasChanges() {
+    return getSavepoint() > 0;
+  }
+
+  /** Writes the changes since the last call, and discards the undo log. */
+  public void writeChanges(ByteWriter output) {
+    output.writeInt(getSavepoint());
+    if (unwrittenChanges != null) {
+      for (UnwrittenChange unwritten : unwrittenChanges) {
+        CustodyChange.CODEC.write(output, unwritten.change());
+      }
+      unwrittenChanges = null;
+    }
+  }
+
+  /** Applies what one call of {@link #writeChanges} wrote. */
+  public void loadChanges(ByteReader input) {
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      applyChange(CustodyChange.CODEC.read(input));
+    }
+  }
+
+  /** Restates everything but the inventory in the unwritten changes. */
+  public void beginSnapshot() {
+    snapshotSequence = 0;
+    if (holder != null) {
+      appendChange(new SetHolder(holder, moveCount), null);
+    }
+    if (moveRecords != null) {
+      moveRecords.values().forEach(move -> appendChange(new AddMoveRecord(move), null));
+    }
+    if (balances != null) {
+      balances.forEach(
+          (currency, balance) -> appendChange(new SetBalance(currency, balance.total), null));
+    }
+  }
+
+  /**
+   * Restates about {@code maxBytes} more of the inventory, and returns whether the snapshot is
+   * complete.
+   */
+  public boolean continueSnapshot(int maxBytes) {
+    if (inventory == null) {
+      return true;
+    }
+    int remainingCount = Math.max(1, maxBytes / ESTIMATED_ENTRY_BYTES);
+    boolean fitsInOneChunk = inventory.size() <= remainingCount;
+    for (PutItem entry :
+        fitsInOneChunk
+            ? inventory.getEntries()
+            : inventory.getEntriesAfter(snapshotSequence, null)) {
+      if (remainingCount-- == 0) {
+        return false;
+      }
+      appendChange(entry, null);
+      snapshotSequence = Math.max(snapshotSequence, entry.sequence());
+    }
+    return true;
+  }
+
+  private void recordChange(CustodyChange change, @Nullable CustodyChange inverse) {
+    appendChange(change, inverse);
+    applyChange(change);
+  }
+
+  private void appendChange(CustodyChange change, @Nullable CustodyChange inverse) {
+    if (unwrittenChanges == null) {
+      unwrittenChanges = new ArrayList<>(4);
+    }
+    unwrittenChanges.add(new UnwrittenChange(change, inverse));
+  }
+
+  private void applyChange(CustodyChange change) {
+    switch (change) {
+      case PutItem entry -> {
+        if (inventory == null) {
+          inventory = new Inventory();
+        }
+        inventory.putEntry(entry);
+        lastSequence = Math.max(lastSequence, entry.sequence());
+      }
+      case RemoveItem(String item) -> {
+        // The item is absent if it left before the snapshot reached it.
+        if (inventory != null) {
+          inventory.removeEntry(item);
+        }
+      }
+      case SetBalance(String currency, long total) -> {
+        Balance balance = getOrAddBalance(currency);
+        balance.total = total;
+        removeIfZero(currency, balance);
+      }
+      case SetHolder update -> {
+        holder = update.holder();
+        moveCount = update.moveCount();
+      }
+      case AddMoveRecord(MoveRecord move) -> applyMove(move);
+    }
+  }
+
+  private void applyMove(MoveRecord move) {
+    if (move.moveCount() > moveCount) {
+      holder = move.to();
+      moveCount = move.moveCount();
+    }
+    if (moveRecords == null) {
+      moveRecords = new TreeMap<>();
+    }
+    moveRecords.put(move.moveCount(), move);
+    if (moveRecords.size() > MAX_MOVE_RECORD_COUNT) {
+      moveRecords.pollFirstEntry();
+    }
+  }
+
+  private @Nullable PutItem findEntry(String item) {
+    return inventory == null ? null : inventory.getEntry(item);
+  }
+
+  private PutItem getEntry(String item) {
+    PutItem entry = findEntry(item);
+    if (entry == null) {
+      throw new IllegalStateException("item (" + item + ") is not in the inventory");
+    }
+    return entry;
+  }
+
+  private @Nullable Balance findBalance(String currency) {
+    return balances == null ? null : balances.get(currency);
+  }
+
+  private Balance getOrAddBalance(String currency) {
+    if (balances == null) {
+      balances = new TreeMap<>();
+    }
+    return balances.computeIfAbsent(currency, _ -> new Balance());
+  }
+
+  private void removeIfZero(String currency, Balance balance) {
+    if (balances != null && balance.total == 0 && balance.reserved == 0 && balance.incoming == 0) {
+      balances.remove(currency);
+    }
+  }
+
+  private Map<String, Long> collectAmounts(ToLongFunction<Balance> getAmount) {
+    Map<String, Long> amounts = new LinkedHashMap<>();
+    if (balances != null) {
+      balances.forEach(
+          (currency, balance) -> amounts.put(currency, getAmount.applyAsLong(balance)));
+      amounts.values().removeIf(amount -> amount == 0);
+    }
+    return amounts;
+  }
+
+  private static void checkAmount(long amount) {
+    if (amount < 0) {
+      throw new IllegalArgumentException("amount (" + amount + ") must not be negative");
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package dev.leasehold.worker.custody;
+
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.codec.Tag;
+import dev.leasehold.protocol.custody.MoveRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored form of {@link Custody}. Every change states an absolute value, so a snapshot is a
+ * sequence of changes too, and its chunks may be interleaved with the changes of later turns.
+ */
+sealed interface CustodyChange {
+  Codec<CustodyChange> CODEC = Codec.of(CustodyChange.class);
+
+  /** Also the inventory's entry in memory. {@code sequence} orders the items by arrival. */
+  @Tag(0)
+  record PutItem(String item, long sequence, long moveCount) implements CustodyChange {}
+
+  @Tag(1)
+  record RemoveItem(String item) implements CustodyChange {}
+
+  /** {@code total} includes reserved amounts. */
+  @Tag(2)
+  record SetBalance(String currency, long total) implements CustodyChange {}
+
+  @Tag(3)
+  record SetHolder(@Nullable String holder, long moveCount) implements CustodyChange {}
+
+  @Tag(4)
+  record AddMoveRecord(MoveRecord move) implements CustodyChange {}
+}

@@ -1,0 +1,207 @@
+package dev.leasehold.worker.exchange;
+
+import dev.leasehold.protocol.codec.ByteReader;
+import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.worker.custody.Custody;
+import dev.leasehold.worker.exchange.ExchangeChange.AddHook;
+import dev.leasehold.worker.exchange.ExchangeChange.AddWaiter;
+import dev.leasehold.worker.exchange.ExchangeChange.RemoveFirstHook;
+import dev.leasehold.worker.exchange.ExchangeChange.RemoveFirstReadyWaiter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One object's custody and its part in exchanges, creations and destructions. It is deterministic,
+ * does no I/O and is confined to the activation's thread.
+ *
+ * <p>An exchange is a two-phase commit over exactly-once messages. Givers and receivers reserve in
+ * parallel, the initiator decides in one turn, and then givers, receivers and items settle. An
+ * item's position is locked at its holder, not at the item, so the item takes part only in the
+ * settlement. Pinning each receiver's ancestors in the same way keeps racing exchanges from closing
+ * a containment cycle.
+ *
+ * <p>In each turn record, the activation calls any of the methods that take a host, and ends with
+ * {@link #writeChanges} if {@link #hasChanges}. Around script code of its own it uses {@link
+ * Custody#getSavepoint} and {@link Custody#rollBack}.
+ */
+public final class ExchangeAgent {
+  private final String objectId;
+  private final Custody custody = new Custody();
+
+  /** Null between records while nothing is open. */
+  private @Nullable ExchangeState state;
+
+  /**
+   * The sequence number of the last exchange that this object began. Valid while {@link #state} is
+   * null.
+   */
+  private long lastSequence;
+
+  public ExchangeAgent(String objectId) {
+    this.objectId = objectId;
+  }
+
+  public Custody getCustody() {
+    return custody;
+  }
+
+  /** Begins {@code ctx.exchange}, after the script turn that called it has succeeded. */
+  public void startExchange(ExchangeHost host, OperationId operation) {
+    createInitiator(host).startExchange(operation, Exchange.Kind.PLAN);
+  }
+
+  /**
+   * Begins {@code ctx.create}. The opaque {@code initRequest} reaches {@link
+   * ExchangeHost#initObject} of {@code newObjectId}.
+   */
+  public void startCreate(
+      ExchangeHost host,
+      OperationId operation,
+      String newObjectId,
+      @Nullable String holder,
+      byte[] initRequest) {
+    createInitiator(host).startCreate(operation, newObjectId, holder, initRequest);
+  }
+
+  /** Begins {@code ctx.destroy}. */
+  public void startDestroy(ExchangeHost host, OperationId operation) {
+    createInitiator(host).startExchange(operation, Exchange.Kind.DESTROY);
+  }
+
+  /**
+   * Aborts the undecided exchanges of a handler that can no longer run. Their promises are not
+   * settled.
+   */
+  public void abortExchanges(ExchangeHost host, long handlerId) {
+    if (state != null) {
+      createInitiator(host).abortExchanges(handlerId);
+    }
+  }
+
+  /**
+   * Handles a message from {@link ExchangeHost#sendStep}, also if this object is absent, destroyed
+   * or quarantined.
+   */
+  public void receiveStep(ExchangeHost host, String sender, byte[] step) {
+    switch (Step.CODEC.decode(step)) {
+      case Step.Reserve request -> createParticipant(host).handleReserve(request);
+      case Step.Release release -> createParticipant(host).endReservations(release.id());
+      case Step.Settle settlement -> createParticipant(host).handleSettle(settlement);
+      case Step.Create request -> createParticipant(host).handleCreate(request);
+      case Step.Vote vote -> createInitiator(host).handleVote(sender, vote);
+      case Step.Settled acknowledgement -> createInitiator(host).handleSettled(acknowledgement);
+      case Step.CreateResult result -> createInitiator(host).handleCreateResult(result);
+    }
+  }
+
+  /**
+   * Returns whether {@link #runPendingTurn} has work. Check after loading and after each record,
+   * before the next input.
+   */
+  public boolean hasPendingTurn(ExchangeHost host) {
+    return state != null
+        && (state.peekReadyWaiter() != null || (state.peekHook() != null && host.canRunScript()));
+  }
+
+  /**
+   * Runs one {@code onGiven} or {@code onReceived} hook, or continues one request whose conflict
+   * has ended.
+   */
+  public void runPendingTurn(ExchangeHost host) {
+    ExchangeState current = getOrCreateState();
+    AddHook hook = current.peekHook();
+    if (hook != null && host.canRunScript()) {
+      current.recordChange(new RemoveFirstHook());
+      host.runHook(hook.hook(), hook.legJson());
+      return;
+    }
+    AddWaiter waiter = current.peekReadyWaiter();
+    if (waiter == null) {
+      return;
+    }
+    current.recordChange(new RemoveFirstReadyWaiter());
+    if (waiter.request().id().initiator().equals(objectId)) {
+      createInitiator(host).resumeExchange(waiter.request());
+    } else if (waiter.isQueued()) {
+      createParticipant(host).handleReserve(waiter.request());
+    } else {
+      createParticipant(host).sendRetry(waiter.request());
+    }
+  }
+
+  /** Returns whether an exchange, reservation or hook is open. */
+  public boolean hasOpenWork() {
+    return state != null && state.hasOpenWork();
+  }
+
+  public boolean hasChanges() {
+    return custody.hasChanges() || (state != null && state.hasChanges());
+  }
+
+  /**
+   * Writes the record's one custody section: its changes, and what the snapshot methods added to
+   * them.
+   */
+  public void writeChanges(ByteWriter output) {
+    custody.writeChanges(output);
+    if (state == null) {
+      output.writeInt(0);
+    } else {
+      state.writeChanges(output);
+      discardIdleState();
+    }
+  }
+
+  /**
+   * Applies one section from {@link #writeChanges}, which delimits itself. Pass all sections of the
+   * object log in order.
+   */
+  public void loadChanges(ByteReader input) {
+    custody.loadChanges(input);
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      getOrCreateState().applyChange(ExchangeChange.CODEC.read(input));
+    }
+    discardIdleState();
+  }
+
+  /**
+   * Begins a snapshot in this record. Call it after the record's turns and before {@link
+   * #writeChanges}.
+   */
+  public void beginSnapshot() {
+    custody.beginSnapshot();
+    if (state != null || lastSequence > 0) {
+      getOrCreateState().takeSnapshot();
+    }
+  }
+
+  /**
+   * Adds about {@code maxBytes} of the snapshot to this record, and returns whether it is complete.
+   * Call it before {@link #writeChanges}, from the record of {@link #beginSnapshot} on. Turns may
+   * run between the calls.
+   */
+  public boolean continueSnapshot(int maxBytes) {
+    return custody.continueSnapshot(maxBytes);
+  }
+
+  private void discardIdleState() {
+    if (state != null && !state.hasOpenWork()) {
+      lastSequence = state.getLastSequence();
+      state = null;
+    }
+  }
+
+  private ExchangeState getOrCreateState() {
+    if (state == null) {
+      state = new ExchangeState(objectId, custody, lastSequence);
+    }
+    return state;
+  }
+
+  private Initiator createInitiator(ExchangeHost host) {
+    return new Initiator(objectId, custody, getOrCreateState(), host);
+  }
+
+  private Participant createParticipant(ExchangeHost host) {
+    return new Participant(objectId, custody, getOrCreateState(), host);
+  }
+}

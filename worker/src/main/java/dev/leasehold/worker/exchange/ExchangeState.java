@@ -1,0 +1,270 @@
+package dev.leasehold.worker.exchange;
+
+import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.custody.Legs;
+import dev.leasehold.protocol.custody.Move;
+import dev.leasehold.protocol.custody.Requirement;
+import dev.leasehold.protocol.custody.Transfer;
+import dev.leasehold.worker.custody.Custody;
+import dev.leasehold.worker.exchange.ExchangeChange.AddHook;
+import dev.leasehold.worker.exchange.ExchangeChange.AddPin;
+import dev.leasehold.worker.exchange.ExchangeChange.AddReservation;
+import dev.leasehold.worker.exchange.ExchangeChange.AddVote;
+import dev.leasehold.worker.exchange.ExchangeChange.AddWaiter;
+import dev.leasehold.worker.exchange.ExchangeChange.BeginAttempt;
+import dev.leasehold.worker.exchange.ExchangeChange.EndExchange;
+import dev.leasehold.worker.exchange.ExchangeChange.EndReservations;
+import dev.leasehold.worker.exchange.ExchangeChange.RemoveFirstHook;
+import dev.leasehold.worker.exchange.ExchangeChange.RemoveFirstReadyWaiter;
+import dev.leasehold.worker.exchange.ExchangeChange.Reset;
+import dev.leasehold.worker.exchange.ExchangeChange.SetDecidedMoves;
+import dev.leasehold.worker.exchange.ExchangeChange.SetPhase;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One object's durable part of open exchanges, as their initiator and as a participant. Running and
+ * loading apply the same {@link ExchangeChange}s, so a reloaded object continues exactly where it
+ * was.
+ */
+final class ExchangeState {
+  private final String objectId;
+  private final Custody custody;
+  private final Map<Long, Exchange> exchanges = new LinkedHashMap<>(2);
+  private final Map<ExchangeId, List<Step.Reserve>> reservations = new LinkedHashMap<>(2);
+  private final Map<String, Integer> pinCounts = new HashMap<>(2);
+  private final List<AddWaiter> blockedWaiters = new ArrayList<>();
+
+  /** Oldest exchange first. */
+  private final List<AddWaiter> readyWaiters = new ArrayList<>();
+
+  private final Deque<AddHook> pendingHooks = new ArrayDeque<>(0);
+  private final List<ExchangeChange> unwrittenChanges = new ArrayList<>();
+  private long lastSequence;
+
+  ExchangeState(String objectId, Custody custody, long lastSequence) {
+    this.objectId = objectId;
+    this.custody = custody;
+    this.lastSequence = lastSequence;
+  }
+
+  long getLastSequence() {
+    return lastSequence;
+  }
+
+  @Nullable Exchange findExchange(long sequence) {
+    return exchanges.get(sequence);
+  }
+
+  Exchange getExchange(long sequence) {
+    Exchange exchange = exchanges.get(sequence);
+    if (exchange == null) {
+      throw new IllegalStateException(objectId + " has no open exchange with sequence " + sequence);
+    }
+    return exchange;
+  }
+
+  Collection<Exchange> getExchanges() {
+    return exchanges.values();
+  }
+
+  Set<ExchangeId> getReservingExchanges() {
+    return reservations.keySet();
+  }
+
+  /**
+   * Returns the oldest exchange, other than {@code requester}, with a reservation that matches
+   * {@code conflicts}.
+   */
+  @Nullable ExchangeId findOldestReservation(
+      ExchangeId requester, Predicate<Step.Reserve> conflicts) {
+    ExchangeId oldest = null;
+    for (List<Step.Reserve> requests : reservations.values()) {
+      for (Step.Reserve request : requests) {
+        if (!request.id().equals(requester)
+            && (oldest == null || request.id().isOlderThan(oldest))
+            && conflicts.test(request)) {
+          oldest = request.id();
+        }
+      }
+    }
+    return oldest;
+  }
+
+  /** Returns whether a shared reservation, from a pin or a requirement, keeps {@code item} here. */
+  boolean isPinned(String item) {
+    return pinCounts.containsKey(item);
+  }
+
+  List<AddWaiter> getBlockedWaiters() {
+    return blockedWaiters;
+  }
+
+  @Nullable AddWaiter peekReadyWaiter() {
+    return readyWaiters.isEmpty() ? null : readyWaiters.getFirst();
+  }
+
+  @Nullable AddHook peekHook() {
+    return pendingHooks.peekFirst();
+  }
+
+  boolean hasReservationsOrWaiters() {
+    return !reservations.isEmpty() || !blockedWaiters.isEmpty() || !readyWaiters.isEmpty();
+  }
+
+  boolean hasOpenWork() {
+    return !exchanges.isEmpty() || hasReservationsOrWaiters() || !pendingHooks.isEmpty();
+  }
+
+  /** Applies {@code change} and adds it to the current turn record. */
+  void recordChange(ExchangeChange change) {
+    unwrittenChanges.add(change);
+    applyChange(change);
+  }
+
+  boolean hasChanges() {
+    return !unwrittenChanges.isEmpty();
+  }
+
+  void writeChanges(ByteWriter output) {
+    output.writeInt(unwrittenChanges.size());
+    for (ExchangeChange change : unwrittenChanges) {
+      ExchangeChange.CODEC.write(output, change);
+    }
+    unwrittenChanges.clear();
+  }
+
+  /**
+   * Replaces the unwritten changes with a snapshot. Its size follows the open exchanges, so it
+   * needs no chunks.
+   */
+  void takeSnapshot() {
+    List<ExchangeChange> changes = unwrittenChanges;
+    changes.clear();
+    changes.add(new Reset(lastSequence));
+    for (Exchange exchange : exchanges.values()) {
+      long sequence = exchange.getSequence();
+      changes.add(
+          new BeginAttempt(
+              exchange.request, exchange.attempt, exchange.planChangeCount, exchange.legs));
+      exchange.votes.forEach((participant, vote) -> changes.add(new AddVote(participant, vote)));
+      exchange.pinnedHolders.forEach(
+          (item, holder) -> changes.add(new AddPin(sequence, item, holder)));
+      changes.add(new SetPhase(sequence, exchange.phase, exchange.pendingReplyCount));
+      changes.add(new SetDecidedMoves(sequence, exchange.decidedMoves));
+    }
+    reservations
+        .values()
+        .forEach(requests -> requests.forEach(request -> changes.add(new AddReservation(request))));
+    changes.addAll(blockedWaiters);
+    changes.addAll(readyWaiters);
+    changes.addAll(pendingHooks);
+  }
+
+  void applyChange(ExchangeChange change) {
+    switch (change) {
+      case Reset reset -> {
+        List.copyOf(reservations.keySet()).forEach(this::endReservations);
+        exchanges.clear();
+        blockedWaiters.clear();
+        readyWaiters.clear();
+        pendingHooks.clear();
+        lastSequence = reset.lastSequence();
+      }
+      case BeginAttempt(Exchange.Request request, int attempt, int planChangeCount, Legs legs) -> {
+        exchanges.put(
+            request.id().sequence(), new Exchange(request, attempt, planChangeCount, legs));
+        lastSequence = Math.max(lastSequence, request.id().sequence());
+      }
+      case AddVote(String participant, Step.Reserved vote) ->
+          getExchange(vote.sequence())
+              .votes
+              .merge(
+                  participant, vote, (first, next) -> next.moveCounts().isEmpty() ? first : next);
+      case AddPin(long sequence, String item, String holder) ->
+          getExchange(sequence).pinnedHolders.put(item, holder);
+      case SetPhase(long sequence, Exchange.Phase phase, int pendingReplyCount) -> {
+        Exchange exchange = getExchange(sequence);
+        exchange.phase = phase;
+        exchange.pendingReplyCount = pendingReplyCount;
+      }
+      case SetDecidedMoves(long sequence, List<DecidedMove> moves) ->
+          getExchange(sequence).decidedMoves = moves;
+      case EndExchange(long sequence) -> exchanges.remove(sequence);
+      case AddReservation(Step.Reserve request) -> {
+        reservations.computeIfAbsent(request.id(), _ -> new ArrayList<>(1)).add(request);
+        markReservation(request, 1);
+      }
+      case EndReservations(ExchangeId id) -> endReservations(id);
+      case AddWaiter waiter ->
+          (waiter.blocker() == null ? readyWaiters : blockedWaiters).add(waiter);
+      case RemoveFirstReadyWaiter _ -> readyWaiters.removeFirst();
+      case AddHook hook -> pendingHooks.addLast(hook);
+      case RemoveFirstHook _ -> pendingHooks.removeFirst();
+    }
+  }
+
+  private void endReservations(ExchangeId id) {
+    List<Step.Reserve> requests = reservations.remove(id);
+    if (requests != null) {
+      for (Step.Reserve request : requests) {
+        markReservation(request, -1);
+      }
+    }
+    if (blockedWaiters.isEmpty() && readyWaiters.isEmpty()) {
+      return;
+    }
+    for (AddWaiter waiter : blockedWaiters) {
+      if (id.equals(waiter.blocker())) {
+        readyWaiters.add(new AddWaiter(waiter.request(), waiter.isQueued(), null));
+      }
+    }
+    // A waiter that is not queued outlives its attempt, because its initiator depends on the Retry.
+    Predicate<AddWaiter> isWithdrawn =
+        waiter -> waiter.isQueued() && waiter.request().id().equals(id);
+    blockedWaiters.removeIf(isWithdrawn.or(waiter -> id.equals(waiter.blocker())));
+    readyWaiters.removeIf(isWithdrawn);
+    readyWaiters.sort(Comparator.comparing(waiter -> waiter.request().id()));
+  }
+
+  /**
+   * Updates the values derived from reservations. {@code sign} is 1 to add {@code request}, and -1
+   * to remove it.
+   */
+  private void markReservation(Step.Reserve request, int sign) {
+    for (Move move : request.legs().moves()) {
+      if (objectId.equals(move.from())) {
+        custody.setReserved(move.item(), sign > 0);
+      }
+    }
+    for (Transfer transfer : request.legs().transfers()) {
+      long amount = sign * transfer.amount();
+      custody.adjustReservedBalance(
+          transfer.currency(),
+          objectId.equals(transfer.from()) ? amount : 0,
+          objectId.equals(transfer.to()) ? amount : 0);
+    }
+    for (Requirement requirement : request.legs().requirements()) {
+      adjustPinCount(requirement.item(), sign);
+    }
+    for (String item : request.pinnedItems()) {
+      adjustPinCount(item, sign);
+    }
+  }
+
+  private void adjustPinCount(String item, int difference) {
+    if (pinCounts.merge(item, difference, Integer::sum) == 0) {
+      pinCounts.remove(item);
+    }
+  }
+}

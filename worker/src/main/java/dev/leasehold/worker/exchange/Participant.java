@@ -1,0 +1,238 @@
+package dev.leasehold.worker.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.custody.Move;
+import dev.leasehold.protocol.custody.MoveRecord;
+import dev.leasehold.protocol.custody.Transfer;
+import dev.leasehold.worker.custody.Custody;
+import dev.leasehold.worker.exchange.ExchangeChange.AddHook;
+import dev.leasehold.worker.exchange.ExchangeChange.AddReservation;
+import dev.leasehold.worker.exchange.ExchangeChange.AddWaiter;
+import dev.leasehold.worker.exchange.ExchangeChange.EndReservations;
+import dev.leasehold.worker.exchange.ReservationChecker.Available;
+import dev.leasehold.worker.exchange.ReservationChecker.Blocked;
+import dev.leasehold.worker.exchange.ReservationChecker.Impossible;
+import dev.leasehold.worker.exchange.ReservationChecker.OutdatedHolder;
+import dev.leasehold.worker.exchange.ReservationChecker.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An object's role as giver, receiver, holder or item, for the length of one turn. */
+final class Participant {
+  private static final Failure QUARANTINED =
+      new Failure(ErrorCode.SCRIPT_ERROR, null, "the object is quarantined", null);
+
+  private final String objectId;
+  private final Custody custody;
+  private final ExchangeState state;
+  private final ExchangeHost host;
+
+  Participant(String objectId, Custody custody, ExchangeState state, ExchangeHost host) {
+    this.objectId = objectId;
+    this.custody = custody;
+    this.state = state;
+    this.host = host;
+  }
+
+  /** Votes on {@code request}, or queues it behind a younger exchange. */
+  void handleReserve(Step.Reserve request) {
+    long sequence = request.id().sequence();
+    switch (evaluateRequest(request)) {
+      case Available _ -> {
+        state.recordChange(new AddReservation(request));
+        sendReply(request.id(), createVote(request));
+      }
+      case Impossible(Failure failure) ->
+          sendReply(request.id(), new Step.Refused(sequence, request.attempt(), failure));
+      case OutdatedHolder _ -> sendRetry(request);
+      case Blocked(ExchangeId blocker) -> {
+        if (!addWaiter(request, blocker)) {
+          sendReply(request.id(), new Step.Conflict(sequence, request.attempt()));
+        }
+      }
+    }
+  }
+
+  void sendRetry(Step.Reserve request) {
+    sendReply(request.id(), new Step.Retry(request.id().sequence(), request.attempt()));
+  }
+
+  void handleSettle(Step.Settle settlement) {
+    endReservations(settlement.id());
+    // Only an item can have been destroyed: its new holder may learn of a move before the item
+    // does.
+    if (host.objectExists()) {
+      applyLegs(settlement);
+      recordSettlement(settlement);
+    }
+    sendReply(settlement.id(), new Step.Settled(settlement.id().sequence()));
+  }
+
+  void handleCreate(Step.Create request) {
+    Failure failure =
+        host.objectExists() || host.isDestroyed()
+            ? Refusals.alreadyExists(objectId)
+            : createObject(request);
+    sendReply(request.id(), new Step.CreateResult(request.id().sequence(), failure));
+  }
+
+  /** Checks {@code request} against custody and open reservations. Runs no script. */
+  Verdict checkRequest(Step.Reserve request) {
+    return new ReservationChecker(objectId, custody, state, request)
+        .checkRequest(host.objectExists());
+  }
+
+  /** Like {@link #checkRequest}, and then asks {@code canGive} and {@code canReceive}. */
+  Verdict evaluateRequest(Step.Reserve request) {
+    Verdict verdict = checkRequest(request);
+    if (!(verdict instanceof Available)) {
+      return verdict;
+    }
+    Failure failure = askHook(Hook.CAN_GIVE, request);
+    if (failure == null) {
+      failure = askHook(Hook.CAN_RECEIVE, request);
+    }
+    return failure == null ? verdict : new Impossible(failure);
+  }
+
+  /**
+   * Applies wait-die: returns true if {@code request} waits, and false if its attempt must release
+   * everything. An exchange that holds reservations waits only for younger ones, so no cycle of
+   * waiting exchanges can form.
+   */
+  boolean addWaiter(Step.Reserve request, ExchangeId blocker) {
+    boolean isQueued = request.id().isOlderThan(blocker);
+    Step.Reserve saved =
+        isQueued
+            ? request
+            : new Step.Reserve(request.id(), request.attempt(), Plans.NO_LEGS, List.of());
+    state.recordChange(new AddWaiter(saved, isQueued, blocker));
+    return isQueued;
+  }
+
+  void endReservations(ExchangeId id) {
+    if (state.hasReservationsOrWaiters()) {
+      state.recordChange(new EndReservations(id));
+    }
+  }
+
+  /**
+   * Changes the inventory and balances. {@link Custody#rollBack} can undo this part of a
+   * settlement.
+   */
+  void applyLegs(Step.Settle settlement) {
+    for (DecidedMove decided : settlement.moves()) {
+      Move move = decided.move();
+      if (objectId.equals(move.from())) {
+        custody.removeItem(move.item());
+      } else if (objectId.equals(move.to())) {
+        custody.addItem(move.item(), decided.moveCount());
+      }
+    }
+    for (Transfer transfer : settlement.transfers()) {
+      if (objectId.equals(transfer.from())) {
+        custody.adjustBalance(transfer.currency(), -transfer.amount());
+      }
+      if (objectId.equals(transfer.to())) {
+        custody.adjustBalance(transfer.currency(), transfer.amount());
+      }
+    }
+  }
+
+  /**
+   * Records this object's own move and queues its hooks. This part of a settlement cannot be
+   * undone.
+   */
+  void recordSettlement(Step.Settle settlement) {
+    ExchangeId id = settlement.id();
+    for (DecidedMove decided : settlement.moves()) {
+      Move move = decided.move();
+      if (objectId.equals(move.item())) {
+        custody.recordMove(
+            new MoveRecord(
+                decided.moveCount(),
+                move.from(),
+                requireNonNull(move.to()),
+                id.toString(),
+                settlement.timeMillis()));
+        continue;
+      }
+      Hook hook = objectId.equals(move.from()) ? Hook.ON_GIVEN : Hook.ON_RECEIVED;
+      if (host.hasHook(hook)) {
+        state.recordChange(new AddHook(hook, ExchangeJson.formatLeg(id, decided)));
+      }
+    }
+    for (Transfer transfer : settlement.transfers()) {
+      if (objectId.equals(transfer.from()) && host.hasHook(Hook.ON_GIVEN)) {
+        state.recordChange(new AddHook(Hook.ON_GIVEN, ExchangeJson.formatLeg(id, transfer)));
+      }
+      if (objectId.equals(transfer.to()) && host.hasHook(Hook.ON_RECEIVED)) {
+        state.recordChange(new AddHook(Hook.ON_RECEIVED, ExchangeJson.formatLeg(id, transfer)));
+      }
+    }
+  }
+
+  private @Nullable Failure createObject(Step.Create request) {
+    int savepoint = custody.getSavepoint();
+    String holder = request.holder();
+    if (holder != null) {
+      custody.setInitialHolder(holder);
+    }
+    Failure failure = host.initObject(request.id().initiator(), request.initRequest());
+    if (failure != null) {
+      custody.rollBack(savepoint);
+    } else if (holder != null) {
+      custody.recordMove(
+          new MoveRecord(0, null, holder, request.id().toString(), host.getWallTimeMillis()));
+    }
+    return failure;
+  }
+
+  private Step.Reserved createVote(Step.Reserve request) {
+    List<Long> moveCounts = new ArrayList<>();
+    for (Move move : request.legs().moves()) {
+      if (objectId.equals(move.from())) {
+        moveCounts.add(custody.getItemMoveCount(move.item()));
+      }
+    }
+    boolean reportsHolder =
+        !request.pinnedItems().isEmpty() || Plans.receivesExistingItem(request.legs(), objectId);
+    return new Step.Reserved(
+        request.id().sequence(),
+        request.attempt(),
+        moveCounts,
+        reportsHolder ? custody.getHolder() : null,
+        !host.hasHook(Hook.CAN_RECEIVE));
+  }
+
+  private @Nullable Failure askHook(Hook hook, Step.Reserve request) {
+    if (!host.hasHook(hook)) {
+      return null;
+    }
+    List<String> legJsons = new ArrayList<>();
+    for (Move move : request.legs().moves()) {
+      if (objectId.equals(hook == Hook.CAN_GIVE ? move.from() : move.to())) {
+        legJsons.add(ExchangeJson.formatLeg(request.id(), move));
+      }
+    }
+    for (Transfer transfer : request.legs().transfers()) {
+      if (objectId.equals(hook == Hook.CAN_GIVE ? transfer.from() : transfer.to())) {
+        legJsons.add(ExchangeJson.formatLeg(request.id(), transfer));
+      }
+    }
+    for (String legJson : legJsons) {
+      Failure failure = host.canRunScript() ? host.runHook(hook, legJson) : QUARANTINED;
+      if (failure != null) {
+        return Refusals.rejectedByHook(objectId, hook, legJson, failure);
+      }
+    }
+    return null;
+  }
+
+  private void sendReply(ExchangeId id, Step reply) {
+    host.sendStep(id.initiator(), Step.CODEC.encode(reply));
+  }
+}

@@ -1,0 +1,87 @@
+package dev.leasehold.worker.exchange;
+
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.codec.Tag;
+import dev.leasehold.protocol.custody.Legs;
+import dev.leasehold.protocol.custody.Transfer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages of the exchange protocol. Steps from one object to another arrive once and in order,
+ * so a participant sees the {@link Release} of one attempt before the {@link Reserve} of the next.
+ * Only the initiator can receive a stale step.
+ */
+sealed interface Step {
+  Codec<Step> CODEC = Codec.of(Step.class);
+
+  /** A participant's answer to a {@link Reserve}. */
+  sealed interface Vote extends Step {
+    long sequence();
+
+    int attempt();
+  }
+
+  /**
+   * Asks for all of a participant's share, or none of it.
+   *
+   * @param legs the legs in which the participant gives, receives or must hold something
+   * @param pinnedItems receivers and their ancestors that named the participant as their holder;
+   *     they must stay there
+   */
+  @Tag(0)
+  record Reserve(ExchangeId id, int attempt, Legs legs, List<String> pinnedItems) implements Step {}
+
+  /**
+   * The share is reserved.
+   *
+   * @param moveCounts the current move count of each item that the participant gives, in the order
+   *     of the legs
+   * @param holder the participant's own holder, if it has one and receives or pins an item
+   * @param acceptsAnyItem the participant has no {@code canReceive} hook
+   */
+  @Tag(1)
+  record Reserved(
+      long sequence,
+      int attempt,
+      List<Long> moveCounts,
+      @Nullable String holder,
+      boolean acceptsAnyItem)
+      implements Vote {}
+
+  @Tag(2)
+  record Refused(long sequence, int attempt, Failure failure) implements Vote {}
+
+  /** An older exchange has a conflicting reservation. {@link Retry} follows when that has ended. */
+  @Tag(3)
+  record Conflict(long sequence, int attempt) implements Vote {}
+
+  /**
+   * Start another attempt. Without a preceding {@link Conflict}, it means that an item named an
+   * outdated holder.
+   */
+  @Tag(4)
+  record Retry(long sequence, int attempt) implements Vote {}
+
+  /** Ends the exchange's reservations without a change. It has no answer. */
+  @Tag(5)
+  record Release(ExchangeId id) implements Step {}
+
+  /**
+   * Ends the exchange's reservations and applies the legs that name the participant as giver,
+   * receiver or item.
+   */
+  @Tag(6)
+  record Settle(ExchangeId id, long timeMillis, List<DecidedMove> moves, List<Transfer> transfers)
+      implements Step {}
+
+  @Tag(7)
+  record Settled(long sequence) implements Step {}
+
+  /** Creates the target, whose turn thereby decides the exchange. */
+  @Tag(8)
+  record Create(ExchangeId id, @Nullable String holder, byte[] initRequest) implements Step {}
+
+  @Tag(9)
+  record CreateResult(long sequence, @Nullable Failure failure) implements Step {}
+}
