@@ -1,0 +1,31 @@
+package dev.leasehold.script;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An object's inventory, holder and balances, as {@code ctx} shows them. */
+public interface CustodyView {
+  @Nullable String getHolder();
+
+  boolean hasItem(String item);
+
+  int getItemCount();
+
+  /**
+   * Lists unreserved items, oldest first. An {@link IllegalArgumentException} is passed to the
+   * script.
+   */
+  List<String> listItems(@Nullable String type, @Nullable String after, int limit);
+
+  List<String> listReservedItems();
+
+  long getBalance(String currency);
+
+  long getReservedBalance(String currency);
+
+  /** Returns the largest amount that may be minted. */
+  long getBalanceCapacity(String currency);
+
+  /** Applies a mint or burn, already checked, of a step that has succeeded. */
+  void adjustBalance(String currency, long difference);
+}

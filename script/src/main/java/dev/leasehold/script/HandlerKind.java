@@ -1,0 +1,21 @@
+package dev.leasehold.script;
+
+/** The entry points of an object type. Journals store the ordinal, so new kinds go last. */
+public enum HandlerKind {
+  /**
+   * Sets the state to the result of {@code init}, or to {@code {}}, and the state version. Never
+   * suspends.
+   */
+  INIT,
+  /** Runs all migrations above the object's state version, as one step. Never suspends. */
+  MIGRATION,
+  /** A method, whether a call, a send or a timer started it. */
+  METHOD,
+  QUERY,
+  TICK,
+  /**
+   * An exchange hook, whose argument is the leg. {@code canGive} and {@code canReceive} are
+   * read-only. Never suspends.
+   */
+  HOOK
+}

@@ -1,0 +1,12 @@
+package dev.leasehold.script;
+
+import dev.leasehold.protocol.release.Release;
+
+/** The compiled scripts of one release, in one JavaScript context. */
+public interface LoadedRelease extends AutoCloseable {
+  Release getRelease();
+
+  /** Frees the context. No handler that began on this release may be resumed afterwards. */
+  @Override
+  void close();
+}

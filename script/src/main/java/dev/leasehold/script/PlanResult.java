@@ -1,0 +1,7 @@
+package dev.leasehold.script;
+
+import dev.leasehold.protocol.custody.Legs;
+import org.jspecify.annotations.Nullable;
+
+/** The outcome of an exchange's plan function. Exactly one component is not null. */
+public record PlanResult(@Nullable Legs legs, @Nullable ScriptFailure failure) {}

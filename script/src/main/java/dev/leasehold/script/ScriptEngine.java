@@ -1,0 +1,45 @@
+package dev.leasehold.script;
+
+import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.release.ReleaseManifest;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Loads releases for one executor. An engine and its releases are used by one thread at a time. */
+@SuppressWarnings("DoNotCallSuggester")
+public interface ScriptEngine extends AutoCloseable {
+  /**
+   * Creates an engine with CPU and allocation limits.
+   *
+   * @param onUninterruptibleStep receives the object ID, on the watchdog thread, when a step has
+   *     passed a limit and does not stop. The executor thread is lost until that step returns,
+   *     which may be never.
+   */
+  static ScriptEngine create(ScriptLimits limits, Consumer<String> onUninterruptibleStep) {
+    throw new UnsupportedOperationException("The engine is not implemented yet");
+  }
+
+  /** Creates an engine that starts no thread and reads no clock. Simulated workers may share it. */
+  static ScriptEngine createDeterministic() {
+    throw new UnsupportedOperationException("The engine is not implemented yet");
+  }
+
+  /**
+   * Compiles and evaluates {@code sources} in a temporary context. Callable from any thread.
+   *
+   * @throws InvalidReleaseException with the file, line and source line of each error
+   */
+  static ReleaseManifest validate(Map<String, String> sources) {
+    throw new UnsupportedOperationException("The engine is not implemented yet");
+  }
+
+  /**
+   * Creates a context for {@code release}. This takes tens of milliseconds, or seconds in a cold
+   * JVM, and is the one method that a background thread may call while the executor runs steps.
+   */
+  LoadedRelease loadRelease(Release release);
+
+  /** Closes the engine and all its releases. */
+  @Override
+  void close();
+}

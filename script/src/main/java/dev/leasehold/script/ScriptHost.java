@@ -1,0 +1,85 @@
+package dev.leasehold.script;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The worker's side of {@code ctx}, for one object.
+ *
+ * <p>Getters are called during a step. Effects are called only after the step has succeeded, in the
+ * script's order and before the {@link ScriptInstance} method returns, so the host needs no undo.
+ * The host must not start another step from inside these methods. Replay calls nothing but {@link
+ * #getRelease}.
+ *
+ * <p>Object IDs are syntactically valid. Byte arrays are UTF-8 JSON within the size limit, and must
+ * not be modified. An operation is named by {@code (handlerId, operationIndex)}, which is unique
+ * for the life of the object, and is completed with {@link ScriptInstance#resolve} or {@link
+ * ScriptInstance#reject}.
+ */
+public interface ScriptHost {
+  /** Returns the release of one of {@link ScriptInstance#listHandlers}, which must be loaded. */
+  LoadedRelease getRelease(int number);
+
+  long getWallTimeMillis();
+
+  /** Returns 64 random bits. They seed {@code Math.random} for one handler. */
+  long nextRandomSeed();
+
+  /** Returns the number of the running or latest tick. */
+  long getTickNumber();
+
+  long getElapsedMillis();
+
+  CustodyView getCustody();
+
+  /**
+   * Returns what the worker must remember of the handler that is starting, such as its reply
+   * address and call depth. Called once, and only if the first step suspends. The bytes are saved
+   * with the handler.
+   */
+  byte[] createAttachment();
+
+  /**
+   * Starts a call. If {@code queryOnly}, the caller is a query, and the call must fail if {@code
+   * method} is not one.
+   */
+  void call(
+      long handlerId,
+      int operationIndex,
+      String target,
+      String method,
+      byte[] arguments,
+      boolean queryOnly);
+
+  void create(
+      long handlerId,
+      int operationIndex,
+      String objectId,
+      byte[] arguments,
+      @Nullable String holder);
+
+  void destroy(long handlerId, int operationIndex);
+
+  /** Starts an exchange, whose legs {@link ScriptInstance#runPlan} gives. */
+  void exchange(long handlerId, int operationIndex);
+
+  void send(List<String> targets, String method, byte[] arguments);
+
+  void emit(String name, byte[] data);
+
+  /** Sets or replaces a timer. {@code method} is a method of the object's type. */
+  void setTimer(String name, long delayMillis, String method, byte[] arguments);
+
+  void cancelTimer(String name);
+
+  /** Starts or stops ticks. Only a type with a {@code tick} function starts them. */
+  void setTicking(boolean ticking);
+
+  /**
+   * Reports console output at once, also from a step that is undone later.
+   *
+   * @param level {@code debug}, {@code info}, {@code warn} or {@code error}; or {@code
+   *     script_error} for an error that is not the handler's reply
+   */
+  void log(String level, String message);
+}

@@ -1,0 +1,129 @@
+package dev.leasehold.script;
+
+import dev.leasehold.protocol.codec.ByteWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state and suspended handlers of one object. Not thread-safe.
+ *
+ * <p>A <b>step</b> is one atomic run of script code: it succeeds, or leaves no state change and no
+ * effect. A turn record may hold several steps.
+ *
+ * <p>The instance is saved as <b>sections</b> of the object log: the outputs of {@link #writeDelta}
+ * and {@link #writeSnapshotChunk}, which the worker frames and need not tell apart. Every section
+ * must be logged, in order. A failed or read-only step can have a delta too, if its handler is or
+ * was suspended.
+ */
+@SuppressWarnings("DoNotCallSuggester")
+public interface ScriptInstance {
+  /**
+   * Creates an instance without state. Its first delta is a complete log; no snapshot is needed.
+   */
+  static ScriptInstance createEmpty(String objectId) {
+    throw new UnsupportedOperationException("The engine is not implemented yet");
+  }
+
+  /**
+   * Loads all sections of the object log, in order. Needs no engine; the state is decoded on first
+   * use.
+   */
+  static ScriptInstance load(String objectId, List<byte[]> sections) {
+    throw new UnsupportedOperationException("The engine is not implemented yet");
+  }
+
+  /** Returns 0 until {@code init} has run or the state was set. */
+  int getStateVersion();
+
+  /** Returns the approximate size of a snapshot, in constant time. */
+  long getStateBytes();
+
+  /** Returns the state as UTF-8 JSON, with {@code $sortedMap} and {@code $bytes} objects. */
+  byte[] getStateJson();
+
+  /**
+   * Replaces the state, for import, {@code object edit} and destruction. The change is in the next
+   * delta. If handlers are suspended, {@link #restoreHandlers} must have been called.
+   *
+   * @throws IllegalArgumentException if {@code json} is malformed or passes a limit; nothing has
+   *     changed then
+   */
+  void setStateJson(byte[] json, int stateVersion);
+
+  int getHandlerCount();
+
+  /**
+   * Lists the suspended handlers, oldest first. Their releases must be loaded before the first
+   * step.
+   */
+  List<SuspendedHandler> listHandlers();
+
+  /** Returns the attachment of a suspended handler, or null if the handler is gone. */
+  byte @Nullable [] getAttachment(long handlerId);
+
+  /**
+   * Replays the handlers that {@link #load} found suspended, once. Every step does this first by
+   * itself.
+   */
+  void restoreHandlers(ScriptHost host);
+
+  /** Runs the first step of a handler. An unknown type or name fails with {@code not_found}. */
+  StepResult start(LoadedRelease release, Invocation invocation, ScriptHost host);
+
+  /**
+   * Fulfills an operation's promise and runs the handler's next step.
+   *
+   * @param result UTF-8 JSON. For an exchange it is {@code {exchangeId, moves, transfers}}, and
+   *     {@code result} is added
+   * @return null if the handler is gone or the operation is not outstanding
+   */
+  @Nullable StepResult resolve(long handlerId, int operationIndex, byte[] result, ScriptHost host);
+
+  /**
+   * Like {@link #resolve}. After a failed plan or commit, the promise gets the value that it threw.
+   */
+  @Nullable StepResult reject(
+      long handlerId, int operationIndex, ScriptFailure failure, ScriptHost host);
+
+  /**
+   * Runs an exchange's read-only plan. After a failure, the worker aborts the exchange and calls
+   * {@link #reject}.
+   */
+  PlanResult runPlan(long handlerId, int operationIndex, ScriptHost host);
+
+  /**
+   * Runs the {@code commit} callback, if any, of the latest plan. Returns null on success. After a
+   * failure, the worker aborts the exchange and calls {@link #reject}.
+   */
+  @Nullable ScriptFailure runCommit(long handlerId, int operationIndex, ScriptHost host);
+
+  /** Ends a handler without running script code. Returns null if it is gone. Needs no release. */
+  @Nullable StepResult cancelHandler(long handlerId, ScriptFailure failure);
+
+  boolean hasDelta();
+
+  /** Writes one section with everything that changed since the previous call. */
+  void writeDelta(ByteWriter output);
+
+  /**
+   * Begins a snapshot of the current state, abandoning an unfinished one. {@link #hasDelta} must be
+   * false: the log will be cut here, so earlier deltas belong before the cut. (A delta that
+   * precedes the first chunk in the kept log is ignored, so both may be in one record.) The first
+   * chunk must be written before the next step.
+   */
+  void beginSnapshot();
+
+  /**
+   * Writes one section of about {@code maxBytes}. Steps may run between chunks.
+   *
+   * @return whether the snapshot is complete, so that the log before its beginning may be dropped
+   */
+  boolean writeSnapshotChunk(ByteWriter output, int maxBytes);
+
+  /**
+   * Returns whether the snapshot's data is written, but a handler that was suspended at its
+   * beginning still needs the earlier log for replay. Do not call {@link #writeSnapshotChunk}
+   * meanwhile; check again when a handler finishes.
+   */
+  boolean isSnapshotBlocked();
+}

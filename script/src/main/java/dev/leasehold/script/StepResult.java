@@ -1,0 +1,26 @@
+package dev.leasehold.script;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one step did to its handler. Exactly one step of each handler has a {@code result} or a
+ * {@code failure}, which is the reply. The handler may stay suspended after it, while operations
+ * that it did not await are outstanding.
+ *
+ * @param attachment from {@link ScriptHost#createAttachment}; null if the handler never suspended
+ * @param result UTF-8 JSON; {@code undefined} becomes {@code null}. Must not be modified
+ * @param failure if set, the worker aborts the handler's undecided exchanges
+ * @param finished whether the handler is gone; the worker then aborts its undecided exchanges too
+ * @param limitExceeded whether the step was stopped by the CPU or allocation limit
+ */
+public record StepResult(
+    long handlerId,
+    byte @Nullable [] attachment,
+    byte @Nullable [] result,
+    @Nullable ScriptFailure failure,
+    boolean finished,
+    boolean limitExceeded) {
+  public boolean hasReply() {
+    return result != null || failure != null;
+  }
+}
