@@ -1,0 +1,53 @@
+package dev.leasehold.worker.lease;
+
+/** The lease of one registration. The lease loop extends it, and any thread may read it. */
+public final class RegistrationLease {
+  private final int shardId;
+  private final long registrationId;
+  private final Runnable onRenewed;
+  private volatile long deadlineNanos;
+  private volatile int loadPermille;
+
+  /**
+   * Creates a lease that is invalid until its first renewal. {@code onRenewed} runs on the lease
+   * loop.
+   */
+  public RegistrationLease(int shardId, long registrationId, long nowNanos, Runnable onRenewed) {
+    this.shardId = shardId;
+    this.registrationId = registrationId;
+    this.deadlineNanos = nowNanos;
+    this.onRenewed = onRenewed;
+  }
+
+  public boolean isValid(long nowNanos) {
+    return nowNanos - deadlineNanos < 0;
+  }
+
+  public long getRegistrationId() {
+    return registrationId;
+  }
+
+  /** Sets the executor's load, which the next renewal reports. */
+  public void setLoadPermille(int loadPermille) {
+    this.loadPermille = loadPermille;
+  }
+
+  int getShardId() {
+    return shardId;
+  }
+
+  int getLoadPermille() {
+    return loadPermille;
+  }
+
+  void extendDeadline(long newDeadlineNanos) {
+    if (newDeadlineNanos - deadlineNanos > 0) {
+      deadlineNanos = newDeadlineNanos;
+      onRenewed.run();
+    }
+  }
+
+  void expireAt(long nowNanos) {
+    deadlineNanos = nowNanos;
+  }
+}
