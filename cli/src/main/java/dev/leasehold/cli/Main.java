@@ -1,5 +1,22 @@
 package dev.leasehold.cli;
 
+import dev.leasehold.cli.admin.CallCommand;
+import dev.leasehold.cli.admin.DeadLettersCommand;
+import dev.leasehold.cli.admin.DeployCommand;
+import dev.leasehold.cli.admin.HandlersCommand;
+import dev.leasehold.cli.admin.InspectCommand;
+import dev.leasehold.cli.admin.LogsCommand;
+import dev.leasehold.cli.admin.MethodCommand;
+import dev.leasehold.cli.admin.NodeCommands;
+import dev.leasehold.cli.admin.ObjectCommand;
+import dev.leasehold.cli.admin.ObjectsCommand;
+import dev.leasehold.cli.admin.QuarantineCommand;
+import dev.leasehold.cli.admin.ReleasesCommand;
+import dev.leasehold.cli.admin.RollbackCommand;
+import dev.leasehold.cli.admin.TicksCommand;
+import dev.leasehold.cli.admin.TopCommand;
+import dev.leasehold.cli.admin.WaitIdleCommand;
+import dev.leasehold.cli.cluster.ClusterCommand;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -16,6 +33,23 @@ import picocli.CommandLine.ScopeType;
     usageHelpWidth = 100,
     // To add a command, add one line here.
     subcommands = {
+      ClusterCommand.class,
+      DeployCommand.class,
+      RollbackCommand.class,
+      ReleasesCommand.class,
+      CallCommand.class,
+      InspectCommand.class,
+      ObjectsCommand.class,
+      ObjectCommand.class,
+      LogsCommand.class,
+      TopCommand.class,
+      TicksCommand.class,
+      MethodCommand.class,
+      WaitIdleCommand.class,
+      QuarantineCommand.class,
+      DeadLettersCommand.class,
+      HandlersCommand.class,
+      NodeCommands.class,
       CommandLine.HelpCommand.class,
       AutoComplete.GenerateCompletion.class,
     })

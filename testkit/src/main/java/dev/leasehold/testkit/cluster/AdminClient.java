@@ -118,6 +118,33 @@ public final class AdminClient {
     return post("/v1/admin/releases", Map.of("files", WorldFiles.readScripts(worldDirectory)));
   }
 
+  /** Pauses or resumes all ticks, and returns when every shard has committed the setting. */
+  public JsonNode setTicksPaused(boolean isPaused) throws IOException, InterruptedException {
+    return post("/v1/admin/ticks", Map.of("paused", isPaused));
+  }
+
+  /** Waits until no message, handler or exchange is open. */
+  public JsonNode waitUntilIdle(Duration timeout) throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      JsonNode report = get("/v1/admin/idle");
+      if (report.path("idle").asBoolean()) {
+        return report;
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException(
+            "the world is not idle after %d s: %s objects have open work, %s inputs are queued and %s messages are unconsumed%s"
+                .formatted(
+                    timeout.toSeconds(),
+                    report.path("openWorkCount"),
+                    report.path("queuedInputCount"),
+                    report.path("outboxMessageCount"),
+                    report.path("ticksPaused").asBoolean() ? "" : "; ticks are not paused"));
+      }
+      Thread.sleep(25);
+    }
+  }
+
   /**
    * Returns the body of a successful response, which the caller must close.
    *

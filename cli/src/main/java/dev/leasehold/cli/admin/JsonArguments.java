@@ -1,0 +1,40 @@
+package dev.leasehold.cli.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.util.RawValue;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Reads JSON that is given as text, as {@code @FILE}, or as {@code -} for standard input. */
+final class JsonArguments {
+  private JsonArguments() {}
+
+  /** Returns the validated text unchanged, so that no number is rounded on the way. */
+  static RawValue read(String argument) throws IOException {
+    String text = readText(argument).replaceFirst("^\uFEFF", "");
+    try {
+      if (new ObjectMapper()
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .readTree(text)
+          .isMissingNode()) {
+        throw new IOException("expected a JSON value, but the input is empty");
+      }
+    } catch (JsonProcessingException e) {
+      throw new IOException("invalid JSON: " + e.getOriginalMessage(), e);
+    }
+    return new RawValue(text);
+  }
+
+  private static String readText(String argument) throws IOException {
+    if (argument.equals("-")) {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(System.in.readAllBytes())).toString();
+    }
+    return argument.startsWith("@") ? Files.readString(Path.of(argument.substring(1))) : argument;
+  }
+}

@@ -1,0 +1,18 @@
+package dev.leasehold.cli.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.cli.Table;
+import dev.leasehold.testkit.cluster.AdminClient;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+
+@Command(name = "releases", description = "List the releases.")
+public final class ReleasesCommand extends AdminCommand {
+  @Override
+  void execute(AdminClient client) throws IOException, InterruptedException {
+    JsonNode history = client.get("/v1/admin/releases");
+    output.print(
+        history,
+        Table.format(history.path("releases"), "number", "status", "createdAt", "description"));
+  }
+}

@@ -1,0 +1,159 @@
+package dev.leasehold.cli.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.cli.OutputOptions;
+import dev.leasehold.protocol.control.NodeRole;
+import dev.leasehold.testkit.cluster.AdminClient;
+import dev.leasehold.testkit.cluster.ClusterSize;
+import dev.leasehold.testkit.cluster.LocalCluster;
+import dev.leasehold.testkit.cluster.LocalNode;
+import dev.leasehold.testkit.cluster.PrivateFiles;
+import dev.leasehold.testkit.cluster.WorldFiles;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "up",
+    description =
+        "Start a cluster on this machine, one process per node, and wait until calls succeed.",
+    footer =
+        "%nRun again, it keeps the earlier settings and starts only the nodes that are missing.")
+final class ClusterUpCommand implements Callable<Integer> {
+  @Option(
+      names = "--data-dir",
+      required = true,
+      paramLabel = "DIR",
+      defaultValue = "${env:LEASEHOLD_DATA_DIR}",
+      description = "Directory for data, logs and admin.token. Default: LEASEHOLD_DATA_DIR.")
+  private Path dataDirectory = Path.of("");
+
+  @Option(
+      names = "--world",
+      paramLabel = "WORLD",
+      description = "World to deploy if the cluster has no release yet.")
+  private @Nullable Path worldDirectory;
+
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "Number of workers. A higher number than before adds workers. Default: 3.")
+  private @Nullable Integer workerCount;
+
+  @Option(names = "--stores", paramLabel = "N", description = "Number of store nodes. Default: 3.")
+  private @Nullable Integer storeCount;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "Number of shards, fixed at creation. Default: 3 to 6, by core count.")
+  private @Nullable Integer shardCount;
+
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description = "First of the consecutive ports, or 0 for any free range. Default: 7400.")
+  private @Nullable Integer firstPort;
+
+  @Mixin private final OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (worldDirectory != null) {
+      WorldFiles.readScripts(worldDirectory);
+    }
+    ClusterSize size =
+        new ClusterSize(
+            Objects.requireNonNullElse(workerCount, 3),
+            Objects.requireNonNullElse(storeCount, 3),
+            Objects.requireNonNullElse(shardCount, ClusterSize.getDefaultShardCount()));
+    PrivateFiles.createDirectories(dataDirectory);
+    try (FileChannel lockFile =
+        FileChannel.open(
+            dataDirectory.resolve("start.lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE)) {
+      // Concurrent commands would start a node twice and record the PID of the one that fails.
+      lockFile.lock();
+      LocalCluster cluster =
+          LocalCluster.exists(dataDirectory)
+              ? reopenCluster()
+              : LocalCluster.create(
+                  dataDirectory, size, Objects.requireNonNullElse(firstPort, 7400));
+      startCluster(cluster);
+      JsonNode status = cluster.getStatus();
+      URI url = cluster.getWorkerUrls().getFirst();
+      output.print(
+          status,
+          ClusterStatusCommand.formatNodes(status)
+              + "%n%nAPI          %s%nConsole      %s/console%nAdmin token  %s%nLogs         %s"
+                  .formatted(
+                      url,
+                      url,
+                      cluster.getAdminTokenFile(),
+                      cluster.getDirectory().resolve("logs")));
+    }
+    return 0;
+  }
+
+  private LocalCluster reopenCluster() throws IOException {
+    LocalCluster cluster = LocalCluster.open(dataDirectory);
+    requireUnchanged("--shards", shardCount, cluster.getShardCount());
+    requireUnchanged("--stores", storeCount, cluster.getStores().size());
+    if (firstPort != null && firstPort != 0) {
+      requireUnchanged("--port", firstPort, cluster.getNodes().getFirst().port());
+    }
+    while (workerCount != null && cluster.getWorkers().size() < workerCount) {
+      cluster.addNode(NodeRole.WORKER);
+    }
+    requireUnchanged("--workers", workerCount, cluster.getWorkers().size());
+    return cluster;
+  }
+
+  private void startCluster(LocalCluster cluster) throws IOException, InterruptedException {
+    List<LocalNode> startedNodes = cluster.startMissingNodes();
+    PrintWriter progress = output.getErrorWriter();
+    progress.println(
+        startedNodes.isEmpty()
+            ? "All nodes are already running."
+            : "Starting " + startedNodes.size() + " of " + cluster.getNodes().size() + " nodes...");
+    try {
+      cluster.waitUntilReady();
+      AdminClient client = cluster.createAdminClient();
+      int activeRelease = client.get("/v1/admin/releases").path("activeRelease").asInt();
+      if (activeRelease == 0 && worldDirectory != null) {
+        client.deploy(worldDirectory);
+        cluster.waitUntilReady();
+      } else if (activeRelease == 0) {
+        progress.println("The cluster has no scripts yet; add them with 'leasehold deploy WORLD'.");
+      } else if (worldDirectory != null) {
+        progress.println(
+            "Release " + activeRelease + " stays active; 'leasehold deploy' replaces it.");
+      }
+    } catch (IOException e) {
+      progress.println(
+          "Started nodes keep running; 'leasehold cluster down --data-dir "
+              + dataDirectory
+              + "' stops them.");
+      throw e;
+    }
+  }
+
+  private void requireUnchanged(String option, @Nullable Integer requested, int existing) {
+    if (requested != null && requested != existing) {
+      throw new IllegalArgumentException(
+          "%s is %d, but the cluster in %s has %d; omit the option to keep that value"
+              .formatted(option, requested, dataDirectory, existing));
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package dev.leasehold.gateway.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.gateway.ApiException;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.control.ControlChange;
+import dev.leasehold.protocol.control.ControlRequest;
+import dev.leasehold.protocol.control.ControlResponse;
+import dev.leasehold.protocol.control.NodeCommand;
+import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.protocol.shard.WorldSettings;
+import dev.leasehold.transport.control.ControlClient;
+import dev.leasehold.transport.control.ControlException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Blocking requests to the control group and the shards. Every failure is an {@link ApiException}.
+ */
+public final class ClusterAccess {
+  private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(20);
+
+  private final ControlClient control;
+  private final int shardCount;
+
+  public ClusterAccess(ControlClient control, int shardCount) {
+    this.control = control;
+    this.shardCount = shardCount;
+  }
+
+  public ControlClient getControl() {
+    return control;
+  }
+
+  public int getShardCount() {
+    return shardCount;
+  }
+
+  WorldSettings fetchSettings() {
+    return awaitResult(control.fetchConfiguration()).settings();
+  }
+
+  Release fetchRelease(int number) {
+    return awaitResult(control.fetchRelease(number));
+  }
+
+  <T extends ControlResponse> T queryControl(ControlRequest request, Class<T> responseType) {
+    return awaitResult(control.sendRequest(request, responseType, ControlClient.DEFAULT_TIMEOUT));
+  }
+
+  ControlResponse applyChange(ControlChange change) {
+    return awaitResult(control.applyChange(change), ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  /** Runs {@code command} on one node, or on all live workers if {@code nodeName} is null. */
+  ControlResponse.NodeResults runOnNodes(
+      @Nullable String nodeName, NodeCommand command, Duration timeout) {
+    return awaitResult(
+        control.sendRequest(
+            new ControlRequest.RunOnNodes(nodeName, command, timeout.toMillis()),
+            ControlResponse.NodeResults.class,
+            timeout.plusSeconds(10)));
+  }
+
+  <T extends ShardResponse> T queryShard(int shardId, ShardRequest request, Class<T> responseType) {
+    return responseType.cast(awaitResult(sendToShard(shardId, request)));
+  }
+
+  List<ShardResponse.Status> fetchShardStatuses() {
+    List<CompletableFuture<ShardResponse>> responses =
+        IntStream.range(0, shardCount)
+            .mapToObj(shardId -> sendToShard(shardId, new ShardRequest.GetStatus()))
+            .toList();
+    return responses.stream()
+        .map(response -> (ShardResponse.Status) awaitResult(response))
+        .toList();
+  }
+
+  /** Sends a request that changes {@code objectId} to that object's shard. */
+  void changeObject(String objectId, ShardRequest request) {
+    awaitResult(
+        sendToShard(ObjectIds.getShardId(objectId, shardCount), request),
+        ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  private CompletableFuture<ShardResponse> sendToShard(int shardId, ShardRequest request) {
+    return control
+        .getRouter()
+        .sendShardRequest(shardId, request, SHARD_TIMEOUT)
+        .thenApply(
+            response -> {
+              if (response instanceof ShardResponse.Failure failure) {
+                throw new ApiException(failure.code(), failure.message());
+              }
+              return response;
+            });
+  }
+
+  static <T> T awaitResult(CompletableFuture<T> future) {
+    return awaitResult(future, ErrorCode.UNAVAILABLE);
+  }
+
+  private static <T> T awaitResult(CompletableFuture<T> future, ErrorCode timeoutCode) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      throw switch (requireNonNull(e.getCause())) {
+        case ApiException cause -> cause;
+        case ControlException cause ->
+            new ApiException(cause.getCode(), String.valueOf(cause.getMessage()), e);
+        case TimeoutException cause ->
+            new ApiException(timeoutCode, String.valueOf(cause.getMessage()), e);
+        default -> e;
+      };
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package dev.leasehold.gateway.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.leasehold.gateway.ApiException;
+import dev.leasehold.gateway.http.RouteRequest;
+import dev.leasehold.gateway.http.RouteResponse;
+import dev.leasehold.gateway.http.Routes;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.ObjectHeader;
+import dev.leasehold.protocol.shard.Quarantine;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardRequest.ObjectFilter;
+import dev.leasehold.protocol.shard.ShardResponse.ObjectSummary;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Lists, moves, edits and quarantines objects, and lists and cancels their suspended handlers. */
+final class ObjectRoutes {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private record MoveBody(@Nullable String id, @Nullable String worker) {}
+
+  private record EditBody(
+      @Nullable String id, @Nullable Long expectedVersion, @Nullable JsonNode state) {}
+
+  private record QuarantineBody(@Nullable String id, @Nullable String reason) {}
+
+  private record CancelBody(@Nullable String id, @Nullable Long handlerId) {}
+
+  private final ClusterAccess cluster;
+  private final ShardListings listings;
+  private final ObjectCaller caller;
+
+  ObjectRoutes(ClusterAccess cluster, ObjectCaller caller) {
+    this.cluster = cluster;
+    this.listings = new ShardListings(cluster);
+    this.caller = caller;
+  }
+
+  void register(Routes routes) {
+    routes.addAdmin("GET", "/v1/admin/objects", this::listObjects);
+    routes.addAdmin(
+        "POST", "/v1/admin/objects/move", request -> moveObject(request.readJson(MoveBody.class)));
+    routes.addAdmin(
+        "POST", "/v1/admin/objects/edit", request -> editObject(request.readJson(EditBody.class)));
+    routes.addAdmin(
+        "POST",
+        "/v1/admin/quarantine/add",
+        request -> addQuarantine(request.readJson(QuarantineBody.class)));
+    routes.addAdmin(
+        "POST",
+        "/v1/admin/quarantine/release",
+        request -> setQuarantine(request.readJson(QuarantineBody.class).id(), null));
+    routes.addAdmin("GET", "/v1/admin/handlers", this::listHandlers);
+    routes.addAdmin(
+        "POST",
+        "/v1/admin/handlers/cancel",
+        request -> cancelHandler(request.readJson(CancelBody.class)));
+  }
+
+  private RouteResponse listObjects(RouteRequest request) {
+    String filterName = RequestChecks.readText(request, "filter", "all");
+    ObjectFilter filter =
+        switch (filterName) {
+          case "all" -> ObjectFilter.ALL;
+          case "active" -> ObjectFilter.ACTIVE;
+          case "quarantined" -> ObjectFilter.QUARANTINED;
+          default ->
+              throw new ApiException(
+                  ErrorCode.INVALID_REQUEST,
+                  "filter (" + filterName + ") must be all, active or quarantined");
+        };
+    String worker = request.getQueryParameter("worker");
+    ObjectNode listing = JSON.createObjectNode();
+    ArrayNode rows = listing.putArray("objects");
+    for (ObjectSummary object : readPage(request, filter, 10_000, listing)) {
+      ObjectHeader header = object.header();
+      Quarantine quarantine = header.quarantine();
+      boolean isListed = (header.flags() & ObjectFlags.EXISTS) != 0 || quarantine != null;
+      if (isListed && (worker == null || worker.equals(object.workerName()))) {
+        rows.addObject()
+            .put("id", header.objectId())
+            .put("version", header.version())
+            .put("epoch", header.epoch())
+            .put("release", header.release())
+            .put("tickNumber", header.tickNumber())
+            .put("ticking", (header.flags() & ObjectFlags.TICKING) != 0)
+            .put("worker", object.workerName())
+            .put("quarantineReason", quarantine == null ? null : quarantine.reason());
+      }
+    }
+    return RouteResponse.json(listing);
+  }
+
+  private RouteResponse listHandlers(RouteRequest request) throws IOException {
+    ObjectNode listing = JSON.createObjectNode();
+    ArrayNode rows = listing.putArray("handlers");
+    Map<String, CompletableFuture<ObjectReply.Success>> replies = new LinkedHashMap<>();
+    for (ObjectSummary object : readPage(request, ObjectFilter.OPEN_WORK, 1000, listing)) {
+      String objectId = object.header().objectId();
+      replies.put(
+          objectId,
+          caller.callObject(objectId, new ObjectRequest.ListHandlers(), CallMode.READ, null));
+    }
+    for (var reply : replies.entrySet()) {
+      try {
+        for (JsonNode handler :
+            JSON.readTree(ClusterAccess.awaitResult(reply.getValue()).result())) {
+          rows.addObject().put("object", reply.getKey()).setAll((ObjectNode) handler);
+        }
+      } catch (ApiException e) {
+        rows.addObject().put("object", reply.getKey()).put("error", e.getMessage());
+      }
+    }
+    return RouteResponse.json(listing);
+  }
+
+  /**
+   * Returns one page of objects, and puts the cursor of the following page into {@code listing}.
+   */
+  private List<ObjectSummary> readPage(
+      RouteRequest request, ObjectFilter filter, int maxLimit, ObjectNode listing) {
+    int limit = RequestChecks.readLimit(request, 100, maxLimit);
+    List<ObjectSummary> page =
+        listings.listObjects(
+            filter,
+            RequestChecks.readText(request, "prefix", ""),
+            RequestChecks.readText(request, "after", ""),
+            limit);
+    listing.put("next", page.size() < limit ? null : page.getLast().header().objectId());
+    return page;
+  }
+
+  private RouteResponse moveObject(MoveBody body) {
+    String objectId = RequestChecks.requireObjectId(body.id());
+    cluster.changeObject(
+        objectId,
+        new ShardRequest.MoveObject(objectId, RequestChecks.requireField(body.worker(), "worker")));
+    return RouteResponse.json(body);
+  }
+
+  private RouteResponse editObject(EditBody body) throws IOException {
+    byte[] state = JSON.writeValueAsBytes(RequestChecks.requireField(body.state(), "state"));
+    return writeObject(
+        body.id(),
+        new ObjectRequest.Edit(
+            RequestChecks.requireField(body.expectedVersion(), "expectedVersion"), state));
+  }
+
+  private RouteResponse cancelHandler(CancelBody body) {
+    return writeObject(
+        body.id(),
+        new ObjectRequest.CancelHandler(RequestChecks.requireField(body.handlerId(), "handlerId")));
+  }
+
+  private RouteResponse writeObject(@Nullable String id, ObjectRequest request) {
+    String objectId = RequestChecks.requireObjectId(id);
+    long version = caller.callObject(objectId, request, CallMode.WRITE, null).join().version();
+    return RouteResponse.json(Map.of("id", objectId, "version", version));
+  }
+
+  private RouteResponse addQuarantine(QuarantineBody body) {
+    return setQuarantine(
+        body.id(),
+        new Quarantine(
+            cluster.fetchSettings().activeRelease(),
+            RequestChecks.requireField(body.reason(), "reason")));
+  }
+
+  private RouteResponse setQuarantine(@Nullable String id, @Nullable Quarantine quarantine) {
+    String objectId = RequestChecks.requireObjectId(id);
+    cluster.changeObject(objectId, new ShardRequest.SetQuarantine(objectId, quarantine));
+    return RouteResponse.json(Map.of("id", objectId, "quarantined", quarantine != null));
+  }
+}

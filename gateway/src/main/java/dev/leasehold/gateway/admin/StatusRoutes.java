@@ -1,0 +1,224 @@
+package dev.leasehold.gateway.admin;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.leasehold.gateway.http.RouteResponse;
+import dev.leasehold.gateway.http.Routes;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.control.ControlRequest;
+import dev.leasehold.protocol.control.ControlResponse;
+import dev.leasehold.protocol.control.ControlResponse.NodeStatus;
+import dev.leasehold.protocol.control.LatencyBuckets;
+import dev.leasehold.protocol.control.NodeInfo;
+import dev.leasehold.protocol.control.NodeStatistics;
+import dev.leasehold.protocol.shard.Frame;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.protocol.shard.WorldSettings;
+import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.control.ControlClient;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Reports nodes, shards, cluster-wide load, and whether the world is idle. */
+final class StatusRoutes {
+  /** Longer than an election. A group that is still silent then is reported without a leader. */
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+
+  private final ClusterAccess cluster;
+  private final ControlClient control;
+
+  /** Shown, with every node down, while the control group does not answer. */
+  private volatile List<NodeStatus> lastKnownNodes = List.of();
+
+  StatusRoutes(ClusterAccess cluster) {
+    this.cluster = cluster;
+    this.control = cluster.getControl();
+  }
+
+  void register(Routes routes) {
+    routes.addAdmin("GET", "/v1/admin/status", _ -> RouteResponse.json(describeCluster()));
+    routes.addAdmin("GET", "/v1/admin/statistics", _ -> RouteResponse.json(aggregateStatistics()));
+    routes.addAdmin("GET", "/v1/admin/idle", _ -> RouteResponse.json(checkIdle()));
+  }
+
+  private ObjectNode describeCluster() {
+    ClusterRouter router = control.getRouter();
+    List<CompletableFuture<ShardResponse>> responses =
+        IntStream.range(0, cluster.getShardCount())
+            .mapToObj(
+                id ->
+                    router
+                        .sendShardRequest(id, new ShardRequest.GetStatus(), STATUS_TIMEOUT)
+                        .exceptionally(
+                            _ -> new ShardResponse.Failure(ErrorCode.UNAVAILABLE, "timeout")))
+            .toList();
+    ControlResponse registry =
+        control
+            .sendRequest(new ControlRequest.ListNodes(), ControlResponse.class, STATUS_TIMEOUT)
+            .exceptionally(_ -> new ControlResponse.Failure(ErrorCode.UNAVAILABLE, "timeout"))
+            .join();
+    boolean hasControlLeader = registry instanceof ControlResponse.Nodes;
+    List<NodeStatus> nodes =
+        registry instanceof ControlResponse.Nodes listed ? listed.nodes() : lastKnownNodes;
+    lastKnownNodes = nodes;
+
+    WorldSettings settings = control.getConfiguration().settings();
+    ObjectNode status =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("activeRelease", settings.activeRelease())
+            .put("ticksPaused", settings.ticksPaused());
+    settings.disabledMethods().forEach(status.putArray("disabledMethods")::add);
+    if (!hasControlLeader) {
+      status.put("error", "the control group did not answer, so it is unknown which nodes are up");
+    }
+    ArrayNode nodeRows = status.putArray("nodes");
+    ArrayNode shardRows = status.putArray("shards");
+    describeGroup(
+        status.putObject("controlGroup"), Frame.CONTROL_GROUP_ID, hasControlLeader, nodes);
+    Map<String, Long> leaseCounts = new HashMap<>();
+    for (int shardId = 0; shardId < responses.size(); shardId++) {
+      ShardResponse response = responses.get(shardId).join();
+      ObjectNode row = shardRows.addObject().put("id", shardId);
+      describeGroup(row, shardId, response instanceof ShardResponse.Status, nodes);
+      if (response instanceof ShardResponse.Status shard) {
+        row.put("objectCount", shard.objectCount())
+            .put("unownedObjectCount", shard.unownedObjectCount())
+            .put("openWorkCount", shard.openWorkCount())
+            .put("queuedInputCount", shard.queuedInputCount())
+            .put("outboxMessageCount", shard.outboxMessageCount())
+            .put("rejectedRecordCount", shard.rejectedRecordCount())
+            .put("expiredRegistrationCount", shard.expiredRegistrationCount());
+        shard
+            .registrations()
+            .forEach(
+                registration ->
+                    leaseCounts.merge(
+                        registration.workerName(), (long) registration.objectCount(), Long::sum));
+      }
+    }
+    for (NodeStatus node : nodes) {
+      nodeRows.add(
+          describeNode(
+              node,
+              hasControlLeader && node.isUp(),
+              leaseCounts.getOrDefault(node.node().name(), 0L)));
+    }
+    return status;
+  }
+
+  private void describeGroup(
+      ObjectNode row, int groupId, boolean hasAnswered, List<NodeStatus> nodes) {
+    ClusterRouter router = control.getRouter();
+    String leaderAddress =
+        CompletableFuture.supplyAsync(
+                () -> Objects.toString(router.getLeaderAddress(groupId), ""), router.getLoop())
+            .join();
+    row.put("leader", hasAnswered && !leaderAddress.isEmpty() ? leaderAddress : null);
+    ArrayNode replicas = row.putArray("replicas");
+    for (NodeStatus node : nodes) {
+      if (hasAnswered && leaderAddress.equals(node.node().address())) {
+        row.put("leader", node.node().name());
+      }
+      if (node.node().replicaGroupIds().contains(groupId)) {
+        replicas.add(node.node().name());
+      }
+    }
+  }
+
+  private static ObjectNode describeNode(NodeStatus status, boolean isUp, long leaseCount) {
+    NodeInfo node = status.node();
+    ObjectNode row =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("name", node.name())
+            .put("role", node.role().getLabel())
+            .put("up", isUp)
+            .put("pid", node.pid())
+            .put("url", node.url())
+            .put("address", node.address())
+            .put("dataDirectory", node.dataDirectory())
+            .put("zone", node.zone())
+            .put("activeObjectCount", leaseCount);
+    NodeStatistics statistics = status.statistics();
+    if (isUp && statistics != null) {
+      row.put("ready", statistics.isReady())
+          .put("draining", statistics.isDraining())
+          .put("cpuCores", statistics.cpuCores())
+          .put("heapBytes", statistics.heapBytes());
+    }
+    return row;
+  }
+
+  private ObjectNode aggregateStatistics() {
+    Map<String, Double> rates = new TreeMap<>();
+    Map<String, long[]> histograms = new TreeMap<>();
+    long activeObjectCount = 0;
+    double cpuCores = 0;
+    for (NodeStatus node :
+        cluster.queryControl(new ControlRequest.ListNodes(), ControlResponse.Nodes.class).nodes()) {
+      NodeStatistics statistics = node.statistics();
+      if (node.isUp() && statistics != null) {
+        activeObjectCount += statistics.activeObjectCount();
+        cpuCores += statistics.cpuCores();
+        statistics.rates().forEach((name, rate) -> rates.merge(name, rate, Double::sum));
+        statistics
+            .histograms()
+            .forEach(
+                (name, counts) -> {
+                  long[] totals = histograms.computeIfAbsent(name, _ -> new long[counts.size()]);
+                  Arrays.setAll(totals, index -> totals[index] + counts.get(index));
+                });
+      }
+    }
+    ObjectNode report =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("timeMillis", System.currentTimeMillis())
+            .put("activeObjectCount", activeObjectCount)
+            .put("cpuCores", cpuCores);
+    rates.forEach(report.putObject("ratesPerSecond")::put);
+    histograms.forEach(
+        (name, counts) ->
+            report
+                .putObject(name)
+                .put("sampleCount", Arrays.stream(counts).sum())
+                .put("p50Millis", LatencyBuckets.estimateQuantileMillis(counts, 0.5))
+                .put("p99Millis", LatencyBuckets.estimateQuantileMillis(counts, 0.99))
+                .put("p999Millis", LatencyBuckets.estimateQuantileMillis(counts, 0.999)));
+    return report;
+  }
+
+  /** One round could miss a message that moves from a shard not yet asked to one already asked. */
+  private ObjectNode checkIdle() {
+    List<ShardResponse.Status> first = cluster.fetchShardStatuses();
+    List<ShardResponse.Status> second = cluster.fetchShardStatuses();
+    boolean isIdle =
+        IntStream.range(0, first.size())
+            .allMatch(
+                id ->
+                    first.get(id).isIdle()
+                        && second.get(id).isIdle()
+                        && first.get(id).sentMessageCount() == second.get(id).sentMessageCount());
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put("idle", isIdle)
+        .put("ticksPaused", second.getFirst().settings().ticksPaused())
+        .put("openWorkCount", second.stream().mapToLong(ShardResponse.Status::openWorkCount).sum())
+        .put(
+            "queuedInputCount",
+            second.stream().mapToLong(ShardResponse.Status::queuedInputCount).sum())
+        .put(
+            "outboxMessageCount",
+            second.stream().mapToLong(ShardResponse.Status::outboxMessageCount).sum());
+  }
+}

@@ -1,0 +1,39 @@
+package dev.leasehold.protocol.control;
+
+import dev.leasehold.protocol.auth.TokenKey;
+import dev.leasehold.protocol.codec.Tag;
+import dev.leasehold.protocol.release.Release;
+import java.util.List;
+
+/** A logged change of the control group's state. */
+public sealed interface ControlChange {
+  /**
+   * Stores a release under the next number, whatever number {@code release} carries. Answered with
+   * {@link ControlResponse.ReleaseAdded}.
+   */
+  @Tag(0)
+  record AddRelease(Release release, long timeMillis, String description)
+      implements ControlChange {}
+
+  /** Refused if a higher release is active, or if a type's state version would fall. */
+  @Tag(1)
+  record ActivateRelease(int number) implements ControlChange {}
+
+  @Tag(2)
+  record SetTicksPaused(boolean isPaused) implements ControlChange {}
+
+  /** {@code method} has the form {@code type.method}. */
+  @Tag(3)
+  record SetMethodDisabled(String method, boolean isDisabled) implements ControlChange {}
+
+  @Tag(4)
+  record AddTokenKey(TokenKey key) implements ControlChange {}
+
+  /** Refused for the last key that can sign admin tokens. */
+  @Tag(5)
+  record RemoveTokenKey(String keyId) implements ControlChange {}
+
+  /** Replaces the registry entries with the names of {@code nodes}, and removes others. */
+  @Tag(6)
+  record UpdateNodes(List<NodeInfo> nodes, List<String> removedNames) implements ControlChange {}
+}

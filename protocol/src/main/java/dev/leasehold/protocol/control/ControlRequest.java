@@ -1,0 +1,71 @@
+package dev.leasehold.protocol.control;
+
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.codec.Tag;
+import dev.leasehold.protocol.release.Release;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Requests to the control leader. Each is idempotent, because the router repeats it after an
+ * election.
+ */
+public sealed interface ControlRequest {
+  Codec<ControlRequest> CODEC = Codec.of(ControlRequest.class);
+
+  /**
+   * A long poll, answered with {@link ControlResponse.Update} when there is a newer configuration
+   * or a command for the sender, and otherwise after a few seconds.
+   */
+  @Tag(0)
+  record Poll(long knownVersion) implements ControlRequest {}
+
+  @Tag(1)
+  record Heartbeat(NodeInfo node, NodeStatistics statistics) implements ControlRequest {}
+
+  /**
+   * Applies {@code change} once per random {@code changeId}. A change of the world settings is
+   * answered only when every shard has committed it.
+   */
+  @Tag(2)
+  record Change(long changeId, ControlChange change) implements ControlRequest {}
+
+  /** Answered with {@link ControlResponse.Update} after a quorum has confirmed the leader. */
+  @Tag(3)
+  record GetConfiguration() implements ControlRequest {}
+
+  /** Answered with {@link ControlResponse.ReleaseFound}. */
+  @Tag(4)
+  record GetRelease(int number) implements ControlRequest {}
+
+  /** Answered with {@link ControlResponse.Releases}. */
+  @Tag(5)
+  record ListReleases() implements ControlRequest {}
+
+  /** Answered with {@link ControlResponse.Nodes}. */
+  @Tag(6)
+  record ListNodes() implements ControlRequest {}
+
+  /**
+   * Relays {@code command} to one node, or to all live workers if {@code nodeName} is null.
+   * Answered with {@link ControlResponse.NodeResults}.
+   */
+  @Tag(7)
+  record RunOnNodes(@Nullable String nodeName, NodeCommand command, long timeoutMillis)
+      implements ControlRequest {}
+
+  @Tag(8)
+  record ReportResult(long commandId, NodeResult result) implements ControlRequest {}
+
+  /**
+   * Reads the raw keys above {@code afterKey}, except the node registry; writing all of them to
+   * empty storage restores the group. Answered with {@link ControlResponse.EntryPage}, which is
+   * empty at the end. Read them after the shards' cut, so that they include every release that the
+   * cut names.
+   */
+  @Tag(9)
+  record ReadEntries(byte[] afterKey) implements ControlRequest {}
+
+  /** Answers as adding {@code release} would, and changes nothing. */
+  @Tag(10)
+  record CheckRelease(Release release) implements ControlRequest {}
+}

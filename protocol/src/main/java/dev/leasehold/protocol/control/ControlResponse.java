@@ -1,0 +1,49 @@
+package dev.leasehold.protocol.control;
+
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.codec.Tag;
+import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.shard.ShardResponse;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Answers to {@link ControlRequest}s. Any request may be answered with {@link Failure}. */
+public sealed interface ControlResponse {
+  Codec<ControlResponse> CODEC = Codec.of(ControlResponse.class);
+
+  @Tag(0)
+  record Done() implements ControlResponse {}
+
+  @Tag(1)
+  record Failure(ErrorCode code, String message) implements ControlResponse {}
+
+  /** {@code commands} are keyed by command ID. */
+  @Tag(2)
+  record Update(ClusterConfiguration configuration, Map<Long, NodeCommand> commands)
+      implements ControlResponse {}
+
+  @Tag(3)
+  record ReleaseAdded(int number) implements ControlResponse {}
+
+  @Tag(4)
+  record ReleaseFound(Release release) implements ControlResponse {}
+
+  @Tag(5)
+  record Releases(int activeRelease, List<ReleaseSummary> releases) implements ControlResponse {}
+
+  /** {@code statistics} are those of the last heartbeat that this leader received, if any. */
+  record NodeStatus(NodeInfo node, boolean isUp, @Nullable NodeStatistics statistics) {}
+
+  @Tag(6)
+  record Nodes(List<NodeStatus> nodes) implements ControlResponse {}
+
+  /** {@code silentNodes} were sent the command and did not answer in time. */
+  @Tag(7)
+  record NodeResults(Map<String, NodeResult> results, List<String> silentNodes)
+      implements ControlResponse {}
+
+  @Tag(8)
+  record EntryPage(List<ShardResponse.StorageEntry> entries) implements ControlResponse {}
+}

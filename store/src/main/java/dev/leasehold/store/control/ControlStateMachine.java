@@ -1,0 +1,197 @@
+package dev.leasehold.store.control;
+
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.auth.TokenKey;
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.control.ControlChange;
+import dev.leasehold.protocol.control.ControlRequest;
+import dev.leasehold.protocol.control.ControlResponse;
+import dev.leasehold.protocol.control.NodeInfo;
+import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.store.group.Checkpoint;
+import dev.leasehold.store.group.Leader;
+import dev.leasehold.store.group.ReplicatedLog;
+import dev.leasehold.store.group.StateMachine;
+import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.group.StorageWriter;
+import dev.leasehold.transport.ClusterRouter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of the control group: releases, world settings, token keys and the node registry.
+ *
+ * <p>Storage has one key for the {@link ControlState}, one for the registry and one per release. A
+ * release stays in memory only until a checkpoint contains it.
+ */
+public final class ControlStateMachine implements StateMachine {
+  private static final byte[] STATE_KEY = {'C'};
+  private static final byte[] NODES_KEY = {'N'};
+  private static final byte RELEASE_KEY_PREFIX = 'R';
+  private static final Codec<Release> RELEASE_CODEC = Codec.of(Release.class);
+  private static final Codec<NodeTable> NODES_CODEC = Codec.of(NodeTable.class);
+
+  private record NodeTable(Map<String, NodeInfo> nodes) {}
+
+  private final int shardCount;
+  private final Supplier<ClusterRouter> routerFactory;
+  private final ControlState state;
+  private final Map<String, NodeInfo> nodes = new TreeMap<>();
+  private final Map<Integer, Release> unsavedReleases = new TreeMap<>();
+  private StorageView view;
+  private boolean isDirty;
+  private @Nullable ControlLeader leader;
+
+  /** {@code routerFactory} returns a new router, not yet started, on the group's loop. */
+  public ControlStateMachine(
+      int shardCount, Supplier<ClusterRouter> routerFactory, StorageView view) {
+    this.shardCount = shardCount;
+    this.routerFactory = routerFactory;
+    this.view = view;
+    byte[] savedState = view.get(STATE_KEY);
+    state = savedState == null ? new ControlState() : ControlState.decode(savedState);
+    byte[] savedNodes = view.get(NODES_KEY);
+    if (savedNodes != null) {
+      nodes.putAll(NODES_CODEC.decode(savedNodes).nodes());
+    }
+  }
+
+  @Override
+  public void apply(byte[] entry) {
+    ControlRequest.Change request = (ControlRequest.Change) ControlRequest.CODEC.decode(entry);
+    ControlResponse result = state.findResult(request.changeId());
+    if (result == null) {
+      result = applyChange(request.change());
+      isDirty = true;
+      if (!(request.change() instanceof ControlChange.UpdateNodes)) {
+        state.saveResult(request.changeId(), result);
+      }
+    }
+    if (leader != null) {
+      leader.onApplied(request, result);
+    }
+  }
+
+  private ControlResponse applyChange(ControlChange change) {
+    return switch (change) {
+      case ControlChange.AddRelease add -> {
+        ControlResponse result = state.addRelease(add);
+        if (result instanceof ControlResponse.ReleaseAdded(int number)) {
+          unsavedReleases.put(
+              number, new Release(number, add.release().sources(), add.release().manifest()));
+        }
+        yield result;
+      }
+      case ControlChange.ActivateRelease(int number) -> {
+        Release release = findRelease(number);
+        yield release == null ? describeMissingRelease(number) : state.activateRelease(release);
+      }
+      case ControlChange.SetTicksPaused(boolean isPaused) -> state.setTicksPaused(isPaused);
+      case ControlChange.SetMethodDisabled(String method, boolean isDisabled) ->
+          state.setMethodDisabled(method, isDisabled);
+      case ControlChange.AddTokenKey(TokenKey key) -> state.addTokenKey(key);
+      case ControlChange.RemoveTokenKey(String keyId) -> state.removeTokenKey(keyId);
+      case ControlChange.UpdateNodes update -> {
+        update.removedNames().forEach(nodes::remove);
+        update.nodes().forEach(node -> nodes.put(node.name(), node));
+        yield new ControlResponse.Done();
+      }
+    };
+  }
+
+  @Override
+  public Checkpoint captureCheckpoint() {
+    List<ShardResponse.StorageEntry> entries = new ArrayList<>();
+    List<Release> releases = List.copyOf(unsavedReleases.values());
+    if (isDirty) {
+      entries.add(new ShardResponse.StorageEntry(STATE_KEY, state.encode()));
+      entries.add(
+          new ShardResponse.StorageEntry(NODES_KEY, NODES_CODEC.encode(new NodeTable(nodes))));
+      releases.forEach(release -> entries.add(toEntry(release)));
+      isDirty = false;
+    }
+    return new Checkpoint() {
+      @Override
+      public void writeTo(StorageWriter writer) {
+        entries.forEach(entry -> writer.put(entry.key(), entry.value()));
+      }
+
+      @Override
+      public void complete(StorageView newView) {
+        view.close();
+        view = newView;
+        releases.forEach(release -> unsavedReleases.remove(release.number()));
+      }
+    };
+  }
+
+  @Override
+  public Leader startLeader(ReplicatedLog log) {
+    leader = new ControlLeader(this, log, routerFactory.get(), shardCount);
+    leader.start();
+    return leader;
+  }
+
+  @Override
+  public void close() {
+    view.close();
+  }
+
+  void detachLeader() {
+    leader = null;
+  }
+
+  ControlState getState() {
+    return state;
+  }
+
+  /** Returns a live, read-only view of the registry by node name. */
+  Map<String, NodeInfo> getNodes() {
+    return Collections.unmodifiableMap(nodes);
+  }
+
+  @Nullable Release findRelease(int number) {
+    Release release = unsavedReleases.get(number);
+    if (release != null || number > state.getReleaseCount()) {
+      return release;
+    }
+    byte[] saved = view.get(createReleaseKey(number));
+    return saved == null ? null : RELEASE_CODEC.decode(saved);
+  }
+
+  /**
+   * Returns the next entry of a backup. The state comes first, and releases are immutable, so the
+   * pages need no common cut.
+   */
+  List<ShardResponse.StorageEntry> readEntries(byte[] afterKey) {
+    if (Arrays.compareUnsigned(afterKey, STATE_KEY) < 0) {
+      return List.of(new ShardResponse.StorageEntry(STATE_KEY, state.encode()));
+    }
+    int previousNumber =
+        afterKey[0] == RELEASE_KEY_PREFIX ? ByteBuffer.wrap(afterKey).getInt(1) : 0;
+    Release release = findRelease(previousNumber + 1);
+    return release == null ? List.of() : List.of(toEntry(release));
+  }
+
+  static ControlResponse describeMissingRelease(int number) {
+    return new ControlResponse.Failure(
+        ErrorCode.NOT_FOUND, "release " + number + " does not exist");
+  }
+
+  private static ShardResponse.StorageEntry toEntry(Release release) {
+    return new ShardResponse.StorageEntry(
+        createReleaseKey(release.number()), RELEASE_CODEC.encode(release));
+  }
+
+  private static byte[] createReleaseKey(int number) {
+    return ByteBuffer.allocate(1 + Integer.BYTES).put(RELEASE_KEY_PREFIX).putInt(number).array();
+  }
+}

@@ -1,0 +1,104 @@
+package dev.leasehold.store.control;
+
+import dev.leasehold.protocol.control.ControlChange;
+import dev.leasehold.protocol.control.ControlRequest;
+import dev.leasehold.protocol.control.ControlResponse;
+import dev.leasehold.protocol.control.NodeInfo;
+import dev.leasehold.protocol.control.NodeRole;
+import dev.leasehold.transport.EventLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks which registered nodes are up. Heartbeats stay in the leader's memory; only a changed
+ * {@link NodeInfo} is logged, so an idle fleet causes no commit.
+ */
+final class NodeMonitor {
+  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Workers have no data, and an autoscaled fleet does not reuse their names. */
+  private static final Duration WORKER_RETENTION = Duration.ofHours(1);
+
+  private record Report(
+      ControlRequest.Heartbeat heartbeat, ClientSession session, long timeNanos) {}
+
+  private final EventLoop loop;
+  private final Map<String, NodeInfo> registry;
+  private final Set<ClientSession> openSessions;
+  private final Map<String, Report> reports = new TreeMap<>();
+  private final long startNanos;
+
+  NodeMonitor(EventLoop loop, Map<String, NodeInfo> registry, Set<ClientSession> openSessions) {
+    this.loop = loop;
+    this.registry = registry;
+    this.openSessions = openSessions;
+    this.startNanos = loop.getNanoTime();
+  }
+
+  void recordHeartbeat(ControlRequest.Heartbeat heartbeat, ClientSession session) {
+    reports.put(heartbeat.node().name(), new Report(heartbeat, session, loop.getNanoTime()));
+  }
+
+  ControlResponse.Nodes listNodes() {
+    Map<String, ControlResponse.NodeStatus> statuses = new TreeMap<>();
+    registry.forEach(
+        (name, node) -> statuses.put(name, new ControlResponse.NodeStatus(node, false, null)));
+    reports.forEach(
+        (name, report) ->
+            statuses.put(
+                name,
+                new ControlResponse.NodeStatus(
+                    report.heartbeat().node(), isUp(report), report.heartbeat().statistics())));
+    return new ControlResponse.Nodes(List.copyOf(statuses.values()));
+  }
+
+  /** Returns the session of {@code nodeName} if it is up; for null, those of all live workers. */
+  Map<String, ClientSession> findLiveSessions(@Nullable String nodeName) {
+    Map<String, ClientSession> sessions = new TreeMap<>();
+    reports.forEach(
+        (name, report) -> {
+          boolean isSelected =
+              nodeName == null
+                  ? report.heartbeat().node().role() == NodeRole.WORKER
+                  : nodeName.equals(name);
+          if (isSelected && isUp(report)) {
+            sessions.put(name, report.session());
+          }
+        });
+    return sessions;
+  }
+
+  /** Returns the difference between the registry and the heartbeats, or null if there is none. */
+  ControlChange.@Nullable UpdateNodes computeRegistryUpdate() {
+    List<NodeInfo> changed =
+        reports.values().stream()
+            .map(report -> report.heartbeat().node())
+            .filter(node -> !node.equals(registry.get(node.name())))
+            .toList();
+    List<String> expired =
+        registry.values().stream().filter(this::isExpired).map(NodeInfo::name).toList();
+    return changed.isEmpty() && expired.isEmpty()
+        ? null
+        : new ControlChange.UpdateNodes(changed, expired);
+  }
+
+  void forgetNode(String name) {
+    reports.remove(name);
+  }
+
+  private boolean isUp(Report report) {
+    return openSessions.contains(report.session())
+        && loop.getNanoTime() - report.timeNanos() < HEARTBEAT_TIMEOUT.toNanos();
+  }
+
+  private boolean isExpired(NodeInfo node) {
+    Report report = reports.get(node.name());
+    long lastSeenNanos = report == null ? startNanos : report.timeNanos();
+    return node.role() == NodeRole.WORKER
+        && loop.getNanoTime() - lastSeenNanos > WORKER_RETENTION.toNanos();
+  }
+}

@@ -1,0 +1,73 @@
+package dev.leasehold.store.control;
+
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.protocol.shard.WorldSettings;
+import dev.leasehold.transport.ClusterRouter;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+
+/** Copies the world settings into every shard's log, and retries until each has committed them. */
+final class SettingsPublisher {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  private record Waiter(long version, Runnable callback) {}
+
+  private final ClusterRouter router;
+  private final long[] committedVersions;
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private WorldSettings settings = WorldSettings.INITIAL;
+  private boolean isStopped;
+
+  SettingsPublisher(ClusterRouter router, int shardCount) {
+    this.router = router;
+    this.committedVersions = new long[shardCount];
+  }
+
+  void publishSettings(WorldSettings latest) {
+    if (latest.version() > settings.version()) {
+      settings = latest;
+      for (int shardId = 0; shardId < committedVersions.length; shardId++) {
+        sendSettings(shardId, latest);
+      }
+    }
+  }
+
+  /** Runs {@code callback} once every shard has the settings last published, or newer ones. */
+  void runWhenCommitted(Runnable callback) {
+    waiters.add(new Waiter(settings.version(), callback));
+    releaseWaiters();
+  }
+
+  void stop() {
+    isStopped = true;
+    waiters.clear();
+  }
+
+  private void sendSettings(int shardId, WorldSettings sent) {
+    if (isStopped || sent.version() < settings.version()) {
+      return;
+    }
+    router
+        .sendShardRequest(shardId, new ShardRequest.SetSettings(sent), REQUEST_TIMEOUT)
+        .whenComplete(
+            (response, _) -> {
+              if (response instanceof ShardResponse.Done) {
+                committedVersions[shardId] = Math.max(committedVersions[shardId], sent.version());
+                releaseWaiters();
+              } else {
+                router.getLoop().schedule(RETRY_DELAY.toNanos(), () -> sendSettings(shardId, sent));
+              }
+            });
+  }
+
+  private void releaseWaiters() {
+    long committedVersion = Arrays.stream(committedVersions).min().orElseThrow();
+    while (!waiters.isEmpty() && waiters.getFirst().version() <= committedVersion) {
+      waiters.removeFirst().callback().run();
+    }
+  }
+}

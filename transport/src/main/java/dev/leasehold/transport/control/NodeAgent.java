@@ -1,0 +1,19 @@
+package dev.leasehold.transport.control;
+
+import dev.leasehold.protocol.control.NodeCommand;
+import dev.leasehold.protocol.control.NodeInfo;
+import dev.leasehold.protocol.control.NodeResult;
+import dev.leasehold.protocol.control.NodeStatistics;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What a process exposes to the control leader. Methods run on the control loop and must not block.
+ */
+public interface NodeAgent {
+  NodeInfo getInfo();
+
+  /** Returns the load since the previous call. */
+  NodeStatistics sampleStatistics();
+
+  CompletableFuture<NodeResult> executeCommand(NodeCommand command);
+}
