@@ -1,0 +1,271 @@
+package dev.leasehold.transport.netty;
+
+import dev.leasehold.transport.Connection;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One authenticated connection.
+ *
+ * <p>A frame is a 32-bit length, the CRC32C of the payload, and the payload. Length -1 is a
+ * heartbeat. Each side's first frame is a nonce and its second the proof that it knows the cluster
+ * secret. Frames queued during one loop iteration are written with one system call.
+ */
+final class FramedConnection extends ChannelInboundHandlerAdapter implements Connection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FramedConnection.class);
+  private static final int HEADER_BYTES = 8;
+  private static final int HANDSHAKE_FRAME_BYTES = 32;
+  private static final int HEARTBEAT_LENGTH = -1;
+  private static final int WRITE_BUFFER_BYTES = 256 << 10;
+  private static final long MAX_UNSENT_BYTES = 3L * MAX_FRAME_BYTES;
+
+  /**
+   * Silence is counted in timer runs, not in time, so a pause of this loop is not blamed on the
+   * peer.
+   */
+  private static final int MAX_SILENT_INTERVALS = 8;
+
+  private final Channel channel;
+  private final NettyEventLoop loop;
+  private final Listener listener;
+  private final NodeCredentials credentials;
+  private final boolean isClient;
+  private final byte[] localNonce = NodeCredentials.generateRandomBytes(HANDSHAKE_FRAME_BYTES);
+  private final Queue<byte[]> sendQueue = new ConcurrentLinkedQueue<>();
+
+  /**
+   * The size of {@link #sendQueue} with headers. The sender that raises it from 0 schedules a
+   * flush.
+   */
+  private final AtomicLong queuedBytes = new AtomicLong();
+
+  private final CRC32C checksum = new CRC32C();
+  private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+  private byte @Nullable [] payload;
+  private int payloadOffset;
+  private byte @Nullable [] remoteNonce;
+  private boolean isAuthenticated;
+  private boolean hasWrittenInInterval;
+  private int silentIntervalCount;
+  private volatile boolean isClosed;
+
+  FramedConnection(
+      Channel channel,
+      NettyEventLoop loop,
+      Listener listener,
+      NodeCredentials credentials,
+      boolean isClient) {
+    this.channel = channel;
+    this.loop = loop;
+    this.listener = listener;
+    this.credentials = credentials;
+    this.isClient = isClient;
+  }
+
+  /** Begins the handshake. Runs on the loop, once the channel is connected. */
+  void start() {
+    NodeCredentials.TlsContexts tls = credentials.getTlsContexts();
+    if (tls != null) {
+      channel
+          .pipeline()
+          .addLast((isClient ? tls.client() : tls.server()).newHandler(channel.alloc()));
+    }
+    channel.pipeline().addLast(this);
+    Future<?> timer =
+        channel.eventLoop().scheduleWithFixedDelay(this::checkHeartbeat, 1, 1, TimeUnit.SECONDS);
+    channel
+        .closeFuture()
+        .addListener(
+            _ -> {
+              isClosed = true;
+              timer.cancel(false);
+              loop.execute(listener::onClosed);
+            });
+    send(localNonce);
+  }
+
+  @Override
+  public void send(byte[] frame) {
+    if (frame.length > MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException(
+          "frame has " + frame.length + " bytes; the limit is " + MAX_FRAME_BYTES);
+    }
+    if (!isClosed) {
+      sendQueue.add(frame);
+      if (queuedBytes.getAndAdd(HEADER_BYTES + (long) frame.length) == 0) {
+        loop.execute(this::flushQueue);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    loop.execute(channel::close);
+  }
+
+  private void flushQueue() {
+    try {
+      writeQueuedFrames();
+    } catch (RuntimeException | OutOfMemoryError error) {
+      closeAfterError(error.toString());
+    }
+  }
+
+  private void writeQueuedFrames() {
+    long batchBytes = queuedBytes.get();
+    if (channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+      closeAfterError("the peer has not read " + channel.bytesBeforeWritable() + " bytes");
+    }
+    long writtenBytes = 0;
+    ByteBuf buffer = null;
+    while (writtenBytes < batchBytes) {
+      byte[] frame = sendQueue.remove();
+      int frameBytes = HEADER_BYTES + frame.length;
+      if (buffer == null || buffer.writableBytes() < frameBytes) {
+        if (buffer != null) {
+          channel.write(buffer, channel.voidPromise());
+        }
+        buffer =
+            channel
+                .alloc()
+                .ioBuffer(
+                    Math.max(
+                        frameBytes, (int) Math.min(batchBytes - writtenBytes, WRITE_BUFFER_BYTES)));
+      }
+      buffer.writeInt(frame.length).writeInt(computeChecksum(frame)).writeBytes(frame);
+      writtenBytes += frameBytes;
+    }
+    if (buffer != null) {
+      channel.writeAndFlush(buffer, channel.voidPromise());
+      hasWrittenInInterval = true;
+    }
+    if (queuedBytes.addAndGet(-writtenBytes) != 0) {
+      loop.execute(this::flushQueue);
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    silentIntervalCount = 0;
+    try {
+      while (input.isReadable() && !isClosed) {
+        if (payload == null) {
+          readHeader(input);
+        }
+        if (payload != null) {
+          readPayload(input, payload);
+        }
+      }
+    } finally {
+      input.release();
+    }
+  }
+
+  private void readHeader(ByteBuf input) {
+    if (header.position() == 0 && input.readableBytes() >= HEADER_BYTES) {
+      header.putLong(input.readLong());
+    } else {
+      header.put(input.readByte());
+    }
+    if (header.hasRemaining()) {
+      return;
+    }
+    int length = header.clear().getInt(0);
+    if (length == HEARTBEAT_LENGTH && isAuthenticated) {
+      return;
+    }
+    if (isAuthenticated
+        ? length < 0 || length > MAX_FRAME_BYTES
+        : length != HANDSHAKE_FRAME_BYTES) {
+      closeAfterError("invalid frame length " + length);
+      return;
+    }
+    payload = new byte[length];
+    payloadOffset = 0;
+  }
+
+  private void readPayload(ByteBuf input, byte[] frame) {
+    int count = Math.min(input.readableBytes(), frame.length - payloadOffset);
+    input.readBytes(frame, payloadOffset, count);
+    payloadOffset += count;
+    if (payloadOffset < frame.length) {
+      return;
+    }
+    payload = null;
+    if (computeChecksum(frame) != header.getInt(4)) {
+      closeAfterError("checksum mismatch in a frame of " + frame.length + " bytes");
+    } else if (!isAuthenticated) {
+      continueHandshake(frame);
+    } else {
+      try {
+        listener.onFrame(frame);
+      } catch (Throwable error) {
+        // The stream may lose frames only by closing.
+        close();
+        loop.reportError(error);
+      }
+    }
+  }
+
+  private void continueHandshake(byte[] frame) {
+    if (remoteNonce == null) {
+      remoteNonce = frame;
+      send(credentials.computeProof(isClient, localNonce, frame));
+    } else if (MessageDigest.isEqual(
+        frame, credentials.computeProof(!isClient, remoteNonce, localNonce))) {
+      isAuthenticated = true;
+      loop.runTask(() -> listener.onOpened(this));
+    } else {
+      closeAfterError("the peer has a different " + NodeCredentials.SECRET_FILE);
+    }
+  }
+
+  private void checkHeartbeat() {
+    if (++silentIntervalCount > MAX_SILENT_INTERVALS) {
+      closeAfterError("no heartbeat for " + MAX_SILENT_INTERVALS + " s");
+    } else if (isAuthenticated && !hasWrittenInInterval && queuedBytes.get() == 0) {
+      channel.writeAndFlush(
+          channel.alloc().ioBuffer(HEADER_BYTES).writeInt(HEARTBEAT_LENGTH).writeInt(0));
+    }
+    hasWrittenInInterval = false;
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    if (error instanceof IOException) {
+      LOGGER.debug("Connection with {} failed", channel.remoteAddress(), error);
+      close();
+    } else {
+      closeAfterError(error.toString());
+    }
+  }
+
+  private void closeAfterError(String reason) {
+    if (!isClosed) {
+      LOGGER.warn("Closing the connection with {}: {}", channel.remoteAddress(), reason);
+      close();
+    }
+  }
+
+  private int computeChecksum(byte[] frame) {
+    checksum.reset();
+    checksum.update(frame, 0, frame.length);
+    return (int) checksum.getValue();
+  }
+}

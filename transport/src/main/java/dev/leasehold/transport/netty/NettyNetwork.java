@@ -1,0 +1,188 @@
+package dev.leasehold.transport.netty;
+
+import dev.leasehold.transport.Connection;
+import dev.leasehold.transport.EventLoop;
+import dev.leasehold.transport.Network;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * TCP connections between nodes. Every loop passed to it must be a {@link NettyEventLoop}.
+ * Thread-safe.
+ */
+public final class NettyNetwork implements Network {
+  /** The service that the methods of {@link Network} connect to and provide. */
+  public static final int DEFAULT_SERVICE_ID = 0;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class);
+  private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+
+  /** Name resolution blocks, so it stays off the loops. */
+  private static final Executor RESOLVER =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("resolver-", 0).daemon().factory());
+
+  private final NodeCredentials credentials;
+  private final boolean allowPlaintext;
+  private final Set<String> refusedAddresses = ConcurrentHashMap.newKeySet();
+
+  /** One of the protocols that share a port, with the loop that runs its connections. */
+  public record Service(NettyEventLoop loop, Supplier<Connection.Listener> listenerFactory) {}
+
+  /**
+   * Creates a network with a random secret: only users of this instance can connect to each other.
+   */
+  public NettyNetwork() {
+    this(NodeCredentials.createEphemeral(), false);
+  }
+
+  /** Creates a network that, unless {@code allowPlaintext} is set, requires TLS off loopback. */
+  public NettyNetwork(NodeCredentials credentials, boolean allowPlaintext) {
+    this.credentials = credentials;
+    this.allowPlaintext = allowPlaintext;
+  }
+
+  /** Parses {@code host:port} without resolving the host. */
+  public static InetSocketAddress parseAddress(String address) {
+    int separatorIndex = address.lastIndexOf(':');
+    try {
+      if (separatorIndex > 0) {
+        return InetSocketAddress.createUnresolved(
+            address.substring(0, separatorIndex),
+            Integer.parseInt(address.substring(separatorIndex + 1)));
+      }
+    } catch (IllegalArgumentException error) {
+      throw new IllegalArgumentException("address '" + address + "' has an invalid port", error);
+    }
+    throw new IllegalArgumentException("address '" + address + "' must have the form host:port");
+  }
+
+  @Override
+  public void connect(String address, EventLoop loop, Connection.Listener listener) {
+    connect(address, DEFAULT_SERVICE_ID, (NettyEventLoop) loop, listener);
+  }
+
+  public void connect(
+      String address, int serviceId, NettyEventLoop loop, Connection.Listener listener) {
+    RESOLVER.execute(
+        () -> {
+          try {
+            InetSocketAddress remoteAddress = resolveAddress(address);
+            loop.execute(() -> openChannel(remoteAddress, serviceId, loop, listener));
+          } catch (IllegalArgumentException error) {
+            if (refusedAddresses.add(address)) {
+              LOGGER.error("Cannot connect: {}", error.getMessage());
+            }
+            loop.execute(listener::onClosed);
+          }
+        });
+  }
+
+  private void openChannel(
+      InetSocketAddress address, int serviceId, NettyEventLoop loop, Connection.Listener listener) {
+    if (loop.getNettyLoop().isShuttingDown()) {
+      return;
+    }
+    ChannelFuture attempt =
+        new Bootstrap()
+            .group(loop.getNettyLoop())
+            .channel(NettyEventLoop.getSocketChannelClass())
+            .disableResolver()
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .option(ChannelOption.TCP_NODELAY, true)
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(address);
+    attempt.addListener(
+        _ -> {
+          if (attempt.isSuccess()) {
+            attempt
+                .channel()
+                .writeAndFlush(PreambleHandler.encodePreamble(credentials.hasTls(), serviceId));
+            new FramedConnection(attempt.channel(), loop, listener, credentials, true).start();
+          } else {
+            loop.execute(listener::onClosed);
+          }
+        });
+  }
+
+  @Override
+  public AutoCloseable listen(
+      String address, EventLoop loop, Supplier<Connection.Listener> listenerFactory) {
+    Service service = new Service((NettyEventLoop) loop, listenerFactory);
+    return listenForServices(
+        address, service.loop(), serviceId -> serviceId == DEFAULT_SERVICE_ID ? service : null);
+  }
+
+  /**
+   * Binds {@code address} and waits for the result, so the caller must not run on {@code
+   * acceptLoop}. A connection is refused if {@code services} returns null for its service ID.
+   */
+  public AutoCloseable listenForServices(
+      String address, NettyEventLoop acceptLoop, IntFunction<@Nullable Service> services) {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(acceptLoop.getNettyLoop())
+            .channel(NettyEventLoop.getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.AUTO_READ, false)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel.pipeline().addLast(new PreambleHandler(credentials, services));
+                  }
+                })
+            .bind(resolveAddress(address))
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      String message = "Cannot listen on " + address + ": " + binding.cause().getMessage();
+      throw new UncheckedIOException(message, new IOException(message, binding.cause()));
+    }
+    return () -> {
+      if (binding.channel().isOpen()) {
+        ChannelFuture closing = binding.channel().close();
+        if (!acceptLoop.getNettyLoop().inEventLoop()) {
+          closing.awaitUninterruptibly();
+        }
+      }
+    };
+  }
+
+  /**
+   * Resolves {@code address}; throws {@link IllegalArgumentException} if it is invalid, unknown or
+   * requires TLS.
+   */
+  @SuppressWarnings("AddressSelection") // A node has one address.
+  public InetSocketAddress resolveAddress(String address) {
+    InetSocketAddress parsed = parseAddress(address);
+    InetSocketAddress resolved = new InetSocketAddress(parsed.getHostString(), parsed.getPort());
+    if (resolved.isUnresolved()) {
+      throw new IllegalArgumentException("address " + address + " has an unknown host");
+    }
+    if (!credentials.hasTls() && !allowPlaintext && !resolved.getAddress().isLoopbackAddress()) {
+      throw new IllegalArgumentException(
+          "address "
+              + address
+              + " is not a loopback address and requires TLS: create certificates with"
+              + " `leasehold certificates`, or pass --allow-plaintext on a trusted network");
+    }
+    return resolved;
+  }
+}

@@ -1,0 +1,123 @@
+package dev.leasehold.transport.netty;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.stream.Stream;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node needs to authenticate its peers: a secret that all nodes of the cluster share and,
+ * for mutual TLS, a certificate signed by the cluster's own certificate authority.
+ */
+public final class NodeCredentials {
+  public static final String SECRET_FILE = "cluster.secret";
+  public static final String AUTHORITY_FILE = "ca.pem";
+  public static final String CERTIFICATE_FILE = "node.pem";
+  public static final String KEY_FILE = "node.key";
+
+  private static final int MIN_SECRET_LENGTH = 32;
+  private static final String MAC_ALGORITHM = "HmacSHA256";
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final SecretKeySpec secret;
+  private final @Nullable TlsContexts tls;
+
+  record TlsContexts(SslContext client, SslContext server) {}
+
+  private NodeCredentials(String secret, @Nullable TlsContexts tls) {
+    this.secret = new SecretKeySpec(secret.getBytes(UTF_8), MAC_ALGORITHM);
+    this.tls = tls;
+  }
+
+  /** Creates a random secret without TLS, for nodes that run in one process. */
+  public static NodeCredentials createEphemeral() {
+    return new NodeCredentials(generateSecret(), null);
+  }
+
+  /**
+   * Reads a directory written by {@link CredentialFiles}. TLS is enabled if it has any TLS file.
+   */
+  public static NodeCredentials load(Path directory) throws IOException {
+    String secret =
+        Files.readString(requireFile(directory, SECRET_FILE)).replace("\uFEFF", "").strip();
+    if (secret.length() < MIN_SECRET_LENGTH) {
+      throw new IOException(
+          "%s has %d characters; at least %d are required"
+              .formatted(directory.resolve(SECRET_FILE), secret.length(), MIN_SECRET_LENGTH));
+    }
+    if (Stream.of(AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE)
+        .map(directory::resolve)
+        .noneMatch(Files::exists)) {
+      return new NodeCredentials(secret, null);
+    }
+    var authority = requireFile(directory, AUTHORITY_FILE).toFile();
+    var certificate = requireFile(directory, CERTIFICATE_FILE).toFile();
+    var key = requireFile(directory, KEY_FILE).toFile();
+    // The authority signs only this cluster's nodes, which are equally trusted. A host name check
+    // would add nothing and would require new certificates whenever a node is added.
+    SslContext client =
+        SslContextBuilder.forClient()
+            .keyManager(certificate, key)
+            .trustManager(authority)
+            .endpointIdentificationAlgorithm(null)
+            .protocols("TLSv1.3")
+            .build();
+    SslContext server =
+        SslContextBuilder.forServer(certificate, key)
+            .trustManager(authority)
+            .clientAuth(ClientAuth.REQUIRE)
+            .protocols("TLSv1.3")
+            .build();
+    return new NodeCredentials(secret, new TlsContexts(client, server));
+  }
+
+  public boolean hasTls() {
+    return tls != null;
+  }
+
+  @Nullable TlsContexts getTlsContexts() {
+    return tls;
+  }
+
+  static String generateSecret() {
+    return HexFormat.of().formatHex(generateRandomBytes(32));
+  }
+
+  static byte[] generateRandomBytes(int length) {
+    byte[] bytes = new byte[length];
+    RANDOM.nextBytes(bytes);
+    return bytes;
+  }
+
+  /** Proves knowledge of the secret. {@code isClient} keeps a proof from being reflected. */
+  byte[] computeProof(boolean isClient, byte[] proverNonce, byte[] verifierNonce) {
+    try {
+      Mac mac = Mac.getInstance(MAC_ALGORITHM);
+      mac.init(secret);
+      mac.update((byte) (isClient ? 1 : 0));
+      mac.update(proverNonce);
+      return mac.doFinal(verifierNonce);
+    } catch (GeneralSecurityException error) {
+      throw new IllegalStateException(MAC_ALGORITHM + " is unavailable", error);
+    }
+  }
+
+  private static Path requireFile(Path directory, String name) throws IOException {
+    Path file = directory.resolve(name);
+    if (!Files.isReadable(file)) {
+      throw new IOException("Credentials file " + file + " is missing or unreadable");
+    }
+    return file;
+  }
+}

@@ -1,0 +1,125 @@
+package dev.leasehold.transport.netty;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.nio.ByteBuffer;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the 8 bytes that precede TLS and framing on an accepted connection, then moves the channel
+ * to the loop of the requested service. The preamble is a magic number, the transport version (16
+ * bits), a TLS flag and the service ID.
+ */
+final class PreambleHandler extends ChannelInboundHandlerAdapter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PreambleHandler.class);
+  private static final int MAGIC = 0x4C534844; // "LSHD"
+  private static final short VERSION = 1;
+  private static final int PREAMBLE_BYTES = 8;
+  private static final int TIMEOUT_SECONDS = 10;
+
+  private final NodeCredentials credentials;
+  private final IntFunction<NettyNetwork.@Nullable Service> services;
+  private final ByteBuffer preamble = ByteBuffer.allocate(PREAMBLE_BYTES);
+  private @Nullable Future<?> timeout;
+
+  PreambleHandler(
+      NodeCredentials credentials, IntFunction<NettyNetwork.@Nullable Service> services) {
+    this.credentials = credentials;
+    this.services = services;
+  }
+
+  static ByteBuf encodePreamble(boolean hasTls, int serviceId) {
+    return Unpooled.buffer(PREAMBLE_BYTES)
+        .writeInt(MAGIC)
+        .writeShort(VERSION)
+        .writeBoolean(hasTls)
+        .writeByte(serviceId);
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    timeout = context.executor().schedule(() -> context.close(), TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    context.read();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    while (input.isReadable() && preamble.hasRemaining()) {
+      preamble.put(input.readByte());
+    }
+    byte[] remainder = new byte[input.readableBytes()];
+    input.readBytes(remainder).release();
+    if (preamble.hasRemaining()) {
+      context.read();
+      return;
+    }
+    requireNonNull(timeout).cancel(false);
+    Channel channel = context.channel();
+    NettyNetwork.Service service = findService(channel);
+    if (service == null) {
+      channel.close();
+      return;
+    }
+    channel.pipeline().remove(this);
+    channel
+        .deregister()
+        .addListener(
+            _ ->
+                service
+                    .loop()
+                    .getNettyLoop()
+                    .register(channel)
+                    .addListener(
+                        registration -> {
+                          if (registration.isSuccess()) {
+                            new FramedConnection(
+                                    channel,
+                                    service.loop(),
+                                    service.listenerFactory().get(),
+                                    credentials,
+                                    false)
+                                .start();
+                            channel
+                                .pipeline()
+                                .fireChannelRead(Unpooled.wrappedBuffer(remainder))
+                                .fireChannelReadComplete();
+                            channel.config().setAutoRead(true);
+                          }
+                        }));
+  }
+
+  private NettyNetwork.@Nullable Service findService(Channel channel) {
+    boolean hasTls = preamble.get(6) != 0;
+    if (preamble.getInt(0) != MAGIC) {
+      LOGGER.warn("Refused {}: it is not a Leasehold node", channel.remoteAddress());
+    } else if (preamble.getShort(4) != VERSION || hasTls != credentials.hasTls()) {
+      LOGGER.warn(
+          "Refused {}: it has transport version {} and tls={}; expected {} and tls={}",
+          channel.remoteAddress(),
+          preamble.getShort(4),
+          hasTls,
+          VERSION,
+          credentials.hasTls());
+    } else {
+      return services.apply(Byte.toUnsignedInt(preamble.get(7)));
+    }
+    return null;
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    LOGGER.debug("Connection from {} failed", context.channel().remoteAddress(), error);
+    context.close();
+  }
+}
