@@ -50,6 +50,8 @@ import picocli.CommandLine.ScopeType;
       DeadLettersCommand.class,
       HandlersCommand.class,
       NodeCommands.class,
+      ChaosCommand.class,
+      CheckCommand.class,
       CommandLine.HelpCommand.class,
       AutoComplete.GenerateCompletion.class,
     })

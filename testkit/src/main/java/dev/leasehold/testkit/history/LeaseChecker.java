@@ -13,6 +13,9 @@ final class LeaseChecker {
   /** The default lease of 1 s, and as much again for a delayed thread to notice its end. */
   private static final long LEASE_EXPIRY_MICROS = 2_000_000;
 
+  /** The worker may first wait for an election, so an earlier client timeout proves nothing. */
+  private static final long MAX_ANSWER_DELAY_MICROS = 5_000_000;
+
   private LeaseChecker() {}
 
   static void check(History history, Consumer<String> violations) {
@@ -43,6 +46,10 @@ final class LeaseChecker {
     if (!invocation.gateway().equals(isolation.target())
         || invocation.timeMicros() < isolation.startMicros()
         || completion.timeMicros() > isolation.endMicros()) {
+      return;
+    }
+    if (completion.code().equals(Completion.NO_RESPONSE)
+        && completion.timeMicros() - invocation.timeMicros() < MAX_ANSWER_DELAY_MICROS) {
       return;
     }
     boolean leaseExpired = invocation.timeMicros() > isolation.startMicros() + LEASE_EXPIRY_MICROS;

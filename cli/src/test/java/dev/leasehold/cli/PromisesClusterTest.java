@@ -1,0 +1,121 @@
+package dev.leasehold.cli;
+
+import dev.leasehold.testkit.chaos.ProxiedCluster;
+import dev.leasehold.testkit.chaos.Scenario;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The acceptance tests: 3 store and 3 worker processes under load, through the public API. A {@link
+ * Scenario} throws an {@link AssertionError} if its history violates a promise or its own
+ * condition.
+ */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class PromisesClusterTest {
+  private static final long SEED = 1;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path directory;
+
+  private static ProxiedCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = ProxiedCluster.start(directory, /* fullSize= */ false);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void resumesObjectsOfKilledWorkerUnderHigherEpochs() throws Exception {
+    runScenario(Scenario.WORKER_KILL);
+  }
+
+  @Test
+  void rejectsWritesAndServesNoStaleReadAfterTenSecondPause() throws Exception {
+    runScenario(Scenario.WORKER_PAUSE);
+  }
+
+  @Test
+  void answersUnavailableAndRunsNothingWhileCutOffFromStore() throws Exception {
+    runScenario(Scenario.WORKER_ISOLATION);
+  }
+
+  @Test
+  void keepsAcknowledgedCallsWhenStoreLeaderIsKilled() throws Exception {
+    runScenario(Scenario.STORE_LEADER_KILL);
+  }
+
+  @Test
+  void keepsAcknowledgedCallsWhenEveryProcessIsKilled() throws Exception {
+    runScenario(Scenario.FULL_RESTART);
+  }
+
+  @Test
+  void finishesCrossingChainsAcrossKill() throws Exception {
+    runScenario(Scenario.CROSSING_CHAINS);
+  }
+
+  @Test
+  void keepsOneHolderAndConservesGoldWhenAuctionWorkerIsKilled() throws Exception {
+    runScenario(Scenario.AUCTION_KILL);
+  }
+
+  @Test
+  void failsNoCallAndKeepsTickRateAcrossMigration() throws Exception {
+    runScenario(Scenario.HOT_SWAP);
+  }
+
+  @Test
+  void appliesCommitOnceWhenItsAcknowledgementIsLost() throws Exception {
+    runScenario(Scenario.LOST_ACKNOWLEDGEMENT);
+  }
+
+  @Test
+  void rejectsLateWriteWhenNewOwnerHasOnlyRead() throws Exception {
+    runScenario(Scenario.LATE_WRITE);
+  }
+
+  @Test
+  void keepsLeasesOfHealthyWorkersAfterStorePause() throws Exception {
+    runScenario(Scenario.STORE_PAUSE);
+  }
+
+  @Test
+  void losesNothingToMajorityOfRolledBackAndLaggingReplica() throws Exception {
+    runScenario(Scenario.STALE_MAJORITY);
+  }
+
+  @Test
+  void spreadsObjectsAfterColdStart() throws Exception {
+    runScenario(Scenario.COLD_START);
+  }
+
+  @Test
+  void reachesEveryObjectAfterRollingRestart() throws Exception {
+    runScenario(Scenario.ROLLING_RESTART);
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void finishesSlowCallsWhileWorkerIsAdded() throws Exception {
+    runScenario(Scenario.SCALE_OUT);
+  }
+
+  private static void runScenario(Scenario scenario) throws Exception {
+    cluster.restoreAllNodes();
+    scenario.run(
+        cluster, SEED, /* fullSize= */ false, line -> System.out.println(scenario + ": " + line));
+  }
+}

@@ -1,0 +1,36 @@
+package dev.leasehold.testkit.chaos;
+
+import dev.leasehold.testkit.cluster.LocalCluster;
+import dev.leasehold.testkit.history.History;
+import dev.leasehold.testkit.history.HistoryEvent;
+import dev.leasehold.testkit.history.Workload;
+import java.util.List;
+
+/** Settles the test world and records the final state of every object in a history. */
+final class FinalStates {
+  private FinalStates() {}
+
+  static History collect(LocalCluster cluster, RecordingClient client, HistoryRecorder recorder)
+      throws Exception {
+    List<HistoryEvent> events = recorder.copyEvents();
+    boolean checksTickSchedule = ((HistoryEvent.Header) events.getFirst()).checksTickSchedule();
+    TaskGroup.runForEach(
+        Workload.createTeardownOperations(events),
+        stop -> {
+          if (checksTickSchedule) {
+            TaskGroup.waitUntil(
+                stop.object() + " is back on its tick schedule",
+                () -> client.isOnTickSchedule(stop.object()));
+          }
+          client.executeOperation(stop);
+        });
+    // An idle world may still have timers that are not yet due.
+    Thread.sleep(Workload.MAX_TIMER_DELAY_MILLIS + 500);
+    cluster.createAdminClient().waitUntilIdle(TaskGroup.LIVENESS_TIMEOUT);
+    TaskGroup.runForEach(
+        Workload.listObjectIds(events),
+        object ->
+            recorder.record(new HistoryEvent.FinalState(object, client.inspectObject(object))));
+    return new History(recorder.copyEvents());
+  }
+}

@@ -1,0 +1,171 @@
+package dev.leasehold.testkit.chaos;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A loopback TCP proxy with one port per pair of nodes, which can block each direction separately.
+ *
+ * <p>A blocked direction holds its bytes, and its end of stream, as TCP does while it retransmits.
+ * They arrive late after {@link #unblockAll}, unless {@link #resetConnections} discards them first.
+ */
+public final class PartitionProxy implements AutoCloseable {
+  private record Direction(String sender, String receiver) {
+    Direction reverse() {
+      return new Direction(receiver, sender);
+    }
+  }
+
+  private final Map<Direction, ServerSocket> listeners = new HashMap<>();
+  private final Map<Socket, Direction> openSockets = new HashMap<>();
+  private final Set<Direction> blockedDirections = new HashSet<>();
+
+  /** Returns the port through which {@code client} reaches {@code serverPort} on loopback. */
+  public synchronized int getPort(String client, String server, int serverPort) {
+    return listeners
+        .computeIfAbsent(new Direction(client, server), direction -> listen(direction, serverPort))
+        .getLocalPort();
+  }
+
+  /**
+   * Holds what {@code sender} sends to {@code receiver}, whichever of them opened the connection.
+   */
+  public synchronized void block(String sender, String receiver) {
+    blockedDirections.add(new Direction(sender, receiver));
+  }
+
+  public synchronized void unblock(String sender, String receiver) {
+    blockedDirections.remove(new Direction(sender, receiver));
+    notifyAll();
+  }
+
+  public synchronized void unblockAll() {
+    blockedDirections.clear();
+    notifyAll();
+  }
+
+  /** Closes every connection from or to {@code node} and discards its held bytes. */
+  public synchronized void resetConnections(String node) {
+    Map.copyOf(openSockets)
+        .forEach(
+            (socket, direction) -> {
+              if (direction.sender().equals(node) || direction.receiver().equals(node)) {
+                closeSocket(socket);
+              }
+            });
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    for (ServerSocket listener : listeners.values()) {
+      listener.close();
+    }
+    List.copyOf(openSockets.keySet()).forEach(this::closeSocket);
+  }
+
+  private ServerSocket listen(Direction direction, int serverPort) {
+    try {
+      ServerSocket listener = new ServerSocket(0, 128, InetAddress.getLoopbackAddress());
+      startThread(direction, () -> acceptConnections(listener, direction, serverPort));
+      return listener;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void acceptConnections(ServerSocket listener, Direction direction, int serverPort) {
+    try {
+      while (true) {
+        Socket client = listener.accept();
+        startThread(direction, () -> relayConnection(client, direction, serverPort));
+      }
+    } catch (IOException e) {
+      if (!listener.isClosed()) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private void relayConnection(Socket client, Direction direction, int serverPort) {
+    Socket server = new Socket();
+    synchronized (this) {
+      openSockets.put(client, direction);
+      openSockets.put(server, direction);
+    }
+    try {
+      waitUntilUnblocked(direction, client);
+      server.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), serverPort));
+      client.setTcpNoDelay(true);
+      server.setTcpNoDelay(true);
+    } catch (IOException | InterruptedException _) {
+      closeSocket(client);
+      closeSocket(server);
+      return;
+    }
+    startThread(direction.reverse(), () -> copyBytes(server, client, direction.reverse()));
+    copyBytes(client, server, direction);
+  }
+
+  private void copyBytes(Socket source, Socket destination, Direction direction) {
+    byte[] buffer = new byte[64 * 1024];
+    try {
+      while (true) {
+        int byteCount = readBytes(source, buffer);
+        waitUntilUnblocked(direction, source);
+        if (byteCount < 0) {
+          break;
+        }
+        destination.getOutputStream().write(buffer, 0, byteCount);
+      }
+      closeSocket(source);
+      closeSocket(destination);
+    } catch (IOException | InterruptedException _) {
+      // The destination has closed. The thread of the opposite direction reports that to the
+      // source, once that direction is unblocked.
+    }
+  }
+
+  /** Treats a reset like the end of the stream. */
+  private static int readBytes(Socket source, byte[] buffer) {
+    try {
+      return source.getInputStream().read(buffer);
+    } catch (IOException _) {
+      return -1;
+    }
+  }
+
+  private synchronized void waitUntilUnblocked(Direction direction, Socket socket)
+      throws InterruptedException {
+    while (blockedDirections.contains(direction) && !socket.isClosed()) {
+      wait();
+    }
+  }
+
+  private synchronized void closeSocket(Socket socket) {
+    openSockets.remove(socket);
+    try {
+      socket.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      notifyAll();
+    }
+  }
+
+  /** Uses platform threads, so that a busy load generator cannot delay lease renewals. */
+  private static void startThread(Direction direction, Runnable task) {
+    Thread.ofPlatform()
+        .daemon()
+        .name("proxy-" + direction.sender() + "-" + direction.receiver())
+        .start(task);
+  }
+}

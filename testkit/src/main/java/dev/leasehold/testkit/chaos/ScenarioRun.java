@@ -1,0 +1,209 @@
+package dev.leasehold.testkit.chaos;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.testkit.cluster.LocalCluster;
+import dev.leasehold.testkit.cluster.LocalNode;
+import dev.leasehold.testkit.history.CheckReport;
+import dev.leasehold.testkit.history.History;
+import dev.leasehold.testkit.history.HistoryEvent;
+import dev.leasehold.testkit.history.Operation;
+import dev.leasehold.testkit.history.Workload;
+import dev.leasehold.testkit.history.WorkloadOptions;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster, load and output of one run of a {@link Scenario}. */
+final class ScenarioRun implements AutoCloseable {
+  /** The objects that one worker owned at some time, with their epochs. */
+  record Ownership(String worker, Map<String, Long> epochs) {}
+
+  final ProxiedCluster cluster;
+  final LocalCluster nodes;
+  final PartitionProxy proxy;
+  final long seed;
+  final boolean fullSize;
+
+  private final String keyPrefix;
+  private final Consumer<String> output;
+  private final Set<String> killedNodes = new HashSet<>();
+  private @Nullable CheckedLoad load;
+
+  ScenarioRun(
+      ProxiedCluster cluster,
+      String keyPrefix,
+      long seed,
+      boolean fullSize,
+      Consumer<String> output) {
+    this.cluster = cluster;
+    this.nodes = cluster.getNodes();
+    this.proxy = cluster.getProxy();
+    this.keyPrefix = keyPrefix;
+    this.seed = seed;
+    this.fullSize = fullSize;
+    this.output = output;
+  }
+
+  /** Fails the run with {@code failureMessage} unless {@code condition} holds. */
+  static void require(boolean condition, String failureMessage) {
+    if (!condition) {
+      throw new AssertionError(failureMessage);
+    }
+  }
+
+  /** Returns a load with every kind of operation on few objects. */
+  LoadOptions createMixedOptions(boolean usesShortTimeouts) {
+    WorkloadOptions workload =
+        fullSize
+            ? new WorkloadOptions(keyPrefix, WorkloadOptions.Mix.ALL, 200, 20, 2)
+            : WorkloadOptions.createSmall(keyPrefix);
+    return new LoadOptions(seed, workload, fullSize ? 1000 : 80, usesShortTimeouts, true);
+  }
+
+  /** Returns a load on {@code creatureCount} objects that tick every 2 s. */
+  LoadOptions createCreatureOptions(int creatureCount) {
+    return new LoadOptions(
+        seed,
+        new WorkloadOptions(keyPrefix, WorkloadOptions.Mix.CREATURES, creatureCount, 2, 1),
+        fullSize ? 3000 : 80,
+        true,
+        true);
+  }
+
+  LoadOptions createAuctionOptions() {
+    return new LoadOptions(
+        seed,
+        new WorkloadOptions(keyPrefix, WorkloadOptions.Mix.AUCTION, 2, fullSize ? 2000 : 20, 5),
+        fullSize ? 1000 : 50,
+        true,
+        true);
+  }
+
+  CheckedLoad startLoad(LoadOptions options) throws Exception {
+    load = CheckedLoad.start(nodes, options);
+    return load;
+  }
+
+  CheckedLoad getLoad() {
+    return Objects.requireNonNull(load);
+  }
+
+  void runFault(String kind, String target, Action action) throws Exception {
+    printLine(kind + " " + target);
+    getLoad().runFault(kind, target, action);
+  }
+
+  void killNode(String name) throws Exception {
+    requireNoCrash();
+    killedNodes.add(name);
+    runFault("kill", name, () -> nodes.killNode(name));
+  }
+
+  void killAllNodes() throws Exception {
+    requireNoCrash();
+    nodes.getNodes().forEach(node -> killedNodes.add(node.name()));
+    runFault("kill", "all", nodes::killAllNodes);
+  }
+
+  /** Ends all faults and waits until every node is ready. */
+  void restoreAllNodes() throws IOException, InterruptedException {
+    requireNoCrash();
+    cluster.restoreAllNodes();
+    killedNodes.clear();
+  }
+
+  private void requireNoCrash() throws IOException {
+    for (LocalNode node : nodes.getNodes()) {
+      require(
+          killedNodes.contains(node.name()) || nodes.findProcess(node.name()).isPresent(),
+          node.name() + " exited by itself; see " + nodes.getLogFile(node.name()));
+    }
+  }
+
+  /** Keeps {@code name} stopped with SIGSTOP while {@code action} runs. */
+  void pauseNode(String name, Action action) throws Exception {
+    nodes.pauseNode(name);
+    runFault("pause", name, action);
+    nodes.resumeNode(name);
+  }
+
+  /** Keeps {@code name} cut off from all other nodes while {@code action} runs. */
+  void isolateNode(String name, Action action) throws Exception {
+    cluster.isolateNode(name);
+    runFault(
+        nodes.getWorkers().contains(nodes.getNode(name))
+            ? HistoryEvent.Fault.ISOLATE_WORKER
+            : "isolate-store",
+        name,
+        action);
+    proxy.unblockAll();
+  }
+
+  List<String> listCounterIds() {
+    return getLoad().useWorkload(Workload::listCounterIds);
+  }
+
+  Operation createOperation(String counterId, String method) {
+    return getLoad().useWorkload(workload -> workload.createOperation(counterId, method));
+  }
+
+  /** Fails unless a write to every counter succeeds within the liveness timeout. */
+  void writeAllCounters() throws InterruptedException {
+    TaskGroup.runForEach(
+        listCounterIds(),
+        counterId ->
+            getLoad()
+                .getClient()
+                .executeOperation(
+                    createOperation(counterId, "append"),
+                    Duration.ofMillis(500),
+                    Integer.MAX_VALUE));
+  }
+
+  /** Inspects {@code objectIds}, and returns the worker that owns the most of them. */
+  Ownership findLargestOwner(List<String> objectIds) throws InterruptedException {
+    Map<String, Map<String, Long>> epochsByWorker = new ConcurrentHashMap<>();
+    TaskGroup.runForEach(
+        objectIds,
+        objectId -> {
+          JsonNode document = getLoad().getClient().inspectObject(objectId);
+          epochsByWorker
+              .computeIfAbsent(document.required("worker").asText(), _ -> new ConcurrentHashMap<>())
+              .put(objectId, document.required("epoch").asLong());
+        });
+    var largest =
+        Collections.max(
+            epochsByWorker.entrySet(), Comparator.comparingInt(entry -> entry.getValue().size()));
+    return new Ownership(largest.getKey(), largest.getValue());
+  }
+
+  /** Ends the load and fails unless its history passes every check. */
+  History finishAndCheck() throws Exception {
+    History history = getLoad().finish();
+    CheckReport report = CheckReport.check(history);
+    report.requirePassed();
+    requireNoCrash();
+    printLine("no violation in " + report.formatSummary());
+    return history;
+  }
+
+  void printLine(String line) {
+    output.accept(line);
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (load != null) {
+      load.close();
+    }
+  }
+}

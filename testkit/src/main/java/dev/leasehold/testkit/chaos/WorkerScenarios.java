@@ -1,0 +1,199 @@
+package dev.leasehold.testkit.chaos;
+
+import static dev.leasehold.testkit.chaos.ScenarioRun.require;
+
+import com.fasterxml.jackson.databind.node.NullNode;
+import dev.leasehold.testkit.chaos.ScenarioRun.Ownership;
+import dev.leasehold.testkit.cluster.LocalNode;
+import dev.leasehold.testkit.history.Call;
+import dev.leasehold.testkit.history.History;
+import dev.leasehold.testkit.history.ObjectLog;
+import dev.leasehold.testkit.history.Operation;
+import dev.leasehold.testkit.history.Outcome;
+import java.util.List;
+
+/** Scenarios in which a worker is killed or paused. */
+final class WorkerScenarios {
+  private WorkerScenarios() {}
+
+  static void killWorker(ScenarioRun run) throws Exception {
+    int creatureCount = 3 * (run.fullSize ? 15_000 : 100);
+    run.startLoad(run.createCreatureOptions(creatureCount));
+    Ownership victim = run.findLargestOwner(run.listCounterIds());
+    run.killNode(victim.worker());
+    long killMillis = System.currentTimeMillis();
+    // Half of the creatures have no caller, so only the store can make them resume.
+    TaskGroup.waitUntil(
+        "the surviving workers own all creatures",
+        () ->
+            run.cluster.countActiveObjectsByWorker().values().stream()
+                    .mapToLong(Long::longValue)
+                    .sum()
+                >= creatureCount);
+    run.printLine(
+        "all objects had a live owner within %d ms"
+            .formatted(System.currentTimeMillis() - killMillis));
+    Thread.sleep(3000);
+    long unaidedEndMillis = System.currentTimeMillis();
+    requireResumed(run, run.finishAndCheck(), victim, killMillis, unaidedEndMillis);
+  }
+
+  static void pauseWorker(ScenarioRun run) throws Exception {
+    CheckedLoad load = run.startLoad(run.createCreatureOptions(3 * (run.fullSize ? 5_000 : 100)));
+    Ownership victim = run.findLargestOwner(run.listCounterIds());
+    LocalNode gateway = run.nodes.getNode(victim.worker());
+    long initialRejectedCount = run.cluster.sumShardCounter("rejectedRecordCount");
+    // The worker's last writes stay in the network, so stale writes exist when it resumes.
+    run.nodes.getStores().forEach(store -> run.proxy.block(victim.worker(), store.name()));
+    Thread.sleep(400);
+    long pauseMillis = System.currentTimeMillis();
+    long resumeMillis;
+    try (TaskGroup reads = new TaskGroup(32)) {
+      run.pauseNode(
+          victim.worker(),
+          () -> {
+            Thread.sleep(6000);
+            // Each read waits in the paused worker's socket, and began after a newer write had
+            // ended.
+            LocalNode otherGateway =
+                run.nodes.getWorkers().stream()
+                    .filter(worker -> !worker.equals(gateway))
+                    .findFirst()
+                    .orElseThrow();
+            TaskGroup.runForEach(
+                victim.epochs().keySet().stream().limit(32).toList(),
+                object -> {
+                  load.getClient()
+                      .sendAttempt(
+                          run.createOperation(object, "append"),
+                          otherGateway,
+                          RecordingClient.ATTEMPT_TIMEOUT);
+                  Operation read = run.createOperation(object, "read");
+                  reads.tryStart(
+                      read,
+                      () ->
+                          TaskGroup.waitUntil(
+                              victim.worker() + " serves a read again",
+                              () ->
+                                  load.getClient()
+                                          .sendAttempt(
+                                              read, gateway, RecordingClient.ATTEMPT_TIMEOUT)
+                                          .outcome()
+                                      == Outcome.OK));
+                });
+            Thread.sleep(Math.max(0, pauseMillis + 10_100 - System.currentTimeMillis()));
+          });
+      resumeMillis = System.currentTimeMillis();
+      run.proxy.unblockAll();
+      reads.awaitCompletion();
+    }
+    requireResumed(run, run.finishAndCheck(), victim, pauseMillis, resumeMillis);
+    long rejectedCount = run.cluster.sumShardCounter("rejectedRecordCount") - initialRejectedCount;
+    require(rejectedCount > 0, "the store reports no rejected write of " + victim.worker());
+    run.printLine("the store rejected %d stale writes".formatted(rejectedCount));
+  }
+
+  static void killAmidChains(ScenarioRun run) throws Exception {
+    CheckedLoad load = run.startLoad(run.createMixedOptions(/* usesShortTimeouts= */ true));
+    load.startChains(12, 24);
+    load.waitForSuccesses(80);
+    run.killNode(run.findLargestOwner(run.listCounterIds()).worker());
+    long killMillis = System.currentTimeMillis();
+    run.writeAllCounters();
+    requireInterruptedHandlers(run, run.finishAndCheck(), "chain", "/exit0", killMillis);
+  }
+
+  static void killAuctionWorker(ScenarioRun run) throws Exception {
+    CheckedLoad load = run.startLoad(run.createAuctionOptions());
+    String auctionHouse = load.useWorkload(workload -> workload.getTraderId(0));
+    load.waitForSuccesses(run.fullSize ? 10_000 : 50);
+    Ownership victim = run.findLargestOwner(List.of(auctionHouse));
+    long killMillis;
+    try (TaskGroup purchases = new TaskGroup(16)) {
+      // Closed-loop buyers keep trades in flight at the instant of the kill.
+      for (int index = 0; index < 16; index++) {
+        purchases.tryStart(
+            "buyer",
+            () -> {
+              while (true) {
+                load.getClient()
+                    .executeOperation(
+                        load.useWorkload(
+                            workload -> workload.nextOperation(System.currentTimeMillis())));
+              }
+            });
+      }
+      Thread.sleep(500);
+      run.killNode(victim.worker());
+      killMillis = System.currentTimeMillis();
+    }
+    load.waitForSuccesses(run.fullSize ? 10_000 : 100);
+    History history = run.finishAndCheck();
+    requireHigherEpochs(history, victim);
+    requireInterruptedHandlers(run, history, "purchase", "/end", killMillis);
+  }
+
+  /** Requires that each of the victim's objects ticked under a higher epoch within the interval. */
+  private static void requireResumed(
+      ScenarioRun run, History history, Ownership victim, long faultMillis, long deadlineMillis) {
+    requireHigherEpochs(history, victim);
+    long latestMillis = faultMillis;
+    for (String object : victim.epochs().keySet()) {
+      long tickMillis =
+          history.getLog(object).listTicks().stream()
+              .mapToLong(ObjectLog.Entry::timeMillis)
+              .filter(time -> time > faultMillis)
+              .findFirst()
+              .orElse(Long.MAX_VALUE);
+      require(
+          tickMillis < deadlineMillis,
+          "%s did not tick within %d ms of the fault"
+              .formatted(object, deadlineMillis - faultMillis));
+      latestMillis = Math.max(latestMillis, tickMillis);
+    }
+    run.printLine(
+        "all %d objects of %s ticked again within %d ms"
+            .formatted(victim.epochs().size(), victim.worker(), latestMillis - faultMillis));
+  }
+
+  private static void requireHigherEpochs(History history, Ownership victim) {
+    victim
+        .epochs()
+        .forEach(
+            (object, epoch) -> {
+              long finalEpoch =
+                  history
+                      .getDocuments()
+                      .getOrDefault(object, NullNode.instance)
+                      .path("epoch")
+                      .asLong();
+              require(
+                  finalEpoch > epoch,
+                  "%s has epoch %d, but had epoch %d on %s"
+                      .formatted(object, finalEpoch, epoch, victim.worker()));
+            });
+  }
+
+  /** Requires that some handlers began before the kill and ended only after the failover. */
+  private static void requireInterruptedHandlers(
+      ScenarioRun run, History history, String method, String endSuffix, long killMillis) {
+    int handlerCount = 0;
+    for (Call call : history.getCalls()) {
+      Operation operation = call.operation();
+      ObjectLog.Entry first = history.getLog(operation.object()).findEntry(operation.token());
+      ObjectLog.Entry last =
+          history.getLog(operation.object()).findEntry(operation.token() + endSuffix);
+      if (operation.method().equals(method)
+          && first != null
+          && last != null
+          && first.timeMillis() < killMillis
+          && last.timeMillis() > killMillis + 500) {
+        handlerCount++;
+      }
+    }
+    require(handlerCount > 0, "no " + method + " handler was suspended across the kill");
+    run.printLine(
+        "%d %s handlers were suspended across the kill and finished"
+            .formatted(handlerCount, method));
+  }
+}
