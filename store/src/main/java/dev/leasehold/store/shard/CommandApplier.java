@@ -157,6 +157,9 @@ final class CommandApplier {
     for (int index = 0; index < record.replies().size(); index++) {
       saveReply(object, record.input(), record.replies().get(index));
     }
+    if (record.deadLetter() != null) {
+      state.deadLetters.put(object.id, object.version, record.deadLetter());
+    }
     if ((record.flags() & ObjectFlags.RELEASE) != 0) {
       endLease(object);
     }
