@@ -1,0 +1,263 @@
+package dev.leasehold.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.protocol.auth.Role;
+import dev.leasehold.protocol.auth.TokenKey;
+import dev.leasehold.protocol.control.ControlChange;
+import dev.leasehold.protocol.control.ControlRequest;
+import dev.leasehold.protocol.control.ControlResponse;
+import dev.leasehold.protocol.control.NodeCommand;
+import dev.leasehold.protocol.control.NodeInfo;
+import dev.leasehold.protocol.control.NodeResult;
+import dev.leasehold.protocol.control.NodeRole;
+import dev.leasehold.protocol.control.NodeStatistics;
+import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.protocol.release.TypeManifest;
+import dev.leasehold.protocol.shard.Frame;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.store.control.ControlStateMachine;
+import dev.leasehold.store.group.GroupHost;
+import dev.leasehold.store.group.StoreServer;
+import dev.leasehold.store.shard.Shard;
+import dev.leasehold.store.shard.ShardContext;
+import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.control.ControlClient;
+import dev.leasehold.transport.control.NodeAgent;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Runs the control group, its client and real shards on three simulated store nodes. */
+class ControlGroupTest {
+  private static final int SHARD_COUNT = 2;
+  private static final List<String> STORES = List.of("store-1", "store-2", "store-3");
+
+  private final Scheduler scheduler = new Scheduler();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final SimulatedNetwork network =
+      new SimulatedNetwork(scheduler, random, 2 * Scheduler.MILLISECOND);
+  private final Map<Integer, SimulatedGroup> groups = new TreeMap<>();
+  private final Map<String, SimulatedProcess> processes = new TreeMap<>();
+  private ControlClient client;
+
+  @BeforeEach
+  void startCluster() {
+    for (int groupId : List.of(0, 1, Frame.CONTROL_GROUP_ID)) {
+      groups.put(groupId, new SimulatedGroup(scheduler, network, random));
+    }
+    STORES.forEach(this::startStore);
+    client = startClient("operator");
+  }
+
+  @Test
+  void numbersReleasesConsecutivelyAndActivatesThemOnEveryShardAcrossFailures() {
+    for (int expectedNumber = 1; expectedNumber <= 400; expectedNumber++) {
+      assertThat(applyDuringFailure(createAddition("orc", expectedNumber)))
+          .isEqualTo(new ControlResponse.ReleaseAdded(expectedNumber));
+      applyDuringFailure(new ControlChange.ActivateRelease(expectedNumber));
+      for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
+        var status =
+            (ShardResponse.Status)
+                awaitResult(
+                    client
+                        .getRouter()
+                        .sendShardRequest(
+                            shardId, new ShardRequest.GetStatus(), Duration.ofSeconds(20)));
+        assertThat(status.settings().activeRelease()).isEqualTo(expectedNumber);
+      }
+    }
+    for (int number = 1; number <= 400; number++) {
+      assertThat(awaitResult(client.fetchRelease(number)).sources())
+          .containsEntry("scripts/orc.js", "// version " + number);
+    }
+    assertThat(awaitResult(client.fetchConfiguration()).tokenKeys()).hasSize(1);
+  }
+
+  @Test
+  void refusesLowerStateVersionEvenAfterTypeWasRemoved() {
+    awaitResult(client.applyChange(createAddition("orc", 2)));
+    awaitResult(client.applyChange(new ControlChange.ActivateRelease(1)));
+    awaitResult(client.applyChange(createAddition("door", 1)));
+    awaitResult(client.applyChange(new ControlChange.ActivateRelease(2)));
+
+    assertThatThrownBy(() -> awaitResult(client.applyChange(createAddition("orc", 1))))
+        .hasMessageContaining("orc would fall from 2 to 1");
+  }
+
+  @Test
+  void checksConcurrentDeploymentsAgainAtActivation() {
+    for (int stateVersion : List.of(2, 2, 1)) {
+      awaitResult(client.applyChange(createAddition("orc", stateVersion)));
+    }
+    awaitResult(client.applyChange(new ControlChange.ActivateRelease(2)));
+
+    assertThatThrownBy(() -> awaitResult(client.applyChange(new ControlChange.ActivateRelease(1))))
+        .hasMessageContaining("release 2 was deployed meanwhile");
+    assertThatThrownBy(() -> awaitResult(client.applyChange(new ControlChange.ActivateRelease(3))))
+        .hasMessageContaining("would fall");
+  }
+
+  @Test
+  void keepsLastAdminKey() {
+    awaitResult(client.applyChange(new ControlChange.AddTokenKey(TokenKey.generate(Role.PLAYER))));
+    String adminKeyId = awaitResult(client.fetchConfiguration()).tokenKeys().getFirst().id();
+
+    assertThatThrownBy(
+            () -> awaitResult(client.applyChange(new ControlChange.RemoveTokenKey(adminKeyId))))
+        .hasMessageContaining("last one that can sign admin tokens");
+  }
+
+  @Test
+  void tracksThousandWorkersAndRemembersDeadOneAfterElection() {
+    List<ControlClient> workers =
+        IntStream.range(0, 1000).mapToObj(index -> startWorker("worker-" + index)).toList();
+    scheduler.runFor(2 * Scheduler.SECOND);
+    killProcess("worker-7");
+    groups.get(Frame.CONTROL_GROUP_ID).deposeLeader(1);
+    awaitResult(client.applyChange(new ControlChange.SetTicksPaused(true)));
+
+    var nodes =
+        awaitResult(
+                client.sendRequest(
+                    new ControlRequest.ListNodes(),
+                    ControlResponse.Nodes.class,
+                    Duration.ofSeconds(5)))
+            .nodes();
+    assertThat(nodes)
+        .hasSize(1000)
+        .filteredOn(node -> !node.isUp())
+        .extracting(node -> node.node().name())
+        .containsExactly("worker-7");
+    assertThat(workers)
+        .filteredOn(worker -> worker.getConfiguration().settings().ticksPaused())
+        .hasSize(999);
+  }
+
+  @Test
+  void reportsPausedWorkerAsSilent() {
+    startWorker("running");
+    startWorker("paused");
+    scheduler.runFor(2 * Scheduler.SECOND);
+    processes.get("paused").pause();
+
+    var answers =
+        awaitResult(
+            client.sendRequest(
+                new ControlRequest.RunOnNodes(null, new NodeCommand.PreloadRelease(1), 500),
+                ControlResponse.NodeResults.class,
+                Duration.ofSeconds(1)));
+    assertThat(answers.results()).containsOnlyKeys("running");
+    assertThat(answers.silentNodes()).containsExactly("paused");
+  }
+
+  private ControlResponse applyDuringFailure(ControlChange change) {
+    CompletableFuture<ControlResponse> result = client.applyChange(change);
+    scheduler.runFor(random.nextLong(8 * Scheduler.MILLISECOND));
+    if (random.nextBoolean()) {
+      List.copyOf(groups.values())
+          .get(random.nextInt(groups.size()))
+          .deposeLeader(100 * Scheduler.MILLISECOND);
+    } else {
+      String store = STORES.get(random.nextInt(STORES.size()));
+      killProcess(store);
+      startStore(store);
+    }
+    return awaitResult(result);
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> future) {
+    assertThat(scheduler.runUntil(future::isDone, 30 * Scheduler.SECOND)).isTrue();
+    return future.join();
+  }
+
+  private static ControlChange createAddition(String type, int stateVersion) {
+    TypeManifest manifest =
+        new TypeManifest(type, List.of(), List.of(), stateVersion, 0, true, Map.of(), List.of());
+    return new ControlChange.AddRelease(
+        new Release(
+            0,
+            Map.of("scripts/" + type + ".js", "// version " + stateVersion),
+            new ReleaseManifest(List.of(manifest))),
+        0,
+        "");
+  }
+
+  private void startStore(String name) {
+    SimulatedProcess process = startProcess(name);
+    Supplier<ClusterRouter> routers = () -> new ClusterRouter(process, network, STORES);
+    StoreServer server = new StoreServer(process, "test", SHARD_COUNT, STORES);
+    groups.forEach(
+        (groupId, group) -> {
+          GroupHost host =
+              new GroupHost(
+                  groupId,
+                  process,
+                  view ->
+                      groupId == Frame.CONTROL_GROUP_ID
+                          ? new ControlStateMachine(SHARD_COUNT, routers, view)
+                          : new Shard(
+                              new ShardContext(
+                                  groupId,
+                                  SHARD_COUNT,
+                                  process,
+                                  process,
+                                  routers,
+                                  new SimpleMeterRegistry()),
+                              view));
+          group.startReplica(name, host);
+          server.addGroup(host);
+        });
+    network.listen(name, process, server::createListener);
+  }
+
+  private ControlClient startClient(String name) {
+    ControlClient started =
+        new ControlClient(new ClusterRouter(startProcess(name), network, STORES));
+    started.start();
+    return started;
+  }
+
+  private ControlClient startWorker(String name) {
+    ControlClient worker = startClient(name);
+    worker.registerNode(
+        new NodeAgent() {
+          @Override
+          public NodeInfo getInfo() {
+            return new NodeInfo(name, NodeRole.WORKER, "", 1, null, null, null, List.of());
+          }
+
+          @Override
+          public NodeStatistics sampleStatistics() {
+            return new NodeStatistics(true, false, 0, 0, 0, Map.of(), Map.of());
+          }
+
+          @Override
+          public CompletableFuture<NodeResult> executeCommand(NodeCommand command) {
+            return CompletableFuture.completedFuture(new NodeResult.Done());
+          }
+        });
+    return worker;
+  }
+
+  private SimulatedProcess startProcess(String name) {
+    processes.put(name, new SimulatedProcess(name, scheduler, random.nextLong()));
+    return processes.get(name);
+  }
+
+  private void killProcess(String name) {
+    processes.get(name).kill();
+    network.closeConnections(processes.get(name));
+  }
+}
