@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.custody.MoveRecord;
+import dev.leasehold.script.CustodyView;
 import dev.leasehold.worker.custody.CustodyChange.AddMoveRecord;
 import dev.leasehold.worker.custody.CustodyChange.PutItem;
 import dev.leasehold.worker.custody.CustodyChange.RemoveItem;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Which items and amounts are reserved is not stored here. The owner of the reservations derives
  * it when it loads them.
  */
-public final class Custody {
+public final class Custody implements CustodyView {
   /** JavaScript's {@code Number.MAX_SAFE_INTEGER}. */
   public static final long MAX_BALANCE = (1L << 53) - 1;
 
@@ -70,6 +71,7 @@ public final class Custody {
         && currency.equals(new String(currency.getBytes(UTF_8), UTF_8));
   }
 
+  @Override
   public @Nullable String getHolder() {
     return holder;
   }
@@ -97,6 +99,7 @@ public final class Custody {
   }
 
   /** Returns whether {@code item} is held and not reserved. */
+  @Override
   public boolean hasItem(String item) {
     return holdsItem(item) && !isReserved(item);
   }
@@ -111,6 +114,7 @@ public final class Custody {
   }
 
   /** Returns the number of items that are not reserved. */
+  @Override
   public int getItemCount() {
     return (inventory == null ? 0 : inventory.size())
         - (reservedItems == null ? 0 : reservedItems.size());
@@ -127,6 +131,7 @@ public final class Custody {
    * @param after the last item of the previous page. If it is no longer held, the list starts at
    *     the oldest item, so paging never skips an item.
    */
+  @Override
   public List<String> listItems(@Nullable String type, @Nullable String after, int limit) {
     List<String> items = new ArrayList<>();
     if (inventory != null) {
@@ -145,6 +150,7 @@ public final class Custody {
   }
 
   /** Lists the reserved items, oldest first. */
+  @Override
   public List<String> listReservedItems() {
     if (reservedItems == null) {
       return List.of();
@@ -177,11 +183,13 @@ public final class Custody {
   }
 
   /** Returns the amount that is not reserved. */
+  @Override
   public long getBalance(String currency) {
     Balance balance = findBalance(currency);
     return balance == null ? 0 : balance.total - balance.reserved;
   }
 
+  @Override
   public long getReservedBalance(String currency) {
     Balance balance = findBalance(currency);
     return balance == null ? 0 : balance.reserved;
@@ -194,6 +202,7 @@ public final class Custody {
   }
 
   /** Returns how much more this object can mint or agree to receive. */
+  @Override
   public long getBalanceCapacity(String currency) {
     Balance balance = findBalance(currency);
     return balance == null ? MAX_BALANCE : MAX_BALANCE - balance.total - balance.incoming;
@@ -230,6 +239,7 @@ public final class Custody {
   }
 
   /** Adds {@code difference}, which the caller has checked against the balance and its capacity. */
+  @Override
   public void adjustBalance(String currency, long difference) {
     long available = getBalance(currency);
     if (-difference > available || difference > getBalanceCapacity(currency)) {

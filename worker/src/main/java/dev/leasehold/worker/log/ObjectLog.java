@@ -36,6 +36,7 @@ public final class ObjectLog {
   /** The length of the log after the latest snapshot, or an estimate. */
   private long compactedBytes;
 
+  private boolean isSnapshotRequested;
   private @Nullable Snapshot snapshot;
 
   /** The progress of an unfinished snapshot. */
@@ -132,7 +133,7 @@ public final class ObjectLog {
 
   /** Makes the next record begin a snapshot, after a change that freed most of the content. */
   public void requestSnapshot() {
-    compactedBytes = 0;
+    isSnapshotRequested = true;
   }
 
   /** Returns whether an unfinished snapshot can proceed. */
@@ -148,7 +149,8 @@ public final class ObjectLog {
   public int writeRecordData(ByteWriter output, ByteWriter scratch, boolean continuesSnapshot) {
     int flags = 0;
     writeScriptDelta(output, scratch);
-    if (snapshot == null && isSnapshotDue()) {
+    if (snapshot == null && (isSnapshotRequested || isSnapshotDue())) {
+      isSnapshotRequested = false;
       flags = ObjectFlags.BEGIN_SNAPSHOT;
       snapshot = new Snapshot();
       snapshot.startOffset = logBytes;

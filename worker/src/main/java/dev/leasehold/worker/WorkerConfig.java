@@ -1,0 +1,29 @@
+package dev.leasehold.worker;
+
+import dev.leasehold.script.ScriptLimits;
+import dev.leasehold.worker.executor.ExecutorLimits;
+import java.util.List;
+
+/**
+ * The settings of a worker process.
+ *
+ * @param storeAddresses {@code host:port} of at least one store node
+ * @param executorCount the number of threads that run scripts
+ */
+public record WorkerConfig(
+    String name,
+    List<String> storeAddresses,
+    int executorCount,
+    ScriptLimits scriptLimits,
+    ExecutorLimits executorLimits) {
+  public WorkerConfig {
+    if (executorCount < 1) {
+      throw new IllegalArgumentException(
+          "executorCount (" + executorCount + ") must be at least 1");
+    }
+  }
+
+  public WorkerConfig(String name, List<String> storeAddresses, int executorCount) {
+    this(name, storeAddresses, executorCount, ScriptLimits.DEFAULT, ExecutorLimits.DEFAULT);
+  }
+}

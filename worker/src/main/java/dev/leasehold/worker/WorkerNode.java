@@ -1,0 +1,322 @@
+package dev.leasehold.worker;
+
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.control.CostEntry;
+import dev.leasehold.protocol.control.CostReport;
+import dev.leasehold.protocol.control.ScriptLogEntry;
+import dev.leasehold.protocol.shard.Quarantine;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.script.ScriptEngine;
+import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.Network;
+import dev.leasehold.transport.netty.NettyEventLoop;
+import dev.leasehold.worker.executor.ExecutorContext;
+import dev.leasehold.worker.executor.ExecutorStatus;
+import dev.leasehold.worker.executor.ObjectExecutor;
+import dev.leasehold.worker.executor.ReleaseSource;
+import dev.leasehold.worker.executor.ScriptFunction;
+import dev.leasehold.worker.executor.WorkerMetrics;
+import dev.leasehold.worker.lease.LeaseRenewer;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A running worker, without its gateway: executors on their own threads, and the lease loop.
+ * Thread-safe.
+ *
+ * <p>An executor that fails, or is stuck in a turn that cannot be interrupted, is replaced. Its
+ * registrations expire, so its objects fail over as if a worker had died.
+ */
+public final class WorkerNode implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkerNode.class);
+  private static final Duration QUARANTINE_TIMEOUT = Duration.ofMinutes(10);
+
+  private record RunningExecutor(
+      ObjectExecutor executor, NettyEventLoop loop, ScriptEngine engine, int number) {}
+
+  private final WorkerConfig config;
+  private final Network network;
+  private final ReleaseSource releaseSource;
+  private final Consumer<ScriptLogEntry> scriptLog;
+  private final WorkerMetrics metrics;
+  private final NettyEventLoop leaseLoop = new NettyEventLoop("lease");
+  private final ExecutorService background =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().daemon().name("worker-background-", 1).factory());
+  private final ClusterRouter leaseRouter;
+  private final LeaseRenewer leaseRenewer;
+  private final List<RunningExecutor> executors = new CopyOnWriteArrayList<>();
+
+  // Guarded by this.
+  private final Set<ScriptFunction> stuckFunctions = new HashSet<>();
+  private final List<ScriptFunction> blockedFunctions = new ArrayList<>();
+  private int startedExecutorCount;
+  private boolean isDraining;
+  private boolean isClosed;
+
+  private WorkerNode(
+      WorkerConfig config,
+      Network network,
+      ReleaseSource releaseSource,
+      MeterRegistry meters,
+      Consumer<ScriptLogEntry> scriptLog) {
+    this.config = config;
+    this.network = network;
+    this.releaseSource = releaseSource;
+    this.scriptLog = scriptLog;
+    metrics = new WorkerMetrics(meters);
+    leaseRouter = new ClusterRouter(leaseLoop, network, config.storeAddresses());
+    leaseRenewer = new LeaseRenewer(leaseRouter);
+  }
+
+  /**
+   * Starts a worker, which connects in the background.
+   *
+   * @param scriptLog receives console output and script errors on executor threads; must not block
+   */
+  public static WorkerNode start(
+      WorkerConfig config,
+      Network network,
+      ReleaseSource releaseSource,
+      MeterRegistry meters,
+      Consumer<ScriptLogEntry> scriptLog) {
+    WorkerNode node = new WorkerNode(config, network, releaseSource, meters, scriptLog);
+    node.leaseRenewer.start();
+    for (int index = 0; index < config.executorCount(); index++) {
+      node.startExecutor();
+    }
+    node.registerGauge(
+        meters,
+        "leasehold.objects.active",
+        "Objects whose lease this worker holds",
+        ExecutorStatus::activeObjectCount);
+    node.registerGauge(
+        meters,
+        "leasehold.objects.ticking",
+        "Loaded objects that tick",
+        ExecutorStatus::tickingObjectCount);
+    node.registerGauge(
+        meters,
+        "leasehold.mailbox.inputs",
+        "Calls and messages waiting in mailboxes",
+        ExecutorStatus::queuedInputCount);
+    node.registerGauge(
+        meters,
+        "leasehold.executor.load",
+        "Mean share of time in which the executors ran turns",
+        status -> status.loadPermille() / 1000.0 / config.executorCount());
+    return node;
+  }
+
+  /** Returns whether any executor has a confirmed lease with the shard. */
+  public boolean hasValidLease(int shardId) {
+    for (RunningExecutor running : executors) {
+      if (running.executor().hasValidLease(shardId)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether every executor can run turns for every shard. */
+  public boolean isReady() {
+    return streamExecutors().allMatch(ObjectExecutor::isReady);
+  }
+
+  public int getActiveObjectCount() {
+    return streamExecutors().mapToInt(executor -> executor.getStatus().activeObjectCount()).sum();
+  }
+
+  /** Compiles a release on every executor. */
+  public CompletableFuture<?> preloadRelease(int number) {
+    return CompletableFuture.allOf(
+        streamExecutors()
+            .map(executor -> executor.preloadRelease(number))
+            .toArray(CompletableFuture[]::new));
+  }
+
+  /**
+   * Hands all objects to other workers, and takes no more. The leases stay valid for the gateway.
+   */
+  public synchronized CompletableFuture<?> drain() {
+    isDraining = true;
+    return CompletableFuture.allOf(
+        streamExecutors().map(ObjectExecutor::drain).toArray(CompletableFuture[]::new));
+  }
+
+  /** Returns the {@code limit} costliest objects and methods of the last 4 to 8 seconds. */
+  public CompletableFuture<CostReport> readCosts(int limit) {
+    return streamExecutors()
+        .map(executor -> executor.readCosts(limit))
+        .reduce(
+            CompletableFuture.completedFuture(new CostReport(List.of(), List.of())),
+            (total, next) ->
+                total.thenCombine(
+                    next,
+                    (first, second) ->
+                        new CostReport(
+                            mergeCosts(first.objects(), second.objects()),
+                            mergeCosts(first.methods(), second.methods()))))
+        .thenApply(
+            report ->
+                new CostReport(
+                    report.objects().stream().limit(limit).toList(),
+                    report.methods().stream().limit(limit).toList()));
+  }
+
+  /**
+   * Stops at once. Without an earlier {@link #drain}, the objects fail over when the leases expire.
+   */
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    streamExecutors().forEach(ObjectExecutor::close);
+    executors.forEach(WorkerNode::freeExecutor);
+    leaseRenewer.close();
+    leaseLoop.close();
+    background.shutdown();
+  }
+
+  private synchronized void startExecutor() {
+    int number = ++startedExecutorCount;
+    NettyEventLoop loop =
+        new NettyEventLoop(
+            "executor-" + number,
+            error -> background.execute(() -> replaceFailedExecutor(number, error)));
+    ScriptEngine engine =
+        ScriptEngine.create(
+            config.scriptLimits(),
+            objectId -> background.execute(() -> replaceStuckExecutor(number, objectId)));
+    ClusterRouter router = new ClusterRouter(loop, network, config.storeAddresses());
+    RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+    ObjectExecutor executor =
+        new ObjectExecutor(
+            new ExecutorContext(
+                config.name(),
+                router,
+                leaseRenewer,
+                random,
+                engine,
+                releaseSource,
+                background,
+                metrics,
+                scriptLog,
+                config.executorLimits()));
+    executors.add(new RunningExecutor(executor, loop, engine, number));
+    executor.blockFunctions(List.copyOf(blockedFunctions));
+    executor.start();
+    if (isDraining) {
+      executor.drain();
+    }
+  }
+
+  private synchronized void replaceFailedExecutor(int number, Throwable error) {
+    LOGGER.error("Executor {} failed and is replaced", number, error);
+    findExecutor(number)
+        .ifPresent(
+            failed -> {
+              replaceExecutor(failed);
+              freeExecutor(failed);
+            });
+  }
+
+  private synchronized void replaceStuckExecutor(int number, String objectId) {
+    findExecutor(number)
+        .ifPresent(
+            stuck -> {
+              ObjectExecutor executor = stuck.executor();
+              ScriptFunction function = executor.getRunningFunction();
+              String reason =
+                  (function == null ? "A turn" : function.qualifiedName())
+                      + " passed the CPU limit and could not be interrupted";
+              LOGGER.error(
+                  "Quarantining {}: {}. Executor {} is replaced, but its thread may use a core until this worker is restarted",
+                  objectId,
+                  reason,
+                  number);
+              leaseRouter.sendShardRequest(
+                  ObjectIds.getShardId(objectId, executor.getShardCount()),
+                  new ShardRequest.SetQuarantine(
+                      objectId, new Quarantine(executor.getActiveRelease(), reason)),
+                  QUARANTINE_TIMEOUT);
+              // The second time, the cause is the code and not one object's data.
+              if (function != null && !stuckFunctions.add(function)) {
+                blockedFunctions.add(function);
+                streamExecutors()
+                    .forEach(other -> other.blockFunctions(List.copyOf(blockedFunctions)));
+              }
+              replaceExecutor(stuck);
+              stuck.loop().execute(() -> background.execute(() -> freeExecutor(stuck)));
+            });
+  }
+
+  private void replaceExecutor(RunningExecutor running) {
+    running.executor().close();
+    startExecutor();
+    executors.remove(running);
+  }
+
+  private Optional<RunningExecutor> findExecutor(int number) {
+    return executors.stream()
+        .filter(running -> !isClosed && running.number() == number)
+        .findFirst();
+  }
+
+  private static void freeExecutor(RunningExecutor running) {
+    running.loop().close();
+    running.engine().close();
+  }
+
+  private Stream<ObjectExecutor> streamExecutors() {
+    return executors.stream().map(RunningExecutor::executor);
+  }
+
+  private void registerGauge(
+      MeterRegistry meters,
+      String name,
+      String description,
+      ToDoubleFunction<ExecutorStatus> getValue) {
+    Gauge.builder(
+            name,
+            () -> streamExecutors().map(ObjectExecutor::getStatus).mapToDouble(getValue).sum())
+        .description(description)
+        .register(meters);
+  }
+
+  private static List<CostEntry> mergeCosts(List<CostEntry> first, List<CostEntry> second) {
+    return Stream.concat(first.stream(), second.stream())
+        .collect(
+            Collectors.toMap(
+                CostEntry::name,
+                entry -> entry,
+                (left, right) ->
+                    new CostEntry(
+                        left.name(),
+                        left.turnsPerSecond() + right.turnsPerSecond(),
+                        left.cpuMillisPerSecond() + right.cpuMillisPerSecond())))
+        .values()
+        .stream()
+        .sorted(Comparator.comparingDouble(CostEntry::cpuMillisPerSecond).reversed())
+        .toList();
+  }
+}

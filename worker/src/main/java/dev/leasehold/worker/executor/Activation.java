@@ -1,0 +1,140 @@
+package dev.leasehold.worker.executor;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.ObjectHeader;
+import dev.leasehold.protocol.shard.Quarantine;
+import dev.leasehold.script.ScriptFailure;
+import dev.leasehold.script.ScriptInstance;
+import dev.leasehold.worker.log.ObjectLog;
+import dev.leasehold.worker.log.Schedule;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One object on this executor under one epoch. It holds data; {@link ActivationDriver} runs it. */
+final class Activation {
+  /** The value of {@link #boundRelease} that makes the next turn choose a release first. */
+  static final int UNBOUND = Integer.MIN_VALUE;
+
+  final Registration registration;
+  final String objectId;
+  final long epoch;
+  final @Nullable Quarantine quarantine;
+  final Mailbox mailbox = new Mailbox();
+  final CostCounter cost = new CostCounter();
+
+  // The header as of the latest record, which may not be committed yet.
+  long version;
+  long tickNumber;
+  int release;
+  boolean exists;
+  boolean isDestroyed;
+  boolean isTicking;
+
+  /** The active release when {@link ReleaseBinder} last set the following three fields. */
+  int boundRelease = UNBOUND;
+
+  /** The scripts that new handlers run, or null if the release has no such type. */
+  @Nullable TypeBinding type;
+
+  /** Whether a migration waits for suspended handlers, so that new work is held back. */
+  boolean isAwaitingMigration;
+
+  /** Why the object runs no script: a quarantine or a failed migration. */
+  @Nullable ScriptFailure blockingFailure;
+
+  boolean isTickSuspended;
+  int consecutiveTickOverrunCount;
+  long tickNotBeforeNanos;
+  long lastUseNanos;
+
+  /** The time before which the mailbox's delay had another cause than load. */
+  long runnableSinceNanos;
+
+  long overloadedUntilNanos;
+  Isolation.@Nullable Probe probe;
+  boolean shouldRelease;
+  boolean isDiscarded;
+
+  // Owned by the scheduler.
+  boolean isInInputQueue;
+  boolean isInWakeQueue;
+  long wakeTimeMillis = TimerWheel.NEVER;
+
+  private List<byte[]> encodedLog;
+  private @Nullable ObjectLog log;
+
+  Activation(
+      Registration registration, ObjectHeader header, List<byte[]> encodedLog, long nowNanos) {
+    this.registration = registration;
+    this.encodedLog = encodedLog;
+    objectId = header.objectId();
+    epoch = header.epoch();
+    quarantine = header.quarantine();
+    version = header.version();
+    tickNumber = header.tickNumber();
+    release = header.release();
+    exists = (header.flags() & ObjectFlags.EXISTS) != 0;
+    isDestroyed = (header.flags() & ObjectFlags.DESTROYED) != 0;
+    isTicking = (header.flags() & ObjectFlags.TICKING) != 0;
+    tickNotBeforeNanos = nowNanos;
+    lastUseNanos = nowNanos;
+    runnableSinceNanos = nowNanos;
+    overloadedUntilNanos = nowNanos;
+  }
+
+  boolean isLoaded() {
+    return log != null;
+  }
+
+  /** Returns the granted log, once. */
+  List<byte[]> takeEncodedLog() {
+    List<byte[]> granted = encodedLog;
+    encodedLog = List.of();
+    return granted;
+  }
+
+  void setLog(ObjectLog log) {
+    this.log = log;
+  }
+
+  ObjectLog getLog() {
+    return requireNonNull(log);
+  }
+
+  ScriptInstance getScript() {
+    return getLog().getScript();
+  }
+
+  Schedule getSchedule() {
+    return getLog().getSchedule();
+  }
+
+  /** Returns whether the object may start a tick or timer. */
+  boolean acceptsNewWork() {
+    return exists && type != null && blockingFailure == null && !isAwaitingMigration;
+  }
+
+  void setTicking(boolean ticking) {
+    if (isTicking != ticking) {
+      isTicking = ticking;
+      registration.adjustTickingCount(ticking ? 1 : -1);
+    }
+  }
+
+  /** Keeps the next tick from running before {@code timeNanos}. It catches up afterwards. */
+  void delayTick(long timeNanos) {
+    if (timeNanos - tickNotBeforeNanos > 0) {
+      tickNotBeforeNanos = timeNanos;
+    }
+  }
+
+  int getStatusFlags() {
+    return (exists ? ObjectFlags.EXISTS : 0)
+        | (isDestroyed ? ObjectFlags.DESTROYED : 0)
+        | (isTicking ? ObjectFlags.TICKING : 0)
+        | (getLog().hasOpenWork() ? ObjectFlags.OPEN_WORK : 0)
+        | (probe == null ? 0 : probe.getRecordFlags());
+  }
+}

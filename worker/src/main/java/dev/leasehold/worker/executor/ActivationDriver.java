@@ -1,0 +1,208 @@
+package dev.leasehold.worker.executor;
+
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.Quarantine;
+import dev.leasehold.script.HandlerKind;
+import dev.leasehold.worker.exchange.ExchangeAgent;
+import dev.leasehold.worker.log.ObjectLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides what an activation does when the scheduler visits it, and when it is visited next. */
+final class ActivationDriver implements Scheduler.Tasks {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ActivationDriver.class);
+
+  /** Lets a hot object keep up although many objects with one input each share its queue. */
+  private static final int MAX_TURNS_PER_VISIT = 32;
+
+  private static final long SNAPSHOT_CHUNK_INTERVAL_MILLIS = 2;
+
+  /** The idle timeout of an ID without an object, which a stray message has activated. */
+  private static final long ABSENT_IDLE_TIMEOUT_MILLIS = 1_000;
+
+  private final ExecutorContext context;
+  private final ExecutorServices services;
+  private final Scheduler scheduler;
+  private final TurnClock clock;
+  private final Turn turn;
+  private final ExchangeBridge exchangeHost;
+  private final InputRunner inputs;
+  private final ScheduleRunner schedules;
+  private final ReleaseBinder binder;
+
+  ActivationDriver(ExecutorContext context, ExecutorServices services) {
+    this.context = context;
+    this.services = services;
+    scheduler = services.scheduler();
+    clock = services.clock();
+    turn = services.turn();
+    HandlerRunner handlers = new HandlerRunner(context, services);
+    exchangeHost = handlers.getExchangeHost();
+    inputs = new InputRunner(context, services, handlers);
+    schedules = new ScheduleRunner(clock, context.metrics(), turn, handlers, inputs);
+    binder = new ReleaseBinder(services, handlers);
+  }
+
+  @Override
+  public void runInputs(Activation activation) {
+    visit(activation, true);
+  }
+
+  @Override
+  public void runScheduledWork(Activation activation) {
+    visit(activation, false);
+  }
+
+  private void visit(Activation activation, boolean isForInputs) {
+    try {
+      // The lease is checked before every turn.
+      for (int turnCount = 0; prepareTurn(activation); turnCount++) {
+        boolean mayRun =
+            turnCount == 0 || (turnCount < MAX_TURNS_PER_VISIT && !scheduler.isSliceOver());
+        if (!mayRun || !(isForInputs ? runInput(activation) : schedules.runDueWork(activation))) {
+          endVisit(activation, isForInputs);
+          return;
+        }
+      }
+    } catch (RuntimeException error) {
+      containFailure(activation, error);
+    }
+  }
+
+  /** Returns whether a turn may run. If not, the activation is gone or will be woken. */
+  private boolean prepareTurn(Activation activation) {
+    if (activation.isDiscarded) {
+      return false;
+    }
+    Registration registration = activation.registration;
+    if (!registration.canRunTurns()) {
+      registration.blockActivation(activation);
+      return false;
+    }
+    if (!activation.isLoaded()) {
+      loadActivation(activation);
+    }
+    if (activation.shouldRelease) {
+      releaseActivation(activation);
+      return false;
+    }
+    if (activation.probe != null
+        && !services
+            .isolation()
+            .advanceProbe(activation, activation.probe, turn, services.releases())) {
+      return false;
+    }
+    return binder.isBound(activation) || bindRelease(activation);
+  }
+
+  private void loadActivation(Activation activation) {
+    activation.registration.loadActivation(activation);
+    if (activation.getScript().getHandlerCount() > 0) {
+      activation.isTickSuspended =
+          activation.getScript().listHandlers().stream()
+              .anyMatch(handler -> handler.invocation().kind() == HandlerKind.TICK);
+    }
+    clock.refresh();
+  }
+
+  private boolean bindRelease(Activation activation) {
+    boolean isFirstBinding = activation.type == null;
+    if (!binder.bindRelease(activation)) {
+      return false;
+    }
+    if (isFirstBinding && activation.isTicking) {
+      context.metrics().lastTickingActivationMillis.lazySet(clock.getWallTimeMillis());
+    }
+    return true;
+  }
+
+  private boolean runInput(Activation activation) {
+    if (hasPendingExchangeTurn(activation)) {
+      activation.getLog().getExchanges().runPendingTurn(exchangeHost);
+      turn.finish();
+      return true;
+    }
+    return inputs.runNextInput(activation);
+  }
+
+  /** If the result is true, the turn has begun. */
+  private boolean hasPendingExchangeTurn(Activation activation) {
+    ExchangeAgent agent = activation.getLog().getExchanges();
+    if (!agent.hasOpenWork()) {
+      return false;
+    }
+    turn.begin(activation);
+    return agent.hasPendingTurn(exchangeHost);
+  }
+
+  private void endVisit(Activation activation, boolean isForInputs) {
+    ObjectLog log = activation.getLog();
+    long idleDelayMillis = getIdleDelayMillis(activation);
+    if (!isForInputs) {
+      if (log.hasSnapshotChunk()) {
+        turn.writeSnapshotChunk(activation);
+      } else if (idleDelayMillis <= 0) {
+
+        releaseActivation(activation);
+        return;
+      }
+      if (activation.mailbox.hasHeldInput()) {
+        services.admission().expireHeldCalls(activation);
+      }
+    }
+    if (activation.mailbox.hasRunnableInput() || hasPendingExchangeTurn(activation)) {
+      scheduler.scheduleInputs(activation);
+    }
+    long maintenanceDelayMillis =
+        log.hasSnapshotChunk() ? SNAPSHOT_CHUNK_INTERVAL_MILLIS : idleDelayMillis;
+    scheduler.wakeAfter(
+        activation, Math.min(schedules.getDelayMillis(activation), maintenanceDelayMillis));
+    if (activation.probe != null) {
+      services.isolation().finishProbeIfDone(activation, activation.probe, turn);
+    }
+  }
+
+  /** Returns the time until the activation may be released as idle, or {@link TimerWheel#NEVER}. */
+  private long getIdleDelayMillis(Activation activation) {
+    if (activation.isTicking
+        || activation.probe != null
+        || activation.getLog().hasOpenWork()
+        || activation.mailbox.hasRunnableInput()
+        || activation.mailbox.hasHeldInput()) {
+      return TimerWheel.NEVER;
+    }
+    long timeoutMillis = context.limits().idleTimeoutMillis();
+    long wakeTimeMillis = activation.getLog().getWakeTimeMillis();
+    if (wakeTimeMillis != 0 && wakeTimeMillis - clock.getWallTimeMillis() < timeoutMillis) {
+      return TimerWheel.NEVER;
+    }
+    long idleMillis = (clock.getNanoTime() - activation.lastUseNanos) / TurnClock.NANOS_PER_MILLI;
+    return (activation.exists ? timeoutMillis : Math.min(timeoutMillis, ABSENT_IDLE_TIMEOUT_MILLIS))
+        - idleMillis;
+  }
+
+  private void releaseActivation(Activation activation) {
+    turn.begin(activation);
+    exchangeHost.clearDestroyedState();
+    turn.writeRecord(activation, ObjectFlags.RELEASE);
+    activation.registration.discardActivation(activation);
+  }
+
+  /**
+   * Handles a defect of the runtime or an undecodable log. The activation's memory may be ahead of
+   * its records, so it is discarded, and the quarantine keeps the failure from repeating.
+   */
+  private void containFailure(Activation activation, RuntimeException error) {
+    LOGGER.error("Internal error in a turn of {}", activation.objectId, error);
+    turn.discard();
+    if (activation.quarantine == null) {
+      services
+          .isolation()
+          .quarantine(
+              activation,
+              new Quarantine(services.releases().getActiveNumber(), "Internal error: " + error));
+    } else {
+      activation.registration.discardActivation(activation);
+    }
+  }
+}

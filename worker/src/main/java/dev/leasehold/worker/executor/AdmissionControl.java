@@ -1,0 +1,100 @@
+package dev.leasehold.worker.executor;
+
+import dev.leasehold.protocol.object.ObjectRequest;
+
+/**
+ * Rejects clients' calls under overload. Messages between objects are never rejected.
+ *
+ * <p>A burst may queue for up to {@link ExecutorLimits#maxQueueDelayMillis}. Once a call has waited
+ * longer, its object has a standing queue, and the limit drops to a twentieth until rejections
+ * stop. If a call waits that long for an object that has not run meanwhile, the whole executor is
+ * the bottleneck, and the lower limit applies to all its objects.
+ */
+final class AdmissionControl {
+  private static final long MAX_QUEUED_CLIENT_BYTES = 64 << 20;
+
+  /** The approximate heap use of a queued call beyond its payload. */
+  private static final int CALL_OVERHEAD_BYTES = 384;
+
+  private static final int OVERLOAD_DELAY_DIVISOR = 20;
+  private static final long OVERLOAD_DURATION_NANOS = 2_000_000_000L;
+
+  /** By this time the client of a held-back call has had its timeout. */
+  private static final long MAX_HOLD_NANOS = 30_000_000_000L;
+
+  private final TurnClock clock;
+  private final WorkerMetrics metrics;
+  private final long maxDelayNanos;
+  private long queuedClientBytes;
+  private int queuedInputCount;
+  private long overloadedUntilNanos;
+
+  AdmissionControl(ExecutorContext context, TurnClock clock) {
+    this.clock = clock;
+    metrics = context.metrics();
+    maxDelayNanos = context.limits().maxQueueDelayMillis() * TurnClock.NANOS_PER_MILLI;
+    overloadedUntilNanos = clock.getNanoTime();
+  }
+
+  int getQueuedInputCount() {
+    return queuedInputCount;
+  }
+
+  /** Counts an arriving input, or rejects it and returns false. */
+  boolean admitInput(Activation activation, Input input) {
+    if (input instanceof Input.FromClient call) {
+      if (queuedClientBytes > MAX_QUEUED_CLIENT_BYTES) {
+        rejectCall(activation, call);
+        return false;
+      }
+      queuedClientBytes += call.payloadBytes() + CALL_OVERHEAD_BYTES;
+    }
+    queuedInputCount++;
+    return true;
+  }
+
+  /** Counts an admitted input that has left its mailbox. */
+  void countRemoved(Input input) {
+    queuedInputCount--;
+    if (input instanceof Input.FromClient call) {
+      queuedClientBytes -= call.payloadBytes() + CALL_OVERHEAD_BYTES;
+    }
+  }
+
+  /** Rejects {@code call}, which is about to run, and returns true, if it has waited too long. */
+  boolean rejectIfLate(Activation activation, Input.FromClient call) {
+    long nowNanos = clock.getNanoTime();
+    long delayNanos =
+        Math.min(nowNanos - call.arrivalNanos(), nowNanos - activation.runnableSinceNanos);
+    boolean isOverloaded =
+        nowNanos - activation.overloadedUntilNanos < 0 || nowNanos - overloadedUntilNanos < 0;
+    long limitNanos = isOverloaded ? maxDelayNanos / OVERLOAD_DELAY_DIVISOR : maxDelayNanos;
+    if (delayNanos <= limitNanos || !(call.request() instanceof ObjectRequest.Invoke)) {
+      return false;
+    }
+    activation.overloadedUntilNanos = nowNanos + OVERLOAD_DURATION_NANOS;
+    if (nowNanos - activation.lastUseNanos > limitNanos) {
+      overloadedUntilNanos = activation.overloadedUntilNanos;
+    }
+    rejectCall(activation, call);
+    return true;
+  }
+
+  void expireHeldCalls(Activation activation) {
+    activation.mailbox.removeHeldIf(
+        input -> {
+          if (input instanceof Input.FromClient call
+              && clock.getNanoTime() - call.arrivalNanos() > MAX_HOLD_NANOS) {
+            countRemoved(call);
+            rejectCall(activation, call);
+            return true;
+          }
+          return false;
+        });
+  }
+
+  private void rejectCall(Activation activation, Input.FromClient call) {
+    metrics.rejectedCalls.increment();
+    activation.registration.addAnswer(activation, call.deliveryId(), null);
+  }
+}

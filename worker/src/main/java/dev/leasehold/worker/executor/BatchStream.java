@@ -1,0 +1,82 @@
+package dev.leasehold.worker.executor;
+
+import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.shard.TurnRecord;
+import dev.leasehold.protocol.shard.WorkerMessage;
+import dev.leasehold.transport.Link;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** The numbered batches of one registration's turn records, kept until they are committed. */
+final class BatchStream {
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  /** Turns stop while this much is uncommitted, which bounds memory when the store is slow. */
+  private static final int MAX_UNCOMMITTED_BYTES = 8 << 20;
+
+  private final WorkerMetrics metrics;
+  private final ArrayDeque<WorkerMessage.Batch> uncommitted = new ArrayDeque<>();
+  private ByteWriter openBatch = new ByteWriter();
+  private long lastSealedNumber;
+  private long committedNumber;
+  private long uncommittedBytes;
+
+  BatchStream(WorkerMetrics metrics) {
+    this.metrics = metrics;
+  }
+
+  /** Adds {@code record} to the open batch, and sends that on {@code link} if it is full. */
+  void append(TurnRecord record, @Nullable Link link) {
+    TurnRecord.CODEC.write(openBatch, record);
+    if (openBatch.size() >= MAX_BATCH_BYTES) {
+      seal(link);
+      openBatch = new ByteWriter();
+    }
+  }
+
+  /** Seals the open batch, unless it is empty, and sends it if there is a {@code link}. */
+  void seal(@Nullable Link link) {
+    if (openBatch.size() == 0) {
+      return;
+    }
+    WorkerMessage.Batch batch =
+        new WorkerMessage.Batch(++lastSealedNumber, openBatch.toByteArray());
+    openBatch.truncate(0);
+    uncommitted.addLast(batch);
+    uncommittedBytes += batch.records().length;
+    metrics.batches.increment();
+    metrics.batchBytes.add(batch.records().length);
+    if (link != null) {
+      link.send(batch);
+    }
+  }
+
+  void resend(Link link) {
+    uncommitted.forEach(link::send);
+  }
+
+  void acknowledge(long batchNumber) {
+    while (!uncommitted.isEmpty() && uncommitted.getFirst().batchNumber() <= batchNumber) {
+      WorkerMessage.Batch batch = uncommitted.removeFirst();
+      uncommittedBytes -= batch.records().length;
+      committedNumber = batch.batchNumber();
+    }
+  }
+
+  boolean isFull() {
+    return uncommittedBytes >= MAX_UNCOMMITTED_BYTES;
+  }
+
+  long getLastSealedNumber() {
+    return lastSealedNumber;
+  }
+
+  /** Returns the number of the batch that holds the latest record. */
+  long getLatestNumber() {
+    return openBatch.size() == 0 ? lastSealedNumber : lastSealedNumber + 1;
+  }
+
+  boolean isCommitted(long batchNumber) {
+    return batchNumber <= committedNumber;
+  }
+}

@@ -1,0 +1,37 @@
+package dev.leasehold.worker.executor;
+
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a handler inherits from the command, tick or timer that caused it.
+ *
+ * @param id random; names the chain in a {@link ChainBudget}
+ * @param callId the ID of the client's command, if a command began the chain
+ * @param hopCount the number of calls, sends and creations that lead to the handler
+ * @param callDepth the number of handlers that wait for this one
+ * @param oldestRelease the lowest release among this handler and those that wait for it
+ */
+record Chain(long id, @Nullable String callId, int hopCount, int callDepth, int oldestRelease) {
+  static final int MAX_CALL_DEPTH = 256;
+
+  static Chain createRoot(RandomGenerator random, @Nullable String callId, int release) {
+    // 35 bits are encoded in 5 bytes.
+    return new Chain(random.nextLong() >>> 29, callId, 0, 0, release);
+  }
+
+  /** Returns the chain of a call or creation by a handler of {@code release}. */
+  Chain extendByCall(int release) {
+    return new Chain(
+        id,
+        callId,
+        hopCount + 1,
+        callDepth + 1,
+        callDepth == 0 ? release : Math.min(oldestRelease, release));
+  }
+
+  /** Returns the chain of a send, for which nothing waits. */
+  Chain extendBySend(int release) {
+    return new Chain(id, callId, hopCount + 1, 0, release);
+  }
+}

@@ -1,0 +1,187 @@
+package dev.leasehold.worker.executor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.leasehold.protocol.custody.Legs;
+import dev.leasehold.script.PlanResult;
+import dev.leasehold.script.ScriptFailure;
+import dev.leasehold.script.StepResult;
+import dev.leasehold.worker.exchange.ExchangeHost;
+import dev.leasehold.worker.exchange.Failure;
+import dev.leasehold.worker.exchange.Hook;
+import dev.leasehold.worker.exchange.OperationId;
+import dev.leasehold.worker.log.Schedule;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the exchange agent of the current turn's object access to its scripts and messages. */
+final class ExchangeBridge implements ExchangeHost {
+  private static final byte[] JSON_FALSE = "false".getBytes(UTF_8);
+  private static final byte[] EMPTY_STATE = "{}".getBytes(UTF_8);
+
+  private final ExecutorServices services;
+  private final Turn turn;
+  private final HandlerRunner handlers;
+
+  ExchangeBridge(ExecutorServices services, HandlerRunner handlers) {
+    this.services = services;
+    this.turn = services.turn();
+    this.handlers = handlers;
+  }
+
+  @Override
+  public boolean objectExists() {
+    return turn.getActivation().exists;
+  }
+
+  @Override
+  public boolean isDestroyed() {
+    return turn.getActivation().isDestroyed;
+  }
+
+  @Override
+  public boolean canRunScript() {
+    return turn.getActivation().blockingFailure == null;
+  }
+
+  @Override
+  public long getWallTimeMillis() {
+    return services.clock().getWallTimeMillis();
+  }
+
+  @Override
+  public void sendStep(String target, byte[] step) {
+    turn.sendMessage(
+        List.of(target), new ObjectMessage.ExchangeStep(turn.getActivation().release, step));
+  }
+
+  @Override
+  public @Nullable Legs runPlan(OperationId operation) {
+    PlanResult plan = handlers.runPlan(operation);
+    if (plan.failure() != null) {
+      rejectOperation(operation, plan.failure());
+    }
+    return plan.legs();
+  }
+
+  @Override
+  public boolean runCommit(OperationId operation) {
+    ScriptFailure failure = handlers.runCommit(operation);
+    if (failure != null) {
+      rejectOperation(operation, failure);
+    }
+    return failure == null;
+  }
+
+  @Override
+  public boolean hasHook(Hook hook) {
+    return findHook(hook) != null;
+  }
+
+  @Override
+  public @Nullable Failure runHook(Hook hook, String legJson) {
+    MethodBinding function = findHook(hook);
+    if (function == null) {
+      return null;
+    }
+    StepResult result =
+        handlers.startRootHandler(function, legJson.getBytes(UTF_8), ReplyAddress.NONE);
+    return Arrays.equals(result.result(), JSON_FALSE)
+        ? Failure.HOOK_RETURNED_FALSE
+        : convertFailure(result.failure());
+  }
+
+  @Override
+  public @Nullable Failure initObject(String creator, byte[] initRequest) {
+    Activation activation = turn.getActivation();
+    ObjectMessage.Request request = (ObjectMessage.Request) ObjectMessage.CODEC.decode(initRequest);
+    ScriptFailure failure =
+        activation.type == null
+            ? Failures.createUnknownType(activation)
+            : activation.blockingFailure;
+    if (failure == null) {
+      failure = services.chainBudget().checkLimits(request.chain());
+    }
+    if (failure == null) {
+      failure = handlers.initObject(request.arguments(), creator, request.chain());
+    }
+    return convertFailure(failure);
+  }
+
+  @Override
+  public boolean hasOtherWork(OperationId operation) {
+    return turn.getActivation().getScript().getHandlerCount() > 1;
+  }
+
+  @Override
+  public void destroyObject() {
+    Activation activation = turn.getActivation();
+    activation.exists = false;
+    activation.isDestroyed = true;
+    activation.setTicking(false);
+    Schedule schedule = activation.getSchedule();
+    schedule.listTimers().forEach(timer -> schedule.removeTimer(timer.name()));
+  }
+
+  /** Frees the state of a destroyed object, once its last handler has ended. */
+  void clearDestroyedState() {
+    Activation activation = turn.getActivation();
+    if (activation.isDestroyed && !activation.getLog().hasOpenWork()) {
+      handlers.replaceState(EMPTY_STATE);
+      activation.getLog().requestSnapshot();
+    }
+  }
+
+  @Override
+  public void resolveOperation(OperationId operation, String resultJson) {
+    byte[] result = resultJson.getBytes(UTF_8);
+    if (canRunScript()) {
+      turn.defer(() -> handlers.resolveOperation(operation, result));
+    } else {
+      postponeResponse(new ObjectMessage.Result(operation, result));
+    }
+  }
+
+  @Override
+  public void rejectOperation(OperationId operation, Failure failure) {
+    String details = failure.detailsJson();
+    rejectOperation(
+        operation,
+        new ScriptFailure(
+            failure.code(),
+            failure.message(),
+            failure.reason(),
+            details == null ? null : details.getBytes(UTF_8)));
+  }
+
+  private void rejectOperation(OperationId operation, ScriptFailure failure) {
+    if (canRunScript()) {
+      turn.defer(() -> handlers.rejectOperation(operation, failure));
+    } else {
+      postponeResponse(new ObjectMessage.Rejection(operation, failure));
+    }
+  }
+
+  /** Keeps a response durable during a quarantine, as a message that the mailbox holds back. */
+  private void postponeResponse(ObjectMessage response) {
+    turn.sendMessage(List.of(turn.getActivation().objectId), response);
+  }
+
+  private @Nullable MethodBinding findHook(Hook hook) {
+    TypeBinding type = turn.getActivation().type;
+    return type == null ? null : type.findHook(hook.getScriptName());
+  }
+
+  private static @Nullable Failure convertFailure(@Nullable ScriptFailure failure) {
+    if (failure == null) {
+      return null;
+    }
+    byte[] details = failure.details();
+    return new Failure(
+        failure.code(),
+        failure.reason(),
+        failure.message(),
+        details == null ? null : new String(details, UTF_8));
+  }
+}

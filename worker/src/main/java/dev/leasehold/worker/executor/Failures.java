@@ -1,0 +1,31 @@
+package dev.leasehold.worker.executor;
+
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.script.ScriptFailure;
+
+/** The failures that the runtime, and not a script, gives to a request. */
+final class Failures {
+  private Failures() {}
+
+  static ScriptFailure createUnknownType(Activation activation) {
+    return createNotFound(
+        "Release "
+            + activation.boundRelease
+            + " has no type "
+            + ObjectIds.getType(activation.objectId));
+  }
+
+  static ScriptFailure createMissingObject(Activation activation) {
+    return createNotFound(
+        activation.objectId + (activation.isDestroyed ? " was destroyed" : " does not exist"));
+  }
+
+  static ScriptFailure createNotFound(String message) {
+    return new ScriptFailure(ErrorCode.NOT_FOUND, message, null, null);
+  }
+
+  static ScriptFailure createRefusal(String reason, String message) {
+    return new ScriptFailure(ErrorCode.REFUSED, message, reason, null);
+  }
+}

@@ -1,0 +1,257 @@
+package dev.leasehold.worker.executor;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.control.ScriptLogEntry;
+import dev.leasehold.protocol.object.DeadLetterContent;
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.script.HandlerKind;
+import dev.leasehold.script.Invocation;
+import dev.leasehold.script.PlanResult;
+import dev.leasehold.script.ScriptFailure;
+import dev.leasehold.script.ScriptInstance;
+import dev.leasehold.script.StepResult;
+import dev.leasehold.worker.exchange.ExchangeAgent;
+import dev.leasehold.worker.exchange.OperationId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Starts and resumes handlers in the current turn, and routes each handler's reply. */
+final class HandlerRunner {
+  static final byte[] NO_ARGUMENTS = {};
+
+  private final ExecutorContext context;
+  private final TurnClock clock;
+  private final Turn turn;
+  private final ExchangeBridge exchanges;
+  private final ScriptBridge host;
+
+  HandlerRunner(ExecutorContext context, ExecutorServices services) {
+    this.context = context;
+    this.clock = services.clock();
+    this.turn = services.turn();
+    exchanges = new ExchangeBridge(services, this);
+    host = new ScriptBridge(context, services, exchanges);
+  }
+
+  ExchangeBridge getExchangeHost() {
+    return exchanges;
+  }
+
+  Chain createChain(@Nullable String callId) {
+    return Chain.createRoot(context.random(), callId, turn.getActivation().release);
+  }
+
+  /** Starts a handler that has no caller: a tick, timer, migration or hook. */
+  StepResult startRootHandler(MethodBinding method, byte[] arguments, ReplyAddress replyAddress) {
+    return startHandler(method, arguments, null, createChain(null), replyAddress);
+  }
+
+  StepResult startHandler(
+      MethodBinding method,
+      byte[] arguments,
+      @Nullable String caller,
+      Chain chain,
+      ReplyAddress replyAddress) {
+    Activation activation = turn.getActivation();
+    TypeBinding type = requireNonNull(activation.type);
+    HandlerContext handler =
+        new HandlerContext(
+            replyAddress, method.name, type.release, chain, clock.getWallTimeMillis());
+    host.beginStep(handler, method.kind == HandlerKind.TICK);
+    turn.chargeTo(method);
+    StepResult result;
+    if (method.getRemainingSuspensionNanos(clock.getNanoTime()) > 0) {
+      result = new StepResult(0, null, null, method.createSuspensionFailure(), true, false);
+    } else {
+      result =
+          activation
+              .getScript()
+              .start(
+                  type.scripts,
+                  new Invocation(method.kind, method.name, arguments, caller, chain.callId()),
+                  host);
+      method.recordStep(result, context.getLoop());
+    }
+    completeStep(handler, result);
+    return result;
+  }
+
+  /** Creates the object by running {@code init}. Returns null on success. */
+  @Nullable ScriptFailure initObject(byte[] arguments, @Nullable String caller, Chain chain) {
+    Activation activation = turn.getActivation();
+    TypeBinding type = requireNonNull(activation.type);
+    ScriptFailure failure =
+        startHandler(type.init, arguments, caller, chain, ReplyAddress.NONE).failure();
+    if (failure == null) {
+      activation.exists = true;
+      activation.setTicking(type.hasTick() && !activation.getSchedule().isStopped());
+      host.planFirstTick();
+    }
+    return failure;
+  }
+
+  void resolveOperation(OperationId operation, byte[] result) {
+    HandlerContext handler = enterHandler(operation.handlerId());
+    if (handler != null) {
+      completeResumedStep(
+          handler,
+          turn.getActivation()
+              .getScript()
+              .resolve(operation.handlerId(), operation.index(), result, host));
+    }
+  }
+
+  void rejectOperation(OperationId operation, ScriptFailure failure) {
+    HandlerContext handler = enterHandler(operation.handlerId());
+    if (handler != null) {
+      completeResumedStep(
+          handler,
+          turn.getActivation()
+              .getScript()
+              .reject(operation.handlerId(), operation.index(), failure, host));
+    }
+  }
+
+  PlanResult runPlan(OperationId operation) {
+    return enterHandler(operation.handlerId()) == null
+        ? new PlanResult(
+            null, ScriptFailure.createScriptError("The handler of the exchange has ended"))
+        : turn.getActivation().getScript().runPlan(operation.handlerId(), operation.index(), host);
+  }
+
+  @Nullable ScriptFailure runCommit(OperationId operation) {
+    enterHandler(operation.handlerId());
+    ScriptFailure failure =
+        turn.getActivation().getScript().runCommit(operation.handlerId(), operation.index(), host);
+    host.endStep();
+    return failure;
+  }
+
+  /** Fails a suspended handler without running script. Returns false if it is gone. */
+  boolean cancelHandler(long handlerId, ScriptFailure failure) {
+    HandlerContext handler = enterHandler(handlerId);
+    if (handler != null) {
+      completeResumedStep(
+          handler, turn.getActivation().getScript().cancelHandler(handlerId, failure));
+    }
+    return handler != null;
+  }
+
+  /** Replaces the state, at its current {@code stateVersion}. */
+  void replaceState(byte[] json) {
+    ScriptInstance script = turn.getActivation().getScript();
+    script.restoreHandlers(host);
+    script.setStateJson(json, script.getStateVersion());
+  }
+
+  void sendResult(ReplyAddress address, byte[] result) {
+    Activation activation = turn.getActivation();
+    switch (address) {
+      case ReplyAddress.ObjectCall call ->
+          turn.sendInScriptOrder(
+              List.of(call.caller()), new ObjectMessage.Result(call.operation(), result));
+      case ReplyAddress.ClientCall call ->
+          turn.replyToCall(call.key(), new ObjectReply.Success(result, activation.version + 1));
+      case ReplyAddress.ClientRead read ->
+          replyToRead(read, new ObjectReply.Success(result, activation.version));
+      case ReplyAddress.None _, ReplyAddress.Tick _, ReplyAddress.OneWay _ -> {}
+    }
+  }
+
+  void sendFailure(
+      ReplyAddress address, String method, @Nullable String callId, ScriptFailure failure) {
+    ObjectReply.Failure reply =
+        new ObjectReply.Failure(
+            failure.code(), failure.message(), failure.reason(), failure.details());
+    switch (address) {
+      case ReplyAddress.ObjectCall call ->
+          turn.sendInScriptOrder(
+              List.of(call.caller()), new ObjectMessage.Rejection(call.operation(), failure));
+      case ReplyAddress.ClientCall call -> turn.replyToCall(call.key(), reply);
+      case ReplyAddress.ClientRead read -> replyToRead(read, reply);
+      case ReplyAddress.OneWay send ->
+          turn.addDeadLetter(
+              new DeadLetterContent(
+                  send.sender(),
+                  method,
+                  send.arguments(),
+                  callId,
+                  turn.getActivation().boundRelease,
+                  clock.getWallTimeMillis(),
+                  reply));
+      case ReplyAddress.None _, ReplyAddress.Tick _ -> {}
+    }
+  }
+
+  private void replyToRead(ReplyAddress.ClientRead read, ObjectReply reply) {
+    Activation activation = turn.getActivation();
+    if (read.epoch() == activation.epoch
+        && read.linkNumber() == activation.registration.getLinkNumber()) {
+      turn.replyToRead(read.deliveryId(), reply);
+    }
+  }
+
+  /** Makes a suspended handler the current one, or returns null if it is gone. */
+  private @Nullable HandlerContext enterHandler(long handlerId) {
+    byte[] attachment = turn.getActivation().getScript().getAttachment(handlerId);
+    if (attachment == null) {
+      return null;
+    }
+    HandlerContext handler = HandlerContext.CODEC.decode(attachment);
+    host.beginStep(handler, false);
+    turn.chargeTo(findMethod(handler));
+    return handler;
+  }
+
+  private @Nullable MethodBinding findMethod(HandlerContext handler) {
+    TypeBinding type = turn.getActivation().type;
+    if (type == null || type.release != handler.release()) {
+      return null;
+    }
+    return handler.replyAddress() instanceof ReplyAddress.Tick
+        ? type.tick
+        : type.findMethodOrQuery(handler.method());
+  }
+
+  private void completeResumedStep(HandlerContext handler, @Nullable StepResult result) {
+    if (result == null) {
+      return;
+    }
+    MethodBinding method = findMethod(handler);
+    if (method != null) {
+      method.recordStep(result, context.getLoop());
+    }
+    completeStep(handler, result);
+  }
+
+  private void completeStep(HandlerContext handler, StepResult result) {
+    host.endStep();
+    Activation activation = turn.getActivation();
+    ScriptFailure failure = result.failure();
+    if (failure != null) {
+      reportFailure(handler, failure);
+      sendFailure(handler.replyAddress(), handler.method(), handler.chain().callId(), failure);
+    } else if (result.result() != null) {
+      sendResult(handler.replyAddress(), result.result());
+    }
+    if (handler.replyAddress() instanceof ReplyAddress.Tick) {
+      ScheduleRunner.recordTickStep(activation, result, clock);
+    }
+    ExchangeAgent agent = activation.getLog().getExchanges();
+    if (result.attachment() != null
+        && (failure != null || (result.finished() && agent.hasOpenWork()))) {
+      turn.defer(() -> agent.abortExchanges(exchanges, result.handlerId()));
+    }
+  }
+
+  /** Logs errors, and refusals that no caller would see. */
+  private void reportFailure(HandlerContext handler, ScriptFailure failure) {
+    if (failure.code() == ErrorCode.SCRIPT_ERROR) {
+      host.log(ScriptLogEntry.SCRIPT_ERROR, failure.message());
+    } else if (handler.replyAddress() instanceof ReplyAddress.Tick) {
+      host.log("warn", failure.message());
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package dev.leasehold.worker.executor;
+
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.TurnInput;
+import org.jspecify.annotations.Nullable;
+
+/** A decoded delivery in a mailbox. */
+sealed interface Input {
+  record FromObject(TurnInput.MessageId id, String sender, ObjectMessage message)
+      implements Input {}
+
+  /** {@code call} is null for an unlogged read. */
+  record FromClient(
+      long deliveryId,
+      CallKey key,
+      TurnInput.@Nullable Call call,
+      ObjectRequest request,
+      int payloadBytes,
+      long arrivalNanos)
+      implements Input {}
+}

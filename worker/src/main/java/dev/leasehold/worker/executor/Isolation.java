@@ -1,0 +1,143 @@
+package dev.leasehold.worker.executor;
+
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.ObjectHeader;
+import dev.leasehold.protocol.shard.Quarantine;
+import dev.leasehold.protocol.shard.ShardRequest;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds an object whose input kills its worker, without blaming the thousands that died with it.
+ *
+ * <ol>
+ *   <li>After a lease expiry, an object commits a mark before it runs script, and removes it when
+ *       the inputs that were pending have run. This is a probe; it costs one commit of delay.
+ *   <li>An object that is granted with the mark was in a probe at another death. Such objects are
+ *       probed one at a time.
+ *   <li>An object whose worker dies twice more in such an isolated probe is quarantined.
+ * </ol>
+ */
+final class Isolation {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Isolation.class);
+  private static final int MAX_FAILED_PROBE_COUNT = 3;
+  private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(10);
+
+  /** Ends the probe of a busy object, whose mailbox is never empty. */
+  private static final int MAX_PROBE_VISIT_COUNT = 64;
+
+  private enum Stage {
+    UNMARKED,
+    QUEUED,
+    COMMITTING_MARK,
+    RUNNING
+  }
+
+  /** The progress of one activation's probe. */
+  static final class Probe {
+    private boolean isMarked;
+    private Stage stage = Stage.UNMARKED;
+    private int visitCount;
+
+    int getRecordFlags() {
+      return ObjectFlags.RECOVERING | (isMarked ? ObjectFlags.PROBING : 0);
+    }
+  }
+
+  private final ExecutorContext context;
+  private final Scheduler scheduler;
+
+  /** The first element is in its isolated probe, and the others wait. */
+  private final ArrayDeque<Activation> suspects = new ArrayDeque<>();
+
+  Isolation(ExecutorContext context, Scheduler scheduler) {
+    this.context = context;
+    this.scheduler = scheduler;
+  }
+
+  static @Nullable Probe createProbe(ObjectHeader header) {
+    if (header.failureCount() == 0 || header.quarantine() != null) {
+      return null;
+    }
+    Probe probe = new Probe();
+    probe.isMarked = (header.flags() & ObjectFlags.PROBING) != 0;
+    return probe;
+  }
+
+  /** Returns whether {@code activation} may run script. If not, it is woken when it may. */
+  boolean advanceProbe(Activation activation, Probe probe, Turn turn, ReleaseCache releases) {
+    int activeRelease = releases.getActiveNumber();
+    // The mark must not stay set while the release is compiled, or any crash would count.
+    if (!releases.requireRelease(activeRelease, activation)) {
+      return false;
+    }
+    int failedProbeCount = probe.isMarked ? activation.getSchedule().getProbeCount() : 0;
+    if (probe.stage == Stage.UNMARKED && failedProbeCount >= MAX_FAILED_PROBE_COUNT) {
+      quarantine(
+          activation,
+          new Quarantine(
+              activeRelease,
+              "Its worker died " + (failedProbeCount + 1) + " times in a row while running it"));
+      return false;
+    }
+    if (probe.stage == Stage.UNMARKED && failedProbeCount > 0) {
+      probe.stage = Stage.QUEUED;
+      suspects.addLast(activation);
+    }
+    if (probe.stage == Stage.UNMARKED
+        || (probe.stage == Stage.QUEUED && activation.equals(suspects.peekFirst()))) {
+      probe.stage = Stage.COMMITTING_MARK;
+      probe.isMarked = true;
+      activation.getSchedule().setProbeCount(failedProbeCount + 1);
+      turn.writeRecord(activation, 0);
+      activation.registration.awaitCommit(
+          () -> {
+            probe.stage = Stage.RUNNING;
+            scheduler.wakeNow(activation);
+          });
+    }
+    return probe.stage == Stage.RUNNING;
+  }
+
+  /** Ends a running probe if the activation has run everything that was pending. */
+  void finishProbeIfDone(Activation activation, Probe probe, Turn turn) {
+    boolean hasWork = activation.isInInputQueue || activation.isInWakeQueue;
+    if (!hasWork || ++probe.visitCount >= MAX_PROBE_VISIT_COUNT) {
+      activation.probe = null;
+      activation.getSchedule().setProbeCount(0);
+      turn.writeRecord(activation, 0);
+      if (activation.equals(suspects.peekFirst())) {
+        activation.registration.awaitCommit(() -> removeSuspect(activation));
+      }
+    }
+  }
+
+  void abandonProbe(Activation activation) {
+    if (activation.probe != null) {
+      removeSuspect(activation);
+    }
+  }
+
+  /**
+   * Discards {@code activation}, and asks its shard to revoke the lease and record the quarantine.
+   */
+  void quarantine(Activation activation, Quarantine quarantine) {
+    LOGGER.error("Quarantining {}: {}", activation.objectId, quarantine.reason());
+    activation.registration.discardActivation(activation);
+    context
+        .router()
+        .sendShardRequest(
+            activation.registration.getShardId(),
+            new ShardRequest.SetQuarantine(activation.objectId, quarantine),
+            REQUEST_TIMEOUT);
+  }
+
+  private void removeSuspect(Activation activation) {
+    if (suspects.remove(activation) && !suspects.isEmpty()) {
+      scheduler.wakeNow(suspects.getFirst());
+    }
+  }
+}

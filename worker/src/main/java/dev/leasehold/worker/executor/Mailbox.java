@@ -1,0 +1,99 @@
+package dev.leasehold.worker.executor;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The inputs of one activation. Responses and exchange steps overtake requests, so work that has
+ * begun finishes first. Requests keep their order.
+ */
+final class Mailbox {
+  // Each queue is null until its first use, because most objects need only one of them.
+  private @Nullable ArrayDeque<Input> continuations;
+  private @Nullable ArrayDeque<Input> requests;
+
+  /** Inputs that were taken from the other queues but may not run yet. */
+  private @Nullable List<Input> held;
+
+  void add(Input input) {
+    getQueue(input).addLast(input);
+  }
+
+  @Nullable Input poll() {
+    Input input = continuations == null ? null : continuations.pollFirst();
+    return input != null || requests == null ? input : requests.pollFirst();
+  }
+
+  boolean hasRunnableInput() {
+    return (continuations != null && !continuations.isEmpty())
+        || (requests != null && !requests.isEmpty());
+  }
+
+  boolean hasHeldInput() {
+    return held != null && !held.isEmpty();
+  }
+
+  /** Sets aside an input from {@link #poll} until {@link #restoreHeld}. */
+  void hold(Input input) {
+    if (held == null) {
+      held = new ArrayList<>();
+    }
+    held.add(input);
+  }
+
+  /** Puts the held inputs back in their original order, before all others. */
+  void restoreHeld() {
+    if (held != null) {
+      held.reversed().forEach(input -> getQueue(input).addFirst(input));
+      held = null;
+    }
+  }
+
+  /**
+   * Keeps the order per sender when {@code polled} overtakes held inputs. Returns the earliest held
+   * message of its sender and puts {@code polled} back, or returns {@code polled} if there is none.
+   */
+  Input takeEarliestOfSender(Input.FromObject polled) {
+    for (int index = 0; held != null && index < held.size(); index++) {
+      if (held.get(index) instanceof Input.FromObject earlier
+          && earlier.sender().equals(polled.sender())) {
+        Input earliest = held.remove(index);
+        getQueue(polled).addFirst(polled);
+        return earliest;
+      }
+    }
+    return polled;
+  }
+
+  void removeHeldIf(Predicate<Input> filter) {
+    if (held != null) {
+      held.removeIf(filter);
+    }
+  }
+
+  /** Removes all inputs and passes each to {@code onRemoved}. */
+  void clear(Consumer<Input> onRemoved) {
+    restoreHeld();
+    for (Input input = poll(); input != null; input = poll()) {
+      onRemoved.accept(input);
+    }
+  }
+
+  private ArrayDeque<Input> getQueue(Input input) {
+    if (input instanceof Input.FromObject message
+        && !(message.message() instanceof ObjectMessage.Request)) {
+      if (continuations == null) {
+        continuations = new ArrayDeque<>(1);
+      }
+      return continuations;
+    }
+    if (requests == null) {
+      requests = new ArrayDeque<>(1);
+    }
+    return requests;
+  }
+}

@@ -1,0 +1,268 @@
+package dev.leasehold.worker.executor;
+
+import dev.leasehold.protocol.control.CostReport;
+import dev.leasehold.protocol.shard.Message;
+import dev.leasehold.transport.EventLoop;
+import dev.leasehold.transport.Link;
+import dev.leasehold.worker.lease.RegistrationLease;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's share of the world: a registration with every shard, and the objects granted to
+ * them.
+ *
+ * <p>The path of an input is {@link Registration} (delivery), {@link Mailbox}, {@link Scheduler},
+ * {@link ActivationDriver}, {@link InputRunner}, {@link HandlerRunner}, {@link Turn} and {@link
+ * BatchStream}. Everything runs on the router's loop and uses nothing outside {@link
+ * ExecutorContext}, so the simulator runs this code unchanged. Public methods are callable from any
+ * thread.
+ */
+public final class ObjectExecutor implements AutoCloseable {
+  private static final long STATUS_INTERVAL_NANOS = 100_000_000L;
+  private static final long CLEANUP_INTERVAL_NANOS = 30_000_000_000L;
+  private static final long DRAIN_INTERVAL_NANOS = 20_000_000L;
+  private static final int DRAIN_OBJECTS_PER_INTERVAL = 256;
+  private static final int DRAIN_EMPTY_ROUND_COUNT = 8;
+
+  /** The load is an exponential average with this time constant. */
+  private static final double LOAD_AVERAGE_NANOS = 2e9;
+
+  private final ExecutorContext context;
+  private final EventLoop loop;
+  private final ExecutorServices services;
+  private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
+  private volatile List<Registration> registrations = List.of();
+  private volatile ExecutorStatus status = ExecutorStatus.EMPTY;
+  private volatile boolean hasLoadedRelease;
+  private volatile boolean isClosed;
+  private boolean isDraining;
+  private double load;
+
+  public ObjectExecutor(ExecutorContext context) {
+    this.context = context;
+    loop = context.getLoop();
+    services = ExecutorServices.create(context);
+  }
+
+  public void start() {
+    loop.execute(
+        () -> {
+          services
+              .scheduler()
+              .start(
+                  new ActivationDriver(context, services),
+                  () -> registrations.forEach(Registration::flush));
+          publishStatus(loop.getNanoTime(), 0);
+          cleanUp();
+        });
+    context
+        .router()
+        .start(
+            welcome -> {
+              registrations =
+                  IntStream.range(0, welcome.shardCount())
+                      .mapToObj(shardId -> new Registration(shardId, context, services))
+                      .toList();
+              return new ShardListener();
+            });
+  }
+
+  public boolean hasValidLease(int shardId) {
+    List<Registration> current = registrations;
+    RegistrationLease lease = shardId < current.size() ? current.get(shardId).getLease() : null;
+    return lease != null && lease.isValid(loop.getNanoTime());
+  }
+
+  /**
+   * Returns whether the executor has a lease with every shard and has compiled a release, if there
+   * is one.
+   */
+  public boolean isReady() {
+    return hasLoadedRelease
+        && IntStream.range(0, registrations.size()).allMatch(this::hasValidLease);
+  }
+
+  public ExecutorStatus getStatus() {
+    return status;
+  }
+
+  public int getActiveRelease() {
+    return services.releases().getActiveNumber();
+  }
+
+  /** Returns the number of shards, or 0 before a store node has answered. */
+  public int getShardCount() {
+    return registrations.size();
+  }
+
+  /** Compiles a release before it is activated, so that no turn waits for it. */
+  public CompletableFuture<?> preloadRelease(int number) {
+    return CompletableFuture.completedFuture(number)
+        .thenComposeAsync(services.releases()::loadRelease, loop);
+  }
+
+  /** Returns the function of the turn in which the executor's thread is stuck, if it is known. */
+  public @Nullable ScriptFunction getRunningFunction() {
+    return services.turn().getRunningFunction();
+  }
+
+  /** Makes every later start of {@code functions} fail without running script. */
+  public void blockFunctions(List<ScriptFunction> functions) {
+    loop.execute(() -> services.releases().blockFunctions(functions));
+  }
+
+  /** Stops taking objects and releases all, paced. Completes when the releases are committed. */
+  public CompletableFuture<?> drain() {
+    loop.execute(
+        () -> {
+          if (!isDraining) {
+            isDraining = true;
+            continueDrain(0);
+          }
+        });
+    return drained.copy();
+  }
+
+  /** Returns the {@code limit} costliest objects, and all functions that ran recently. */
+  public CompletableFuture<CostReport> readCosts(int limit) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          services.clock().refresh();
+          long now = services.clock().getUptimeMillis();
+          PriorityQueue<Activation> costliest =
+              new PriorityQueue<>(
+                  Comparator.comparingLong(activation -> activation.cost.getRecentNanos(now)));
+          forEachActivation(
+              activation -> {
+                long thresholdNanos =
+                    costliest.isEmpty() || costliest.size() < limit
+                        ? 0
+                        : costliest.element().cost.getRecentNanos(now);
+                if (activation.cost.getRecentNanos(now) > thresholdNanos
+                    && costliest.add(activation)
+                    && costliest.size() > limit) {
+                  costliest.remove();
+                }
+              });
+          return new CostReport(
+              costliest.stream()
+                  .map(activation -> activation.cost.createEntry(activation.objectId, now))
+                  .toList(),
+              services.releases().listActiveTypes().stream()
+                  .flatMap(type -> type.listFunctions().stream())
+                  .filter(method -> method.cost.getRecentNanos(now) > 0)
+                  .map(method -> method.cost.createEntry(method.qualifiedName, now))
+                  .toList());
+        },
+        loop);
+  }
+
+  /** Stops at once, as a crash would. The leases end also if the executor's thread is stuck. */
+  @Override
+  public void close() {
+    isClosed = true;
+    for (Registration registration : registrations) {
+      RegistrationLease lease = registration.getLease();
+      if (lease != null) {
+        context.leaseRenewer().removeLease(lease);
+      }
+    }
+    loop.execute(services.scheduler()::stop);
+    context.router().close();
+  }
+
+  /** Keeps running after the drain is complete, because a grant may have been in flight. */
+  private void continueDrain(int emptyRoundCount) {
+    boolean isEmpty = true;
+    for (Registration registration : registrations) {
+      registration.beginDrain();
+      registration.releaseActivations(
+          Math.ceilDiv(DRAIN_OBJECTS_PER_INTERVAL, registrations.size()), _ -> true);
+      isEmpty &= registration.isDrained();
+    }
+    int nextCount = isEmpty ? Math.min(emptyRoundCount + 1, DRAIN_EMPTY_ROUND_COUNT) : 0;
+    if (nextCount == DRAIN_EMPTY_ROUND_COUNT) {
+      drained.complete(true);
+    }
+    scheduleUnlessClosed(DRAIN_INTERVAL_NANOS, () -> continueDrain(nextCount));
+  }
+
+  private void publishStatus(long previousNanos, long previousBusyNanos) {
+    long nowNanos = loop.getNanoTime();
+    long busyNanos = services.scheduler().getBusyNanos();
+    double elapsedNanos = (double) Math.max(1, nowNanos - previousNanos);
+    double recentLoad = Math.min(1, (busyNanos - previousBusyNanos) / elapsedNanos);
+    load += (recentLoad - load) * Math.min(1, elapsedNanos / LOAD_AVERAGE_NANOS);
+    int loadPermille = (int) (load * 1000);
+    int activeCount = 0;
+    int tickingCount = 0;
+    for (Registration registration : registrations) {
+      activeCount += registration.getActivations().size();
+      tickingCount += registration.getTickingCount();
+      RegistrationLease lease = registration.getLease();
+      if (lease != null) {
+        lease.setLoadPermille(loadPermille);
+        if (services.releases().isLoaded(getActiveRelease())) {
+          hasLoadedRelease = true;
+        }
+      }
+    }
+    status =
+        new ExecutorStatus(
+            activeCount, tickingCount, services.admission().getQueuedInputCount(), loadPermille);
+    scheduleUnlessClosed(STATUS_INTERVAL_NANOS, () -> publishStatus(nowNanos, busyNanos));
+  }
+
+  private void cleanUp() {
+    services.chainBudget().forgetInactiveChains();
+    if (services.releases().hasOldReleases()) {
+      Set<Integer> usedNumbers = new HashSet<>();
+      forEachActivation(
+          activation -> {
+            if (activation.isLoaded()) {
+              usedNumbers.addAll(ReleaseBinder.listUsedReleases(activation));
+            }
+          });
+      services.releases().unloadOldReleases(usedNumbers);
+    }
+    scheduleUnlessClosed(CLEANUP_INTERVAL_NANOS, this::cleanUp);
+  }
+
+  private void forEachActivation(Consumer<Activation> action) {
+    registrations.forEach(registration -> registration.getActivations().forEach(action));
+  }
+
+  private void scheduleUnlessClosed(long delayNanos, Runnable task) {
+    if (!isClosed) {
+      loop.schedule(delayNanos, task);
+    }
+  }
+
+  private final class ShardListener implements Link.Listener {
+    @Override
+    public void onLinkOpened(int shardId, Link link) {
+      registrations.get(shardId).onLinkOpened(link);
+    }
+
+    @Override
+    public void onMessage(int shardId, Message message) {
+      if (!isClosed) {
+        services.clock().refresh();
+        registrations.get(shardId).onMessage(message);
+      }
+    }
+
+    @Override
+    public void onLinkClosed(int shardId) {
+      registrations.get(shardId).onLinkClosed();
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package dev.leasehold.worker.executor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.custody.MoveRecord;
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.script.ScriptFailure;
+import dev.leasehold.script.SuspendedHandler;
+import dev.leasehold.worker.custody.Custody;
+import dev.leasehold.worker.log.ObjectTimer;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Inspects and repairs one object. These requests also work while its scripts cannot run. */
+final class OperatorRequests {
+  private static final JsonFactory JSON = new JsonFactory();
+  private static final byte[] JSON_NULL = "null".getBytes(UTF_8);
+
+  private interface JsonContent {
+    void write(JsonGenerator json) throws IOException;
+  }
+
+  private final String workerName;
+  private final HandlerRunner handlers;
+
+  OperatorRequests(String workerName, HandlerRunner handlers) {
+    this.workerName = workerName;
+    this.handlers = handlers;
+  }
+
+  void runRequest(Activation activation, ObjectRequest request, ReplyAddress replyAddress) {
+    ScriptFailure failure = null;
+    byte[] result = JSON_NULL;
+    if (!activation.exists) {
+      failure = Failures.createMissingObject(activation);
+    } else {
+      switch (request) {
+        case ObjectRequest.Inspect _ -> result = encodeJson(json -> writeObject(activation, json));
+        case ObjectRequest.ListHandlers _ ->
+            result = encodeJson(json -> writeHandlers(activation, json));
+        case ObjectRequest.GetHistory _ ->
+            result = encodeJson(json -> writeHistory(activation, json));
+        case ObjectRequest.Edit edit -> failure = editState(activation, edit);
+        case ObjectRequest.CancelHandler cancel ->
+            failure = cancelHandler(activation, cancel.handlerId());
+        case ObjectRequest.Invoke _, ObjectRequest.RetryDeadLetter _ ->
+            throw new IllegalArgumentException("request runs a script: " + request);
+      }
+    }
+    if (failure == null) {
+      handlers.sendResult(replyAddress, result);
+    } else {
+      handlers.sendFailure(replyAddress, "", null, failure);
+    }
+  }
+
+  private @Nullable ScriptFailure editState(Activation activation, ObjectRequest.Edit edit) {
+    if (edit.expectedVersion() != activation.version) {
+      return Failures.createRefusal(
+          "version_mismatch",
+          "%s is at version %d, not at the expected version %d"
+              .formatted(activation.objectId, activation.version, edit.expectedVersion()));
+    }
+    if (activation.quarantine != null && activation.getScript().getHandlerCount() > 0) {
+      return Failures.createRefusal(
+          "handlers_suspended",
+          activation.objectId
+              + " is quarantined with suspended handlers; cancel them before editing its state");
+    }
+    try {
+      handlers.replaceState(edit.state());
+    } catch (IllegalArgumentException error) {
+      return new ScriptFailure(
+          ErrorCode.INVALID_REQUEST, String.valueOf(error.getMessage()), null, null);
+    }
+    // A migration that failed on the old state may succeed now.
+    activation.boundRelease = Activation.UNBOUND;
+    return null;
+  }
+
+  private @Nullable ScriptFailure cancelHandler(Activation activation, long handlerId) {
+    activation.mailbox.restoreHeld();
+    return handlers.cancelHandler(
+            handlerId, ScriptFailure.createScriptError("An operator cancelled the handler"))
+        ? null
+        : Failures.createNotFound(activation.objectId + " has no suspended handler " + handlerId);
+  }
+
+  private void writeObject(Activation activation, JsonGenerator json) throws IOException {
+    Custody custody = activation.getLog().getExchanges().getCustody();
+    json.writeStartObject();
+    json.writeStringField("id", activation.objectId);
+    json.writeNumberField("version", activation.version);
+    json.writeNumberField("epoch", activation.epoch);
+    json.writeStringField("worker", workerName);
+    json.writeNumberField("release", activation.release);
+    json.writeNumberField("tickNumber", activation.tickNumber);
+    json.writeBooleanField("ticking", activation.isTicking);
+    json.writeNumberField("stateVersion", activation.getScript().getStateVersion());
+    json.writeFieldName("state");
+    json.writeRawValue(new String(activation.getScript().getStateJson(), UTF_8));
+    writeItems("inventory", custody.listItems(null, null, Integer.MAX_VALUE), json);
+    writeItems("reserved", custody.listReservedItems(), json);
+    writeBalances("balances", custody.getBalances(), json);
+    writeBalances("reservedBalances", custody.getReservedBalances(), json);
+    json.writeStringField("holder", custody.getHolder());
+    json.writeArrayFieldStart("timers");
+    for (ObjectTimer timer : activation.getSchedule().listTimers()) {
+      json.writeStartObject();
+      json.writeStringField("name", timer.name());
+      json.writeStringField("method", timer.method());
+      json.writeNumberField("dueTimeMillis", timer.dueTimeMillis());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeNumberField("suspendedHandlerCount", activation.getScript().getHandlerCount());
+    if (activation.blockingFailure != null) {
+      json.writeStringField("blockedReason", activation.blockingFailure.message());
+    }
+    json.writeEndObject();
+  }
+
+  private static void writeHandlers(Activation activation, JsonGenerator json) throws IOException {
+    json.writeStartArray();
+    for (SuspendedHandler handler : activation.getScript().listHandlers()) {
+      json.writeStartObject();
+      json.writeNumberField("handlerId", handler.id());
+      json.writeStringField("method", handler.invocation().name());
+      json.writeNumberField("release", handler.release());
+      json.writeStringField("caller", handler.invocation().caller());
+      json.writeStringField("callId", handler.invocation().callId());
+      json.writeNumberField(
+          "startTimeMillis", HandlerContext.CODEC.decode(handler.attachment()).startTimeMillis());
+      json.writeNumberField("turnCount", handler.stepCount());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private static void writeHistory(Activation activation, JsonGenerator json) throws IOException {
+    Custody custody = activation.getLog().getExchanges().getCustody();
+    json.writeStartObject();
+    json.writeStringField("item", activation.objectId);
+    json.writeStringField("holder", custody.getHolder());
+    json.writeNumberField("moveCount", custody.getMoveCount());
+    json.writeArrayFieldStart("moves");
+    for (MoveRecord move : custody.getMoveRecords()) {
+      json.writeStartObject();
+      json.writeNumberField("moveCount", move.moveCount());
+      json.writeStringField("from", move.from());
+      json.writeStringField("to", move.to());
+      json.writeStringField("exchangeId", move.exchangeId());
+      json.writeNumberField("timeMillis", move.timeMillis());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeEndObject();
+  }
+
+  private static void writeItems(String field, List<String> items, JsonGenerator json)
+      throws IOException {
+    json.writeArrayFieldStart(field);
+    for (String item : items) {
+      json.writeString(item);
+    }
+    json.writeEndArray();
+  }
+
+  private static void writeBalances(String field, Map<String, Long> balances, JsonGenerator json)
+      throws IOException {
+    json.writeObjectFieldStart(field);
+    for (Map.Entry<String, Long> balance : balances.entrySet()) {
+      json.writeNumberField(balance.getKey(), balance.getValue());
+    }
+    json.writeEndObject();
+  }
+
+  private static byte[] encodeJson(JsonContent content) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (JsonGenerator json = JSON.createGenerator(output)) {
+      content.write(json);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+    return output.toByteArray();
+  }
+}

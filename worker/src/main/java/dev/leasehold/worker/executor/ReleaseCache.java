@@ -1,0 +1,157 @@
+package dev.leasehold.worker.executor;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.release.TypeManifest;
+import dev.leasehold.script.LoadedRelease;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The releases that an executor has compiled: the active one, preloaded ones, and those of
+ * suspended handlers.
+ */
+final class ReleaseCache {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReleaseCache.class);
+  private static final long RETRY_DELAY_NANOS = 500_000_000L;
+
+  private record Entry(LoadedRelease scripts, Map<String, TypeBinding> types) {}
+
+  private final ExecutorContext context;
+  private final TurnClock clock;
+  private final Scheduler scheduler;
+  private final NavigableMap<Integer, Entry> entries = new TreeMap<>();
+  private final Map<Integer, CompletableFuture<?>> pendingLoads = new HashMap<>();
+  private final Set<Activation> waitingActivations = new LinkedHashSet<>();
+  private List<ScriptFunction> blockedFunctions = List.of();
+
+  /** The highest release known to be active in any shard; 0 before the first deployment. */
+  private volatile int activeNumber;
+
+  ReleaseCache(ExecutorContext context, TurnClock clock, Scheduler scheduler) {
+    this.context = context;
+    this.clock = clock;
+    this.scheduler = scheduler;
+  }
+
+  /** Callable from any thread. */
+  int getActiveNumber() {
+    return activeNumber;
+  }
+
+  void activateRelease(int number) {
+    if (number > activeNumber) {
+      activeNumber = number;
+      loadRelease(number);
+    }
+  }
+
+  boolean isLoaded(int number) {
+    return number == 0 || entries.containsKey(number);
+  }
+
+  /** Returns whether the release is loaded. If not, loads it and then wakes {@code activation}. */
+  boolean requireRelease(int number, Activation activation) {
+    if (isLoaded(number)) {
+      return true;
+    }
+    waitingActivations.add(activation);
+    loadRelease(number);
+    return false;
+  }
+
+  LoadedRelease getScripts(int number) {
+    Entry entry = entries.get(number);
+    if (entry == null) {
+      throw new IllegalStateException(
+          "Release " + number + " is not among the loaded releases " + entries.keySet());
+    }
+    return entry.scripts();
+  }
+
+  @Nullable TypeBinding findType(int number, String objectId) {
+    Entry entry = entries.get(number);
+    return entry == null ? null : entry.types().get(ObjectIds.getType(objectId));
+  }
+
+  List<TypeBinding> listActiveTypes() {
+    Entry entry = entries.get(activeNumber);
+    return entry == null ? List.of() : List.copyOf(entry.types().values());
+  }
+
+  CompletableFuture<?> loadRelease(int number) {
+    if (isLoaded(number)) {
+      return CompletableFuture.completedFuture(number);
+    }
+    return pendingLoads.computeIfAbsent(
+        number,
+        _ ->
+            context
+                .releaseSource()
+                .fetchRelease(number)
+                .thenApplyAsync(context.engine()::loadRelease, context.releaseLoader())
+                .whenCompleteAsync(
+                    (scripts, failure) -> {
+                      if (failure == null) {
+                        addEntry(number, scripts);
+                        finishLoad(number);
+                      } else {
+                        LOGGER.warn("Cannot load release {}", number, failure);
+                        context.getLoop().schedule(RETRY_DELAY_NANOS, () -> finishLoad(number));
+                      }
+                    },
+                    context.getLoop()));
+  }
+
+  void blockFunctions(List<ScriptFunction> functions) {
+    blockedFunctions = functions;
+    entries.values().stream()
+        .flatMap(entry -> entry.types().values().stream())
+        .flatMap(type -> type.listFunctions().stream())
+        .filter(method -> functions.contains(method.getFunction()))
+        .forEach(MethodBinding::block);
+  }
+
+  boolean hasOldReleases() {
+    return !entries.isEmpty() && entries.firstKey() < activeNumber;
+  }
+
+  /** Closes the releases below the active one, except {@code usedNumbers}. */
+  void unloadOldReleases(Set<Integer> usedNumbers) {
+    for (int number : List.copyOf(entries.headMap(activeNumber).keySet())) {
+      if (!usedNumbers.contains(number)) {
+        requireNonNull(entries.remove(number)).scripts().close();
+      }
+    }
+  }
+
+  private void addEntry(int number, LoadedRelease scripts) {
+    Map<String, TypeBinding> types = new HashMap<>();
+    for (TypeManifest type : scripts.getRelease().manifest().types()) {
+      types.put(type.name(), new TypeBinding(scripts, type));
+    }
+    entries.put(number, new Entry(scripts, types));
+    blockFunctions(blockedFunctions);
+  }
+
+  private void finishLoad(int number) {
+    pendingLoads.remove(number);
+    loadRelease(activeNumber);
+    clock.refresh();
+    for (Activation activation : waitingActivations) {
+      activation.runnableSinceNanos = clock.getNanoTime();
+      scheduler.wakeNow(activation);
+    }
+    waitingActivations.clear();
+  }
+}

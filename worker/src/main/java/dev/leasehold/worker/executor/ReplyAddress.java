@@ -1,0 +1,35 @@
+package dev.leasehold.worker.executor;
+
+import dev.leasehold.protocol.codec.Tag;
+import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.worker.exchange.OperationId;
+import org.jspecify.annotations.Nullable;
+
+/** Where the result or failure of a handler goes. */
+sealed interface ReplyAddress {
+  ReplyAddress NONE = new None();
+  ReplyAddress TICK = new Tick();
+
+  /** {@code init}, a migration or a hook, whose outcome the runtime takes directly. */
+  @Tag(0)
+  record None() implements ReplyAddress {}
+
+  @Tag(1)
+  record Tick() implements ReplyAddress {}
+
+  @Tag(2)
+  record ClientCall(CallKey key) implements ReplyAddress {}
+
+  /**
+   * Valid only on the link and under the epoch of the delivery; after that the read is sent again.
+   */
+  @Tag(3)
+  record ClientRead(long epoch, int linkNumber, long deliveryId) implements ReplyAddress {}
+
+  @Tag(4)
+  record ObjectCall(String caller, OperationId operation) implements ReplyAddress {}
+
+  /** A send, or a timer if {@code sender} is null. A failure becomes a dead letter. */
+  @Tag(5)
+  record OneWay(@Nullable String sender, byte[] arguments) implements ReplyAddress {}
+}

@@ -1,0 +1,134 @@
+package dev.leasehold.worker.executor;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.shard.TurnInput;
+import dev.leasehold.script.StepResult;
+import dev.leasehold.worker.log.ObjectTimer;
+import dev.leasehold.worker.log.Schedule;
+import java.util.concurrent.TimeUnit;
+
+/** Runs an activation's ticks and timers when they are due. */
+final class ScheduleRunner {
+  /** The pause after a tick that reached a resource limit. It doubles with each further one. */
+  private static final long OVERRUN_BACKOFF_NANOS = 10_000_000_000L;
+
+  private static final int MAX_BACKOFF_SHIFT = 6;
+
+  private final TurnClock clock;
+  private final WorkerMetrics metrics;
+  private final Turn turn;
+  private final HandlerRunner handlers;
+  private final InputRunner inputs;
+
+  ScheduleRunner(
+      TurnClock clock,
+      WorkerMetrics metrics,
+      Turn turn,
+      HandlerRunner handlers,
+      InputRunner inputs) {
+    this.clock = clock;
+    this.metrics = metrics;
+    this.turn = turn;
+    this.handlers = handlers;
+    this.inputs = inputs;
+  }
+
+  /** Updates {@code activation} after any step of its tick handler. */
+  static void recordTickStep(Activation activation, StepResult result, TurnClock clock) {
+    activation.isTickSuspended = !result.finished();
+    if (result.limitExceeded()) {
+      int shift = Math.min(activation.consecutiveTickOverrunCount++, MAX_BACKOFF_SHIFT);
+      activation.delayTick(clock.getNanoTime() + (OVERRUN_BACKOFF_NANOS << shift));
+    } else if (result.finished()) {
+      activation.consecutiveTickOverrunCount = 0;
+    }
+  }
+
+  /** Returns the time until a tick or timer may run, or {@link TimerWheel#NEVER}. */
+  long getDelayMillis(Activation activation) {
+    return Math.min(getTickDelayMillis(activation), getTimerDelayMillis(activation));
+  }
+
+  /** Runs the tick or timer that has been due longest. Returns false if none is due. */
+  boolean runDueWork(Activation activation) {
+    long tickDelayMillis = getTickDelayMillis(activation);
+    long timerDelayMillis = getTimerDelayMillis(activation);
+    if (Math.min(tickDelayMillis, timerDelayMillis) > 0) {
+      return false;
+    }
+    if (timerDelayMillis < tickDelayMillis) {
+      runTimer(activation, requireNonNull(activation.getSchedule().getEarliestTimer()));
+    } else if (activation.registration.getSettings().ticksPaused()) {
+      activation.getSchedule().skipDueTicks(activation.objectId, clock.getWallTimeMillis());
+    } else {
+      runTick(activation);
+    }
+    return true;
+  }
+
+  private long getTickDelayMillis(Activation activation) {
+    TypeBinding type = activation.type;
+    if (!activation.isTicking
+        || type == null
+        || !type.hasTick()
+        || !activation.acceptsNewWork()
+        || (activation.isTickSuspended && activation.getScript().getHandlerCount() > 0)) {
+      return TimerWheel.NEVER;
+    }
+    long delayMillis =
+        activation
+            .getSchedule()
+            .planNextTick(
+                activation.objectId, type.manifest.tickIntervalMillis(), clock.getWallTimeMillis());
+    long nowNanos = clock.getNanoTime();
+    long pauseNanos =
+        Math.max(
+            activation.tickNotBeforeNanos - nowNanos,
+            type.tick.getRemainingSuspensionNanos(nowNanos));
+    return pauseNanos > 0
+        ? Math.max(delayMillis, Math.ceilDiv(pauseNanos, TurnClock.NANOS_PER_MILLI))
+        : delayMillis;
+  }
+
+  private long getTimerDelayMillis(Activation activation) {
+    ObjectTimer timer = activation.getSchedule().getEarliestTimer();
+    return timer == null || !activation.acceptsNewWork()
+        ? TimerWheel.NEVER
+        : timer.dueTimeMillis() - clock.getWallTimeMillis();
+  }
+
+  private void runTick(Activation activation) {
+    Schedule schedule = activation.getSchedule();
+    long nowMillis = clock.getWallTimeMillis();
+    long latenessMillis = nowMillis - schedule.getNextTickMillis();
+    turn.begin(activation);
+    StepResult result =
+        handlers.startRootHandler(
+            requireNonNull(activation.type).tick, HandlerRunner.NO_ARGUMENTS, ReplyAddress.TICK);
+    if (result.failure() == null) {
+      activation.tickNumber++;
+      turn.consumeInput(new TurnInput.Tick(activation.tickNumber));
+      schedule.completeTick(nowMillis);
+      metrics.ticks.increment();
+      metrics.tickLateness.record(latenessMillis, TimeUnit.MILLISECONDS);
+    } else {
+      schedule.skipDueTicks(activation.objectId, nowMillis);
+    }
+    turn.finish();
+  }
+
+  private void runTimer(Activation activation, ObjectTimer timer) {
+    turn.begin(activation);
+    activation.getSchedule().removeTimer(timer.name());
+    inputs.invokeMethod(
+        timer.method(),
+        timer.arguments(),
+        null,
+        false,
+        handlers.createChain(null),
+        new ReplyAddress.OneWay(null, timer.arguments()));
+    turn.finish();
+    activation.lastUseNanos = clock.getNanoTime();
+  }
+}

@@ -1,0 +1,214 @@
+package dev.leasehold.worker.executor;
+
+import dev.leasehold.protocol.control.ScriptLogEntry;
+import dev.leasehold.protocol.object.ObjectEvent;
+import dev.leasehold.script.CustodyView;
+import dev.leasehold.script.LoadedRelease;
+import dev.leasehold.script.ScriptHost;
+import dev.leasehold.worker.exchange.ExchangeAgent;
+import dev.leasehold.worker.exchange.OperationId;
+import dev.leasehold.worker.log.ObjectTimer;
+import dev.leasehold.worker.log.Schedule;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Implements {@code ctx} for the handler that is running, by adding its effects to the turn. */
+final class ScriptBridge implements ScriptHost {
+  private static final HandlerContext NO_HANDLER =
+      new HandlerContext(ReplyAddress.NONE, "", 0, new Chain(0, null, 0, 0, 0), 0);
+
+  private final ExecutorContext context;
+  private final ExecutorServices services;
+  private final Turn turn;
+  private final ExchangeBridge exchanges;
+  private HandlerContext handler = NO_HANDLER;
+
+  /** The tick is not in the schedule yet, because a throw in this step would not use it up. */
+  private boolean isFirstStepOfTick;
+
+  private int messageCount;
+
+  ScriptBridge(ExecutorContext context, ExecutorServices services, ExchangeBridge exchanges) {
+    this.context = context;
+    this.services = services;
+    this.turn = services.turn();
+    this.exchanges = exchanges;
+  }
+
+  void beginStep(HandlerContext handler, boolean isFirstStepOfTick) {
+    this.handler = handler;
+    this.isFirstStepOfTick = isFirstStepOfTick;
+    messageCount = 0;
+  }
+
+  void endStep() {
+    services.chainBudget().countMessages(handler.chain(), messageCount);
+  }
+
+  /** Plans the tick in the record that starts the ticks, so that a failover cannot postpone it. */
+  void planFirstTick() {
+    Activation activation = turn.getActivation();
+    TypeBinding type = activation.type;
+    if (activation.isTicking && type != null && type.hasTick() && !isFirstStepOfTick) {
+      activation
+          .getSchedule()
+          .planNextTick(
+              activation.objectId, type.manifest.tickIntervalMillis(), getWallTimeMillis());
+    }
+  }
+
+  @Override
+  public LoadedRelease getRelease(int number) {
+    return services.releases().getScripts(number);
+  }
+
+  @Override
+  public long getWallTimeMillis() {
+    return services.clock().getWallTimeMillis();
+  }
+
+  @Override
+  public long nextRandomSeed() {
+    return context.random().nextLong();
+  }
+
+  @Override
+  public long getTickNumber() {
+    return turn.getActivation().tickNumber + (isFirstStepOfTick ? 1 : 0);
+  }
+
+  @Override
+  public long getElapsedMillis() {
+    Schedule schedule = turn.getActivation().getSchedule();
+    return isFirstStepOfTick
+        ? schedule.computeElapsedMillis(getWallTimeMillis())
+        : schedule.getElapsedMillis();
+  }
+
+  @Override
+  public CustodyView getCustody() {
+    return getAgent().getCustody();
+  }
+
+  @Override
+  public byte[] createAttachment() {
+    return HandlerContext.CODEC.encode(handler);
+  }
+
+  @Override
+  public void call(
+      long handlerId,
+      int operationIndex,
+      String target,
+      String method,
+      byte[] arguments,
+      boolean queryOnly) {
+    messageCount++;
+    int release = handler.release();
+    turn.sendInScriptOrder(
+        List.of(target),
+        new ObjectMessage.Request(
+            method,
+            arguments,
+            new OperationId(handlerId, operationIndex),
+            queryOnly,
+            release,
+            handler.chain().extendByCall(release)));
+  }
+
+  @Override
+  public void send(List<String> targets, String method, byte[] arguments) {
+    messageCount += targets.size();
+    int release = handler.release();
+    turn.sendInScriptOrder(
+        targets,
+        new ObjectMessage.Request(
+            method, arguments, null, false, release, handler.chain().extendBySend(release)));
+  }
+
+  @Override
+  public void create(
+      long handlerId,
+      int operationIndex,
+      String objectId,
+      byte[] arguments,
+      @Nullable String holder) {
+    messageCount++;
+    int release = handler.release();
+    byte[] initRequest =
+        ObjectMessage.CODEC.encode(
+            new ObjectMessage.Request(
+                "init", arguments, null, false, release, handler.chain().extendByCall(release)));
+    turn.defer(
+        () ->
+            getAgent()
+                .startCreate(
+                    exchanges,
+                    new OperationId(handlerId, operationIndex),
+                    objectId,
+                    holder,
+                    initRequest));
+  }
+
+  @Override
+  public void destroy(long handlerId, int operationIndex) {
+    turn.defer(
+        () -> getAgent().startDestroy(exchanges, new OperationId(handlerId, operationIndex)));
+  }
+
+  @Override
+  public void exchange(long handlerId, int operationIndex) {
+    turn.defer(
+        () -> getAgent().startExchange(exchanges, new OperationId(handlerId, operationIndex)));
+  }
+
+  @Override
+  public void emit(String name, byte[] data) {
+    turn.addEvent(new ObjectEvent(name, data));
+  }
+
+  @Override
+  public void setTimer(String name, long delayMillis, String method, byte[] arguments) {
+    Activation activation = turn.getActivation();
+    if (!activation.isDestroyed) {
+      activation
+          .getSchedule()
+          .setTimer(new ObjectTimer(name, getWallTimeMillis() + delayMillis, method, arguments));
+    }
+  }
+
+  @Override
+  public void cancelTimer(String name) {
+    turn.getActivation().getSchedule().removeTimer(name);
+  }
+
+  @Override
+  public void setTicking(boolean ticking) {
+    Activation activation = turn.getActivation();
+    activation.getSchedule().setStopped(!ticking);
+    activation.setTicking(ticking && activation.exists);
+    planFirstTick();
+  }
+
+  @Override
+  public void log(String level, String message) {
+    if (level.equals(ScriptLogEntry.SCRIPT_ERROR)) {
+      context.metrics().countScriptError(handler.release());
+    }
+    context
+        .scriptLog()
+        .accept(
+            new ScriptLogEntry(
+                getWallTimeMillis(),
+                level,
+                turn.getActivation().objectId,
+                handler.method(),
+                handler.chain().callId(),
+                handler.release(),
+                message));
+  }
+
+  private ExchangeAgent getAgent() {
+    return turn.getActivation().getLog().getExchanges();
+  }
+}

@@ -1,0 +1,67 @@
+package dev.leasehold.worker.executor;
+
+import dev.leasehold.protocol.release.TypeManifest;
+import dev.leasehold.script.HandlerKind;
+import dev.leasehold.script.LoadedRelease;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One object type of a loaded release, indexed for look-up in each turn. */
+final class TypeBinding {
+  final LoadedRelease scripts;
+  final int release;
+  final TypeManifest manifest;
+  final MethodBinding init;
+  final MethodBinding migration;
+  final MethodBinding tick;
+  private final Map<String, MethodBinding> methodsAndQueries = new HashMap<>();
+  private final Map<String, MethodBinding> hooks = new HashMap<>();
+
+  TypeBinding(LoadedRelease scripts, TypeManifest manifest) {
+    this.scripts = scripts;
+    this.manifest = manifest;
+    release = scripts.getRelease().number();
+    String typeName = manifest.name();
+    init = new MethodBinding(release, typeName, "init", HandlerKind.INIT);
+    migration = new MethodBinding(release, typeName, "migrations", HandlerKind.MIGRATION);
+    tick = new MethodBinding(release, typeName, "tick", HandlerKind.TICK);
+    manifest
+        .methods()
+        .forEach(
+            name ->
+                methodsAndQueries.put(
+                    name, new MethodBinding(release, typeName, name, HandlerKind.METHOD)));
+    manifest
+        .queries()
+        .forEach(
+            name ->
+                methodsAndQueries.put(
+                    name, new MethodBinding(release, typeName, name, HandlerKind.QUERY)));
+    manifest
+        .hooks()
+        .forEach(
+            name -> hooks.put(name, new MethodBinding(release, typeName, name, HandlerKind.HOOK)));
+  }
+
+  boolean hasTick() {
+    return manifest.tickIntervalMillis() > 0;
+  }
+
+  @Nullable MethodBinding findMethodOrQuery(String name) {
+    return methodsAndQueries.get(name);
+  }
+
+  @Nullable MethodBinding findHook(String name) {
+    return hooks.get(name);
+  }
+
+  List<MethodBinding> listFunctions() {
+    List<MethodBinding> functions = new ArrayList<>(List.of(init, migration, tick));
+    functions.addAll(methodsAndQueries.values());
+    functions.addAll(hooks.values());
+    return functions;
+  }
+}

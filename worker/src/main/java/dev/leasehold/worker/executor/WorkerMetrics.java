@@ -1,0 +1,64 @@
+package dev.leasehold.worker.executor;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+
+/** The meters that all executors of a process share. */
+public final class WorkerMetrics {
+  final LongAdder turns;
+  final LongAdder ticks;
+  final LongAdder objectMessages;
+  final LongAdder activations;
+  final LongAdder revokedLeases;
+  final LongAdder expiredRegistrations;
+  final LongAdder rejectedCalls;
+  final LongAdder deadLetters;
+  final LongAdder batches;
+  final LongAdder batchBytes;
+
+  final AtomicLong lastTickingActivationMillis = new AtomicLong();
+  final Timer tickLateness;
+  private final MeterRegistry registry;
+
+  public WorkerMetrics(MeterRegistry registry) {
+    this.registry = registry;
+    turns = registerCounter("leasehold.turns", "Turn records written and reads answered");
+    ticks = registerCounter("leasehold.ticks", "Ticks run");
+    objectMessages =
+        registerCounter(
+            "leasehold.object.messages", "Calls and sends from objects that were handled");
+    activations = registerCounter("leasehold.activations", "Objects loaded");
+    revokedLeases =
+        registerCounter("leasehold.leases.revoked", "Object leases that a shard revoked");
+    expiredRegistrations =
+        registerCounter("leasehold.registrations.expired", "Registrations that a shard expired");
+    rejectedCalls =
+        registerCounter("leasehold.calls.overloaded", "Client calls rejected as overloaded");
+    deadLetters = registerCounter("leasehold.dead.letters", "Sends and timers that failed");
+    batches = registerCounter("leasehold.batches", "Batches of turn records sent");
+    batchBytes = registerCounter("leasehold.batch.bytes", "Bytes of turn records sent");
+    Gauge.builder("leasehold.ticking.activation.last.millis", lastTickingActivationMillis::get)
+        .description("Wall-clock time at which the latest ticking object became runnable")
+        .register(registry);
+    tickLateness =
+        Timer.builder("leasehold.tick.lateness")
+            .description("Time from a tick's planned time to its start")
+            .register(registry);
+  }
+
+  void countScriptError(int release) {
+    registry.counter("leasehold.script.errors", "release", Integer.toString(release)).increment();
+  }
+
+  private LongAdder registerCounter(String name, String description) {
+    LongAdder count = new LongAdder();
+    FunctionCounter.builder(name, count, LongAdder::sum)
+        .description(description)
+        .register(registry);
+    return count;
+  }
+}
