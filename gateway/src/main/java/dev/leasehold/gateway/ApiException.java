@@ -1,6 +1,7 @@
 package dev.leasehold.gateway;
 
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.object.ObjectReply;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,49 +9,48 @@ import org.jspecify.annotations.Nullable;
  * describes a request rather than a defect, and refusals must stay cheap under overload.
  */
 public final class ApiException extends RuntimeException {
+  /** The {@code reason} of an error that a client can avoid by using another gateway. */
+  public static final String GATEWAY_UNAVAILABLE = "gateway_unavailable";
+
   private static final long serialVersionUID = 1;
 
-  private final ErrorCode code;
-  private final @Nullable String reason;
-  private final byte @Nullable [] detailsJson;
+  private final transient ObjectReply.Failure failure;
 
   /** {@code message} becomes the document's {@code detail}. */
   public ApiException(ErrorCode code, String message) {
-    this(code, message, null, null, null);
+    this(new ObjectReply.Failure(code, message));
   }
 
   /** {@code cause} is not shown to the client. */
   public ApiException(ErrorCode code, String message, Throwable cause) {
-    this(code, message, null, null, cause);
+    this(new ObjectReply.Failure(code, message), cause);
   }
 
   /** Adds a machine-readable {@code reason}, and {@code details} as UTF-8 JSON. */
   public ApiException(
-      ErrorCode code, String message, @Nullable String reason, byte @Nullable [] detailsJson) {
-    this(code, message, reason, detailsJson, null);
+      ErrorCode code, String message, @Nullable String reason, byte @Nullable [] details) {
+    this(new ObjectReply.Failure(code, message, reason, details));
   }
 
-  private ApiException(
-      ErrorCode code,
-      String message,
-      @Nullable String reason,
-      byte @Nullable [] detailsJson,
-      @Nullable Throwable cause) {
-    super(message, cause, false, false);
-    this.code = code;
-    this.reason = reason;
-    this.detailsJson = detailsJson;
+  public ApiException(ObjectReply.Failure failure) {
+    this(failure, null);
+  }
+
+  private ApiException(ObjectReply.Failure failure, @Nullable Throwable cause) {
+    super(failure.message(), cause, false, false);
+    this.failure = failure;
+  }
+
+  /** Returns an {@code unavailable} error with the reason {@link #GATEWAY_UNAVAILABLE}. */
+  public static ApiException createGatewayUnavailable(String message) {
+    return new ApiException(ErrorCode.UNAVAILABLE, message, GATEWAY_UNAVAILABLE, null);
   }
 
   public ErrorCode getCode() {
-    return code;
+    return failure.code();
   }
 
-  public @Nullable String getReason() {
-    return reason;
-  }
-
-  public byte @Nullable [] getDetailsJson() {
-    return detailsJson;
+  public ObjectReply.Failure getFailure() {
+    return failure;
   }
 }

@@ -1,0 +1,40 @@
+/** @import { Problem } from "./index.js" */
+
+export class LeaseholdError extends Error {
+  /**
+   * @param {Problem} problem
+   * @param {string} [callId]
+   */
+  constructor(problem, callId) {
+    super(`${problem.code}: ${problem.detail}`);
+    this.name = "LeaseholdError";
+    this.code = problem.code;
+    this.callId = callId;
+  }
+}
+
+export class RefusedError extends LeaseholdError {
+  /**
+   * @param {Problem} problem
+   * @param {string} [callId]
+   */
+  constructor(problem, callId) {
+    super(problem, callId);
+    this.name = "RefusedError";
+    this.reason = problem.reason ?? "";
+    this.details = problem.details;
+  }
+}
+
+/**
+ * @param {Problem} problem
+ * @param {string} [callId]
+ */
+export function createError(problem, callId) {
+  return new (problem.code === "refused" ? RefusedError : LeaseholdError)(problem, callId);
+}
+
+/** @param {Problem} problem */
+export function isRetryable({ code }) {
+  return code === "unavailable" || code === "overloaded" || code === "outcome_unknown";
+}

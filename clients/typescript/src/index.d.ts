@@ -1,0 +1,92 @@
+export type ErrorCode =
+  | "refused" | "script_error" | "unavailable" | "overloaded" | "outcome_unknown" | "call_id_conflict"
+  | "call_id_expired" | "invalid_request" | "unauthenticated" | "forbidden" | "not_found" | "too_large";
+
+/** An RFC 9457 problem document. */
+export interface Problem {
+  code: ErrorCode;
+  detail: string;
+  reason?: string;
+  details?: unknown;
+}
+
+/** A call or subscription that failed, after any retries. */
+export class LeaseholdError extends Error {
+  constructor(problem: Problem, callId?: string);
+  /** After `outcome_unknown` the call may have been executed; repeat it with `callId` to find out. */
+  readonly code: ErrorCode;
+  /** Undefined if the call was never sent. */
+  readonly callId: string | undefined;
+}
+
+/** A call that a game rule or an exchange refused, by `refuse(reason, details)`. */
+export class RefusedError extends LeaseholdError {
+  readonly reason: string;
+  readonly details: unknown;
+}
+
+export interface ClientOptions {
+  /** The workers' base URLs. They are tried in order, so shuffle them to spread many clients. */
+  urls: readonly string[];
+  /** A function is called for every new connection, so it can replace an expired token. */
+  token: string | (() => string | Promise<string>);
+  /** The total time for all attempts of a call. Default 30,000. */
+  timeoutMs?: number;
+  /** A worker that is silent for four of these intervals is replaced. Default 1,000. */
+  pingIntervalMs?: number;
+  /** Called when a connection has been authenticated, and when it is lost. */
+  onStatus?: (status: { connected: boolean; url: string }) => void;
+}
+
+export interface CallOptions {
+  /** By default the client generates a UUIDv7 from the server's time. */
+  callId?: string;
+  /** The caller on whose behalf a service or admin token acts. */
+  caller?: string;
+  timeoutMs?: number;
+}
+
+export interface CallResult<Result = unknown> {
+  result: Result;
+  /** The object's version that the result reflects. */
+  version: number;
+}
+
+/** One `ctx.emit(name, data)`. */
+export interface ObjectEvent {
+  eventId: number;
+  name: string;
+  data: unknown;
+}
+
+/** Events and gaps cover every event ID once, in ascending order. */
+export interface SubscribeOptions {
+  /** Start at event `after + 1` instead of the object's next event. */
+  after?: number;
+  onEvent(event: ObjectEvent): void;
+  /** The events `from` to `to`, inclusive, were missed. Query the current state. */
+  onGap?(gap: { from: number; to: number }): void;
+  /** The subscription has ended, for example because access was revoked. Default: `console.error`. */
+  onError?(error: LeaseholdError): void;
+}
+
+export interface Subscription {
+  close(): void;
+}
+
+/** Connects in the background, and stays connected until closed. */
+export class LeaseholdClient {
+  constructor(options: ClientOptions);
+
+  /** Runs a method or query at most once. Rejects with a {@link LeaseholdError}. */
+  call<Result = unknown>(objectId: string, method: string, args?: unknown, options?: CallOptions): Promise<CallResult<Result>>;
+
+  /**
+   * Subscribes to an object's events; a client can have one subscription per object. Every event
+   * emitted after the promise resolves is delivered or is covered by a gap.
+   */
+  subscribe(objectId: string, options: SubscribeOptions): Promise<Subscription>;
+
+  /** Closes the connection, rejects unfinished calls and ends all subscriptions. */
+  close(): void;
+}

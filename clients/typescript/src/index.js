@@ -1,0 +1,2 @@
+export { LeaseholdClient } from "./client.js";
+export { LeaseholdError, RefusedError } from "./errors.js";

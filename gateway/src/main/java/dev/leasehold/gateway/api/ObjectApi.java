@@ -1,0 +1,142 @@
+package dev.leasehold.gateway.api;
+
+import dev.leasehold.gateway.ApiException;
+import dev.leasehold.gateway.auth.PlayerQuotas;
+import dev.leasehold.gateway.auth.Principal;
+import dev.leasehold.gateway.forwarding.Call;
+import dev.leasehold.gateway.forwarding.CallPlan;
+import dev.leasehold.gateway.forwarding.Forwarder;
+import dev.leasehold.gateway.forwarding.Subscriber;
+import dev.leasehold.gateway.forwarding.Subscription;
+import dev.leasehold.gateway.json.JsonInput;
+import dev.leasehold.protocol.CallIds;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.auth.Role;
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
+import dev.leasehold.transport.EventLoop;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The operations that HTTP and WebSocket share, with their role rules. It belongs to one loop. */
+public final class ObjectApi {
+  /** The scope of operators' call IDs. */
+  private static final String OPERATOR = "leasehold:operator";
+
+  private final EventLoop loop;
+  private final Forwarder forwarder;
+  private final PlayerQuotas quotas;
+  private final CallMetrics metrics;
+
+  /** Assigned call IDs must be unique across gateways, but need not be unpredictable. */
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+
+  private boolean isStopping;
+
+  public ObjectApi(EventLoop loop, Forwarder forwarder, PlayerQuotas quotas, CallMetrics metrics) {
+    this.loop = loop;
+    this.forwarder = forwarder;
+    this.quotas = quotas;
+    this.metrics = metrics;
+  }
+
+  /** Sends later calls and subscriptions to other gateways. */
+  public void refuseNewRequests() {
+    isStopping = true;
+  }
+
+  /** Submits an operator's request, under a new call ID if {@code callId} is null. */
+  public void submitOperatorCall(
+      String objectId,
+      ObjectRequest request,
+      CallMode mode,
+      @Nullable String callId,
+      Consumer<ObjectReply> replyConsumer) {
+    Invocation.validateObjectId(objectId);
+    CallKey key = new CallKey(OPERATOR, callId == null ? createCallId() : callId);
+    long digest = Arrays.hashCode(ObjectRequest.CODEC.encode(request));
+    forwarder.submitCall(
+        new Call(
+            objectId, key, digest, request, Call.DEFAULT_TIMEOUT_MILLIS, _ -> CallPlan.allow(mode)),
+        replyConsumer);
+  }
+
+  /** Either throws an {@link ApiException} or passes one reply to {@code replyConsumer}. */
+  void submitCall(Principal principal, Invocation invocation, Consumer<ObjectReply> replyConsumer) {
+    long startNanos = loop.getNanoTime();
+    admitRequest(principal, invocation.arguments().json().length, startNanos);
+    String caller = invocation.caller() == null ? principal.subject() : invocation.caller();
+    String callId = invocation.callId() == null ? createCallId() : invocation.callId();
+    if (principal.role() == Role.PLAYER) {
+      if (!caller.equals(principal.subject())) {
+        throw new ApiException(ErrorCode.FORBIDDEN, "a player cannot act for another caller");
+      }
+      PlayerQuotas.requireExpiringCallId(callId, loop.getTimeMillis());
+    }
+    forwarder.submitCall(
+        Call.createInvocation(
+            principal.role(),
+            invocation.objectId(),
+            invocation.method(),
+            invocation.arguments(),
+            new CallKey(caller, callId),
+            (int) invocation.timeoutMillis()),
+        reply -> {
+          metrics.countReply(reply);
+          metrics.recordLatency(loop.getNanoTime() - startNanos);
+          replyConsumer.accept(reply);
+        });
+  }
+
+  /**
+   * Returns a subscription that counts against the principal's quotas, for {@link
+   * #startSubscription}.
+   */
+  Subscription createSubscription(
+      Principal principal, String objectId, long afterNumber, Subscriber subscriber) {
+    Invocation.validateObjectId(objectId);
+    if (afterNumber < 0) {
+      throw JsonInput.createError("the last event ID (" + afterNumber + ") must not be negative");
+    }
+    admitRequest(principal, 0, loop.getNanoTime());
+    Subscription subscription =
+        new Subscription(principal.role(), principal.subject(), objectId, afterNumber, subscriber);
+    if (principal.role() == Role.PLAYER) {
+      quotas.acquireSubscription(principal.subject());
+      subscription.addEndAction(() -> quotas.releaseSubscription(principal.subject()));
+    }
+    return subscription;
+  }
+
+  void startSubscription(Subscription subscription) {
+    forwarder.subscribe(subscription);
+  }
+
+  /** Counts a request that was refused before it was forwarded. */
+  void countRefusal(ApiException error) {
+    metrics.countError(error.getCode());
+  }
+
+  long getTimeMillis() {
+    return loop.getTimeMillis();
+  }
+
+  private void admitRequest(Principal principal, int byteCount, long nowNanos) {
+    if (isStopping) {
+      throw ApiException.createGatewayUnavailable("this worker is shutting down");
+    }
+    if (principal.role() == Role.PLAYER) {
+      quotas.chargeRequest(principal.subject(), byteCount, nowNanos);
+    }
+  }
+
+  private String createCallId() {
+    return CallIds.createUuidV7(loop.getTimeMillis(), random);
+  }
+}

@@ -1,0 +1,250 @@
+package dev.leasehold.gateway.api;
+
+import dev.leasehold.gateway.ApiException;
+import dev.leasehold.gateway.auth.Authenticator;
+import dev.leasehold.gateway.auth.Principal;
+import dev.leasehold.gateway.connection.ClientConnection;
+import dev.leasehold.gateway.forwarding.Subscriber;
+import dev.leasehold.gateway.forwarding.Subscription;
+import dev.leasehold.gateway.http.WebSocketConnection;
+import dev.leasehold.gateway.json.JsonInput;
+import dev.leasehold.gateway.json.JsonOutput;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.auth.Role;
+import dev.leasehold.protocol.object.ObjectEvent;
+import dev.leasehold.protocol.object.ObjectReply;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One client's requests and subscriptions in the protocol of {@code docs/websocket.md}. */
+final class WebSocketSession implements WebSocketConnection.Listener {
+  private static final int AUTHENTICATION_TIMEOUT_SECONDS = 10;
+  private static final int MAX_SUBSCRIPTIONS = 100_000;
+
+  /** Room for the members around a message's payload. */
+  private static final int ENVELOPE_BYTES = 96;
+
+  private final WebSocketConnection socket;
+  private final ObjectApi api;
+  private final Authenticator authenticator;
+  private final Map<String, SocketSubscriber> subscribers = new HashMap<>();
+  private @Nullable Principal principal;
+  private int unauthenticatedSeconds;
+  private boolean hasSkippedEvents;
+
+  WebSocketSession(
+      WebSocketConnection socket,
+      ObjectApi api,
+      Authenticator authenticator,
+      @Nullable Principal principal) {
+    this.socket = socket;
+    this.api = api;
+    this.authenticator = authenticator;
+    this.principal = principal;
+  }
+
+  @Override
+  public void onMessage(byte[] message) {
+    WebSocketRequest request = new WebSocketRequest();
+    try {
+      request.parseMessage(message);
+      byte[] idJson = request.getIdJson();
+      switch (WebSocketRequest.requireMember("op", request.operation)) {
+        case "call" ->
+            api.submitCall(
+                requirePrincipal(), request.toInvocation(), reply -> sendReply(idJson, reply));
+        case "subscribe" -> subscribe(request);
+        case "unsubscribe" -> {
+          requirePrincipal();
+          cancelSubscription(WebSocketRequest.requireMember("object", request.objectId));
+          socket.sendMessage(beginResult(idJson).endObject());
+        }
+        case "authenticate" -> authenticate(request);
+        case "ping" ->
+            socket.sendMessage(
+                beginResult(idJson).putNumber("serverTime", api.getTimeMillis()).endObject());
+        default ->
+            throw JsonInput.createError(
+                "op must be call, subscribe, unsubscribe, authenticate or ping");
+      }
+    } catch (ApiException error) {
+      api.countRefusal(error);
+      sendReply(request.getIdJson(), error.getFailure());
+    }
+  }
+
+  @Override
+  public boolean isTrusted() {
+    return principal != null && principal.role().includes(Role.SERVICE);
+  }
+
+  @Override
+  public void onTimer() {
+    if (principal == null) {
+      unauthenticatedSeconds += ClientConnection.TIMER_SECONDS;
+    }
+    if (principal == null
+        ? unauthenticatedSeconds > AUTHENTICATION_TIMEOUT_SECONDS
+        : !authenticator.isValid(principal)) {
+      socket.close(WebSocketCloseStatus.POLICY_VIOLATION, "no valid token");
+    }
+  }
+
+  @Override
+  public void onWritable() {
+    if (hasSkippedEvents) {
+      hasSkippedEvents = false;
+      List.copyOf(subscribers.values()).forEach(subscriber -> subscriber.subscription.resume());
+    }
+  }
+
+  @Override
+  public void onClosed() {
+    List.copyOf(subscribers.values()).forEach(subscriber -> subscriber.subscription.cancel());
+  }
+
+  private Principal requirePrincipal() {
+    if (principal == null) {
+      throw new ApiException(ErrorCode.UNAUTHENTICATED, "send an authenticate request first");
+    }
+    if (!authenticator.isValid(principal)) {
+      throw new ApiException(
+          ErrorCode.UNAUTHENTICATED, "the token has expired, or its key was removed");
+    }
+    return principal;
+  }
+
+  private void authenticate(WebSocketRequest request) {
+    Principal next =
+        authenticator.authenticate(WebSocketRequest.requireMember("token", request.token));
+    // Subscriptions were authorized for the first principal, and must not outlive its tokens.
+    if (principal != null
+        && !(principal.role() == next.role() && principal.subject().equals(next.subject()))) {
+      throw new ApiException(ErrorCode.FORBIDDEN, "a connection cannot change its subject or role");
+    }
+    principal = next;
+    socket.sendMessage(
+        beginResult(request.getIdJson())
+            .putString("role", next.role().getExternalName())
+            .putString("subject", next.subject())
+            .putNumber("expiresAt", next.expiresAtMillis())
+            .putNumber("serverTime", api.getTimeMillis())
+            .endObject());
+  }
+
+  private void subscribe(WebSocketRequest request) {
+    String objectId = WebSocketRequest.requireMember("object", request.objectId);
+    cancelSubscription(objectId);
+    if (subscribers.size() >= MAX_SUBSCRIPTIONS) {
+      throw new ApiException(
+          ErrorCode.FORBIDDEN,
+          "a connection may have " + MAX_SUBSCRIPTIONS + " subscriptions",
+          "too_many_subscriptions",
+          null);
+    }
+    SocketSubscriber subscriber =
+        new SocketSubscriber(request.getIdJson(), objectId, request.afterNumber);
+    subscribers.put(objectId, subscriber);
+    subscriber.subscription.addEndAction(() -> subscribers.remove(objectId));
+    api.startSubscription(subscriber.subscription);
+  }
+
+  private void cancelSubscription(String objectId) {
+    SocketSubscriber subscriber = subscribers.get(objectId);
+    if (subscriber != null) {
+      subscriber.subscription.cancel();
+      if (!subscriber.isStarted) {
+        subscriber.onFailure(
+            new ObjectReply.Failure(
+                ErrorCode.REFUSED,
+                "a later request cancelled the subscription",
+                "cancelled",
+                null));
+      }
+    }
+  }
+
+  private JsonOutput beginResult(byte[] idJson) {
+    return socket.createMessage(ENVELOPE_BYTES).putJson("id", idJson).beginObject("result");
+  }
+
+  private void sendReply(byte[] idJson, ObjectReply reply) {
+    socket.sendMessage(
+        switch (reply) {
+          case ObjectReply.Success(byte[] result, long version) ->
+              socket
+                  .createMessage(ENVELOPE_BYTES + result.length)
+                  .putJson("id", idJson)
+                  .putJson("result", result)
+                  .putNumber("version", version);
+          case ObjectReply.Failure failure ->
+              socket
+                  .createMessage(4 * ENVELOPE_BYTES)
+                  .putJson("id", idJson)
+                  .beginObject("error")
+                  .putProblem(failure)
+                  .endObject();
+        });
+  }
+
+  private final class SocketSubscriber implements Subscriber {
+    private final byte[] idJson;
+    private final byte[] objectIdJson;
+    private final Subscription subscription;
+    private boolean isStarted;
+
+    SocketSubscriber(byte[] idJson, String objectId, long afterNumber) {
+      this.idJson = idJson;
+      this.subscription = api.createSubscription(requirePrincipal(), objectId, afterNumber, this);
+      this.objectIdJson = JsonOutput.quoteString(objectId);
+    }
+
+    @Override
+    public void onStarted(long afterNumber) {
+      isStarted = true;
+      socket.sendMessage(beginResult(idJson).putNumber("after", afterNumber).endObject());
+    }
+
+    @Override
+    public boolean isCongested() {
+      boolean isCongested = socket.isCongested();
+      hasSkippedEvents |= isCongested;
+      return isCongested;
+    }
+
+    @Override
+    public void onEvent(long number, ObjectEvent event) {
+      socket.sendMessage(
+          beginMessage(event.data().length)
+              .putNumber("eventId", number)
+              .putString("event", event.name())
+              .putJson("data", event.data()));
+    }
+
+    @Override
+    public void onGap(long fromNumber, long toNumber) {
+      socket.sendMessage(
+          beginMessage(0)
+              .beginObject("gap")
+              .putNumber("from", fromNumber)
+              .putNumber("to", toNumber)
+              .endObject());
+    }
+
+    @Override
+    public void onFailure(ObjectReply.Failure failure) {
+      if (isStarted) {
+        socket.sendMessage(beginMessage(0).beginObject("error").putProblem(failure).endObject());
+      } else {
+        sendReply(idJson, failure);
+      }
+    }
+
+    private JsonOutput beginMessage(int payloadBytes) {
+      return socket.createMessage(ENVELOPE_BYTES + payloadBytes).putJson("object", objectIdJson);
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package dev.leasehold.gateway.connection;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first handler of a client's pipeline, ahead of TLS. It accounts for the connection's buffers
+ * and drives its timeouts. All methods run on the channel's loop.
+ */
+public final class ClientConnection extends ChannelInboundHandlerAdapter {
+  /** The period of {@link Signal#TIMER}. */
+  public static final int TIMER_SECONDS = 2;
+
+  private static final int MAX_WRITE_STALL_SECONDS = 30;
+  private static final int MAX_UNFLUSHED_BYTES = 64 << 10;
+  private static final int CONGESTION_BYTES = 2 << 20;
+
+  /** Netty's bookkeeping for one queued write, which dominates for small messages. */
+  private static final int WRITE_OVERHEAD_BYTES = 96;
+
+  /** User events for the later handlers of the pipeline. */
+  public enum Signal {
+    /** Timeouts count these events, so a pause of this process expires no connection. */
+    TIMER,
+    /** The server is about to close the connection. */
+    SHUTDOWN
+  }
+
+  private final ClientConnections group;
+  private final Channel channel;
+  private @Nullable Future<?> timer;
+  private long inputBytes;
+  private int unflushedBytes;
+  private boolean isFlushScheduled;
+  private int silentSeconds;
+  private int writeStallSeconds;
+
+  /** The unsent bytes at the last timer event plus those written since. */
+  private long undrainedBytes;
+
+  public ClientConnection(ClientConnections group, Channel channel) {
+    this.group = group;
+    this.channel = channel;
+  }
+
+  public Channel getChannel() {
+    return channel;
+  }
+
+  /** Queues {@code message}, which has {@code byteCount} bytes, until the loop iteration ends. */
+  public ChannelFuture write(Object message, int byteCount) {
+    ChannelFuture written = channel.write(message);
+    undrainedBytes += byteCount;
+    unflushedBytes += byteCount;
+    if (unflushedBytes > MAX_UNFLUSHED_BYTES) {
+      unflushedBytes = 0;
+      channel.flush();
+    } else if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      group.scheduleFlush(this);
+    }
+    recordGrowth(byteCount + WRITE_OVERHEAD_BYTES);
+    return written;
+  }
+
+  /** Records that the input received so far is no longer buffered. */
+  public void markInputConsumed() {
+    inputBytes = 0;
+  }
+
+  /** Returns whether so much output is unsent that optional output should be skipped. */
+  public boolean isCongested() {
+    return getUnsentBytes() > CONGESTION_BYTES;
+  }
+
+  private long getUnsentBytes() {
+    ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
+    return buffer == null ? 0 : buffer.totalPendingWriteBytes();
+  }
+
+  /** Returns the time since the last input, rounded up to {@link #TIMER_SECONDS}. */
+  public int getSilentSeconds() {
+    return silentSeconds;
+  }
+
+  /** Closes the socket at once, without waiting for the client to accept a TLS close_notify. */
+  public void close() {
+    ChannelHandlerContext context = channel.pipeline().context(this);
+    if (context != null) {
+      context.close();
+    }
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    timer =
+        context
+            .executor()
+            .scheduleWithFixedDelay(
+                this::handleTimer, TIMER_SECONDS, TIMER_SECONDS, TimeUnit.SECONDS);
+    group.addConnection(this);
+    context.fireChannelActive();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    int byteCount = ((ByteBuf) message).readableBytes();
+    inputBytes += byteCount;
+    silentSeconds = 0;
+    context.fireChannelRead(message);
+    recordGrowth(byteCount);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+    group.removeConnection(this);
+    context.fireChannelInactive();
+  }
+
+  long getBufferedBytes() {
+    return inputBytes + getUnsentBytes();
+  }
+
+  void flushOutput() {
+    isFlushScheduled = false;
+    unflushedBytes = 0;
+    channel.flush();
+  }
+
+  private void recordGrowth(int byteCount) {
+    if (getBufferedBytes() >= ClientConnections.MIN_TRACKED_BYTES && channel.isActive()) {
+      group.recordGrowth(this, byteCount);
+    }
+  }
+
+  private void handleTimer() {
+    long unsentBytes = getUnsentBytes();
+    boolean isStalled = unsentBytes > 0 && unsentBytes >= undrainedBytes;
+    undrainedBytes = unsentBytes;
+    writeStallSeconds = isStalled ? writeStallSeconds + TIMER_SECONDS : 0;
+    silentSeconds += TIMER_SECONDS;
+    if (writeStallSeconds >= MAX_WRITE_STALL_SECONDS) {
+      group.evictConnection(this);
+    } else {
+      channel.pipeline().fireUserEventTriggered(Signal.TIMER);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package dev.leasehold.gateway.forwarding;
+
+import dev.leasehold.gateway.json.Arguments;
+import dev.leasehold.protocol.auth.Role;
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.CallKey;
+import java.util.function.Function;
+
+/**
+ * One request from a client to an object.
+ *
+ * @param digest identifies the request's content; a retry of {@code key} must repeat it
+ * @param planner runs before every attempt, with the gateway's latest settings
+ */
+public record Call(
+    String objectId,
+    CallKey key,
+    long digest,
+    ObjectRequest request,
+    int timeoutMillis,
+    Function<WorldView, CallPlan> planner) {
+  public static final int DEFAULT_TIMEOUT_MILLIS = 10_000;
+
+  /** Returns a call of a script's method or query by {@code key.caller()}, who has {@code role}. */
+  public static Call createInvocation(
+      Role role,
+      String objectId,
+      String method,
+      Arguments arguments,
+      CallKey key,
+      int timeoutMillis) {
+    return new Call(
+        objectId,
+        key,
+        arguments.computeDigest(method),
+        new ObjectRequest.Invoke(method, arguments.json(), key.caller()),
+        timeoutMillis,
+        world -> world.planCall(role, key.caller(), objectId, method));
+  }
+}

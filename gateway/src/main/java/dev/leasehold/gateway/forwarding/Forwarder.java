@@ -1,0 +1,191 @@
+package dev.leasehold.gateway.forwarding;
+
+import dev.leasehold.gateway.ApiException;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.protocol.shard.LinkMessage;
+import dev.leasehold.protocol.shard.Message;
+import dev.leasehold.transport.EventLoop;
+import dev.leasehold.transport.Link;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+
+/**
+ * Forwards one event loop's calls and subscriptions to the shard leaders. It is single-threaded and
+ * does no I/O, so the simulator runs it too. Connect it with {@code
+ * router.start(forwarder::joinCluster)}.
+ */
+public final class Forwarder implements Link.Listener {
+  private static final int MAX_PENDING_CALLS = 100_000;
+  private static final long MAX_PENDING_BYTES = 64L << 20;
+
+  /** No client's call has this key, because a caller is never empty. */
+  private static final CallKey UNUSED_KEY = new CallKey("", "settings-check");
+
+  private final EventLoop loop;
+  private final IntPredicate leaseCheck;
+  private final List<ShardCalls> shardCalls = new ArrayList<>();
+  private final List<ShardSubscriptions> shardSubscriptions = new ArrayList<>();
+  private WorldView world = WorldView.INITIAL;
+  private long lastRequestId;
+  private int pendingCallCount;
+  private long pendingBytes;
+  private int subscriptionCount;
+
+  /** {@code leaseCheck} tells whether this worker currently has a confirmed lease on a shard. */
+  public Forwarder(EventLoop loop, IntPredicate leaseCheck) {
+    this.loop = loop;
+    this.leaseCheck = leaseCheck;
+  }
+
+  /** Learns the shard count, and returns the listener for the shard links. */
+  public Link.Listener joinCluster(LinkMessage.Welcome cluster) {
+    for (int shardId = 0; shardId < cluster.shardCount(); shardId++) {
+      shardCalls.add(new ShardCalls(shardId, loop, () -> world, leaseCheck));
+      shardSubscriptions.add(new ShardSubscriptions(shardId, loop));
+    }
+    return this;
+  }
+
+  /** Returns whether a call to any shard would be forwarded at once. */
+  public boolean isReady() {
+    return !shardCalls.isEmpty() && shardCalls.stream().allMatch(ShardCalls::isReachable);
+  }
+
+  public int getPendingCallCount() {
+    return pendingCallCount;
+  }
+
+  public int getSubscriptionCount() {
+    return subscriptionCount;
+  }
+
+  /** Adopts {@code view} if it is newer, and ends the subscriptions that it no longer permits. */
+  public void updateWorld(WorldView view) {
+    if (view.getVersion() <= world.getVersion()) {
+      return;
+    }
+    world = view;
+    shardCalls.forEach(ShardCalls::sendWaitingCalls);
+    for (ShardSubscriptions shard : shardSubscriptions) {
+      shard.listSubscriptions().forEach(this::enforceAccess);
+    }
+  }
+
+  /** Passes exactly one reply to {@code replyConsumer}, possibly before returning. */
+  public void submitCall(Call call, Consumer<ObjectReply> replyConsumer) {
+    if (shardCalls.isEmpty()) {
+      replyConsumer.accept(createNotConnectedFailure());
+      return;
+    }
+    if (pendingCallCount >= MAX_PENDING_CALLS || pendingBytes >= MAX_PENDING_BYTES) {
+      replyConsumer.accept(
+          new ObjectReply.Failure(
+              ErrorCode.OVERLOADED, "this gateway has too many unanswered calls"));
+      return;
+    }
+    int byteCount =
+        call.request() instanceof ObjectRequest.Invoke invoke ? invoke.arguments().length : 0;
+    pendingCallCount++;
+    pendingBytes += byteCount;
+    long nowNanos = loop.getNanoTime();
+    PendingCall pending =
+        new PendingCall(
+            ++lastRequestId,
+            call,
+            nowNanos,
+            reply -> {
+              pendingCallCount--;
+              pendingBytes -= byteCount;
+              replyConsumer.accept(reply);
+            });
+    shardCalls.get(getShardId(call.objectId())).submitCall(pending, nowNanos);
+  }
+
+  /** Starts or fails {@code subscription}, possibly before returning. */
+  public void subscribe(Subscription subscription) {
+    subscriptionCount++;
+    subscription.addEndAction(() -> subscriptionCount--);
+    ObjectReply.Failure refusal = subscription.findRefusal(world);
+    if (shardCalls.isEmpty()) {
+      subscription.fail(createNotConnectedFailure());
+    } else if (refusal == null) {
+      addSubscription(subscription);
+    } else {
+      confirmRefusal(subscription, refusal);
+    }
+  }
+
+  @Override
+  public void onLinkOpened(int groupId, Link link) {
+    // Subscriptions go first, so that they see the events of the calls that were made after them.
+    shardSubscriptions.get(groupId).openLink(link);
+    shardCalls.get(groupId).openLink(link);
+  }
+
+  @Override
+  public void onMessage(int groupId, Message message) {
+    if (message instanceof GatewayMessage.Results results) {
+      results.events().forEach(shardSubscriptions.get(groupId)::handleEvent);
+      results.responses().forEach(shardCalls.get(groupId)::handleResponse);
+    } else if (message instanceof GatewayMessage.Subscribed subscribed) {
+      shardSubscriptions.get(groupId).handleSubscribed(subscribed);
+    }
+  }
+
+  @Override
+  public void onLinkClosed(int groupId) {
+    shardSubscriptions.get(groupId).closeLink();
+    shardCalls.get(groupId).closeLink();
+  }
+
+  /**
+   * A release that permits the subscription may be active already. The shard answers a lookup only
+   * under current settings, so access is checked again after one.
+   */
+  private void confirmRefusal(Subscription subscription, ObjectReply.Failure refusal) {
+    submitCall(
+        new Call(
+            subscription.objectId,
+            UNUSED_KEY,
+            0,
+            new ObjectRequest.Inspect(),
+            Call.DEFAULT_TIMEOUT_MILLIS,
+            _ -> CallPlan.refuse(refusal)),
+        reply -> {
+          if (reply instanceof ObjectReply.Failure failure && !failure.equals(refusal)) {
+            subscription.fail(failure);
+          }
+          enforceAccess(subscription);
+          addSubscription(subscription);
+        });
+  }
+
+  private void enforceAccess(Subscription subscription) {
+    ObjectReply.Failure refusal = subscription.findRefusal(world);
+    if (refusal != null) {
+      subscription.fail(refusal);
+    }
+  }
+
+  private void addSubscription(Subscription subscription) {
+    if (!subscription.isEnded()) {
+      shardSubscriptions.get(getShardId(subscription.objectId)).addSubscription(subscription);
+    }
+  }
+
+  private int getShardId(String objectId) {
+    return ObjectIds.getShardId(objectId, shardCalls.size());
+  }
+
+  private static ObjectReply.Failure createNotConnectedFailure() {
+    return ApiException.createGatewayUnavailable("this worker has not reached the store yet")
+        .getFailure();
+  }
+}

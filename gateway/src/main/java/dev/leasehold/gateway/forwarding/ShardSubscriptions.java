@@ -1,0 +1,130 @@
+package dev.leasehold.gateway.forwarding;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.gateway.ApiException;
+import dev.leasehold.protocol.object.ObjectEvent;
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.transport.EventLoop;
+import dev.leasehold.transport.Link;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The subscriptions to one shard's objects. The link is subscribed once per object, so an event
+ * crosses the network and is decoded once, however many local subscribers it has.
+ */
+final class ShardSubscriptions {
+  private final int shardId;
+  private final EventLoop loop;
+  private final Map<String, Set<Subscription>> subscriptionsByObject = new LinkedHashMap<>();
+
+  /** For each unanswered request on the open link, the subscriptions that it starts or resumes. */
+  private final Map<Long, List<Subscription>> requests = new HashMap<>();
+
+  private @Nullable Link link;
+  private EventLoop.@Nullable Cancellable outageTimer;
+  private long lastRequestId;
+
+  ShardSubscriptions(int shardId, EventLoop loop) {
+    this.shardId = shardId;
+    this.loop = loop;
+  }
+
+  List<Subscription> listSubscriptions() {
+    return subscriptionsByObject.values().stream().flatMap(Set::stream).toList();
+  }
+
+  void addSubscription(Subscription subscription) {
+    subscriptionsByObject
+        .computeIfAbsent(subscription.objectId, _ -> new LinkedHashSet<>(2))
+        .add(subscription);
+    subscription.addEndAction(() -> removeSubscription(subscription));
+    if (link == null) {
+      startOutageTimer();
+    } else {
+      sendRequest(subscription.objectId, List.of(subscription));
+    }
+  }
+
+  void openLink(Link openedLink) {
+    link = openedLink;
+    if (outageTimer != null) {
+      outageTimer.cancel();
+      outageTimer = null;
+    }
+    subscriptionsByObject.forEach(
+        (objectId, subscriptions) -> sendRequest(objectId, List.copyOf(subscriptions)));
+  }
+
+  void closeLink() {
+    link = null;
+    requests.clear();
+    startOutageTimer();
+  }
+
+  void handleSubscribed(GatewayMessage.Subscribed response) {
+    List<Subscription> subscriptions = requests.remove(response.requestId());
+    if (subscriptions != null) {
+      subscriptions.forEach(subscription -> subscription.start(response.eventCount()));
+      response.retained().forEach(event -> offerEvent(event, subscriptions));
+      subscriptions.forEach(subscription -> subscription.skipTo(response.eventCount()));
+    }
+  }
+
+  void handleEvent(GatewayMessage.Event event) {
+    Set<Subscription> subscriptions = subscriptionsByObject.get(event.objectId());
+    if (subscriptions != null) {
+      // A copy, because a subscriber's callback may cancel subscriptions.
+      offerEvent(event, new ArrayList<>(subscriptions));
+    }
+  }
+
+  private static void offerEvent(GatewayMessage.Event event, List<Subscription> subscriptions) {
+    ObjectEvent content = ObjectEvent.CODEC.decode(event.payload());
+    for (Subscription subscription : subscriptions) {
+      subscription.offerEvent(event.number(), content);
+    }
+  }
+
+  private void sendRequest(String objectId, List<Subscription> subscriptions) {
+    long afterNumber =
+        subscriptions.stream().mapToLong(Subscription::getPosition).min().orElseThrow();
+    requests.put(++lastRequestId, subscriptions);
+    requireNonNull(link).send(new GatewayMessage.Subscribe(lastRequestId, objectId, afterNumber));
+  }
+
+  private void removeSubscription(Subscription subscription) {
+    Set<Subscription> subscriptions =
+        requireNonNull(subscriptionsByObject.get(subscription.objectId));
+    subscriptions.remove(subscription);
+    if (subscriptions.isEmpty()) {
+      subscriptionsByObject.remove(subscription.objectId);
+      if (link != null) {
+        link.send(new GatewayMessage.Unsubscribe(subscription.objectId));
+      }
+    }
+  }
+
+  /** Without this, a client of a cut-off gateway could not tell an outage from a quiet object. */
+  private void startOutageTimer() {
+    if (outageTimer == null) {
+      outageTimer = loop.schedule(ShardCalls.ELECTION_WAIT_NANOS, this::failSubscriptions);
+    }
+  }
+
+  private void failSubscriptions() {
+    outageTimer = null;
+    ObjectReply.Failure failure =
+        ApiException.createGatewayUnavailable("this worker cannot reach shard " + shardId)
+            .getFailure();
+    listSubscriptions().forEach(subscription -> subscription.fail(failure));
+  }
+}

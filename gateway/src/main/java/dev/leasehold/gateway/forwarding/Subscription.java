@@ -1,0 +1,121 @@
+package dev.leasehold.gateway.forwarding;
+
+import dev.leasehold.protocol.auth.Role;
+import dev.leasehold.protocol.object.ObjectEvent;
+import dev.leasehold.protocol.object.ObjectReply;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One subscriber's position in one object's events. */
+public final class Subscription {
+  /** The starting position that means "after the object's latest event". */
+  public static final long FROM_NOW = Long.MAX_VALUE;
+
+  private enum Phase {
+    STARTING,
+    STARTED,
+    ENDED
+  }
+
+  final String objectId;
+
+  private final Role role;
+  private final String subject;
+  private final Subscriber subscriber;
+  private final List<Runnable> endActions = new ArrayList<>(2);
+  private Phase phase = Phase.STARTING;
+
+  /** The last number reported, or the starting position. */
+  private long position;
+
+  /** The highest number that is known to exist and will not be offered again. */
+  private long latestNumber;
+
+  /** Creates a subscription for {@link Forwarder#subscribe}, starting after {@code afterNumber}. */
+  public Subscription(
+      Role role, String subject, String objectId, long afterNumber, Subscriber subscriber) {
+    this.role = role;
+    this.subject = subject;
+    this.objectId = objectId;
+    this.position = afterNumber;
+    this.subscriber = subscriber;
+  }
+
+  /** Runs {@code action} when the subscription is cancelled or fails. */
+  public void addEndAction(Runnable action) {
+    endActions.add(action);
+  }
+
+  /** Ends the subscription; the subscriber gets no further callback. */
+  public void cancel() {
+    if (phase != Phase.ENDED) {
+      phase = Phase.ENDED;
+      endActions.forEach(Runnable::run);
+    }
+  }
+
+  /** Reports the events that were skipped, if the subscriber is no longer congested. */
+  public void resume() {
+    if (phase == Phase.STARTED && position < latestNumber && !subscriber.isCongested()) {
+      reportGap(latestNumber);
+    }
+  }
+
+  boolean isStarted() {
+    return phase == Phase.STARTED;
+  }
+
+  boolean isEnded() {
+    return phase == Phase.ENDED;
+  }
+
+  long getPosition() {
+    return position;
+  }
+
+  ObjectReply.@Nullable Failure findRefusal(WorldView world) {
+    return world.findSubscriptionRefusal(role, subject, objectId);
+  }
+
+  void start(long eventCount) {
+    if (phase == Phase.STARTING) {
+      phase = Phase.STARTED;
+      position = position == FROM_NOW ? eventCount : position;
+      subscriber.onStarted(position);
+    }
+  }
+
+  void offerEvent(long number, ObjectEvent event) {
+    if (phase != Phase.STARTED || number <= position) {
+      return;
+    }
+    latestNumber = Math.max(latestNumber, number);
+    if (!subscriber.isCongested()) {
+      if (position < number - 1) {
+        reportGap(number - 1);
+      }
+      position = number;
+      subscriber.onEvent(number, event);
+    }
+  }
+
+  /** Records that no event up to {@code number} will be offered any more. */
+  void skipTo(long number) {
+    latestNumber = Math.max(latestNumber, number);
+    resume();
+  }
+
+  void fail(ObjectReply.Failure failure) {
+    if (phase != Phase.ENDED) {
+      cancel();
+      subscriber.onFailure(failure);
+    }
+  }
+
+  private void reportGap(long toNumber) {
+    long fromNumber = position + 1;
+    position = toNumber;
+    subscriber.onGap(fromNumber, toNumber);
+  }
+}

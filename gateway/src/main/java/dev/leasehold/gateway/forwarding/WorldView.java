@@ -1,0 +1,101 @@
+package dev.leasehold.gateway.forwarding;
+
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.auth.Role;
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.release.PlayerAccess;
+import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.protocol.release.TypeManifest;
+import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
+import dev.leasehold.protocol.shard.WorldSettings;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The access rules of one version of the world's settings and its active release. Immutable. */
+public final class WorldView {
+  public static final WorldView INITIAL =
+      new WorldView(WorldSettings.INITIAL, new ReleaseManifest(List.of()));
+
+  private final WorldSettings settings;
+  private final Map<String, TypeManifest> types = new HashMap<>();
+
+  /** {@code manifest} belongs to the release that {@code settings} names. */
+  public WorldView(WorldSettings settings, ReleaseManifest manifest) {
+    this.settings = settings;
+    manifest.types().forEach(type -> types.put(type.name(), type));
+  }
+
+  long getVersion() {
+    return settings.version();
+  }
+
+  CallPlan planCall(Role role, String subject, String objectId, String method) {
+    TypeManifest type = types.get(ObjectIds.getType(objectId));
+    if (type == null) {
+      return CallPlan.refuse(createUnknownTypeFailure(objectId));
+    }
+    boolean isQuery = type.queries().contains(method);
+    if (!isQuery && !type.methods().contains(method)) {
+      return CallPlan.refuse(
+          new ObjectReply.Failure(
+              ErrorCode.NOT_FOUND, "type " + type.name() + " has no method or query " + method));
+    }
+    if (!isPermitted(role, subject, objectId, type.playerAccess().get(method))) {
+      return CallPlan.refuse(createForbiddenFailure(subject, objectId, method));
+    }
+    if (!settings.disabledMethods().isEmpty()
+        && settings.disabledMethods().contains(type.name() + "." + method)) {
+      return CallPlan.refuse(
+          new ObjectReply.Failure(
+              ErrorCode.FORBIDDEN,
+              "an operator has disabled " + type.name() + "." + method,
+              "method_disabled",
+              null));
+    }
+    if (isQuery) {
+      return CallPlan.allow(CallMode.READ);
+    }
+    boolean mayCreate =
+        type.autoCreate() && isPermitted(role, subject, objectId, PlayerAccess.SELF);
+    return CallPlan.allow(mayCreate ? CallMode.CREATE : CallMode.WRITE);
+  }
+
+  ObjectReply.@Nullable Failure findSubscriptionRefusal(
+      Role role, String subject, String objectId) {
+    TypeManifest type = types.get(ObjectIds.getType(objectId));
+    if (type == null) {
+      return createUnknownTypeFailure(objectId);
+    }
+    return isPermitted(role, subject, objectId, type.playerAccess().get(TypeManifest.EVENTS))
+        ? null
+        : createForbiddenFailure(subject, objectId, TypeManifest.EVENTS);
+  }
+
+  private static boolean isPermitted(
+      Role role, String subject, String objectId, @Nullable PlayerAccess access) {
+    return role != Role.PLAYER
+        || access == PlayerAccess.ANY
+        || (access == PlayerAccess.SELF && subject.equals(objectId));
+  }
+
+  private ObjectReply.Failure createUnknownTypeFailure(String objectId) {
+    return new ObjectReply.Failure(
+        ErrorCode.NOT_FOUND,
+        settings.activeRelease() == 0
+            ? "no release has been deployed"
+            : "release "
+                + settings.activeRelease()
+                + " has no type "
+                + ObjectIds.getType(objectId));
+  }
+
+  private static ObjectReply.Failure createForbiddenFailure(
+      String subject, String objectId, String member) {
+    return new ObjectReply.Failure(
+        ErrorCode.FORBIDDEN,
+        "playerAccess does not allow " + subject + " to use " + member + " of " + objectId);
+  }
+}

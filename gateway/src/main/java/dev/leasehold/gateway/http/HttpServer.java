@@ -1,0 +1,143 @@
+package dev.leasehold.gateway.http;
+
+import dev.leasehold.gateway.ApiException;
+import dev.leasehold.gateway.connection.ClientConnection;
+import dev.leasehold.gateway.connection.ClientConnections;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.transport.netty.NettyEventLoop;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ReflectiveChannelFactory;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts HTTP connections and assigns them to event loops in turn. */
+public final class HttpServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpServer.class);
+  private static final int MAX_REQUEST_LINE_BYTES = 8 << 10;
+  private static final int MAX_HEADER_BYTES = 16 << 10;
+  private static final int MAX_CHUNK_BYTES = 64 << 10;
+
+  /** An event loop, and the objects that serve its connections. */
+  public record Reactor(EventLoop loop, ClientConnections connections, Endpoint endpoint) {}
+
+  private final List<Reactor> reactors;
+  private final @Nullable SslContext sslContext;
+  private final Channel listener;
+
+  /**
+   * Starts listening. The loops stay the caller's.
+   *
+   * @param sslContext null for plain HTTP
+   * @throws IOException if {@code address} cannot be bound
+   */
+  public HttpServer(
+      InetSocketAddress address, @Nullable SslContext sslContext, List<Reactor> reactors)
+      throws IOException {
+    this.reactors = List.copyOf(reactors);
+    this.sslContext = sslContext;
+    listener = new ReflectiveChannelFactory<>(NettyEventLoop.getServerChannelClass()).newChannel();
+    listener.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    listener.pipeline().addLast(new Acceptor());
+    reactors.getFirst().loop().register(listener).syncUninterruptibly();
+    Throwable failure = listener.bind(address).awaitUninterruptibly().cause();
+    if (failure != null) {
+      listener.close();
+      throw new IOException(
+          "Cannot listen on %s:%d: %s"
+              .formatted(address.getHostString(), address.getPort(), failure.getMessage()),
+          failure);
+    }
+  }
+
+  /** Serves the public routes of a node without a gateway, on a thread of its own. */
+  public static HttpServer serveRoutes(
+      InetSocketAddress address, @Nullable SslContext sslContext, Routes routes)
+      throws IOException {
+    NettyEventLoop loop = new NettyEventLoop("http");
+    Endpoint endpoint =
+        new RouteEndpoint(
+            routes,
+            _ -> {
+              throw new ApiException(ErrorCode.FORBIDDEN, "this node serves no admin routes");
+            });
+    Reactor reactor =
+        new Reactor(loop.getNettyLoop(), new ClientConnections(loop, 256, 16 << 20), endpoint);
+    try {
+      HttpServer server = new HttpServer(address, sslContext, List.of(reactor));
+      server.listener.closeFuture().addListener(_ -> loop.close());
+      return server;
+    } catch (IOException e) {
+      loop.close();
+      throw e;
+    }
+  }
+
+  public InetSocketAddress getAddress() {
+    return (InetSocketAddress) listener.localAddress();
+  }
+
+  /** Stops listening and closes every connection. It blocks, so it must not run on a loop. */
+  @Override
+  public void close() {
+    listener.close().awaitUninterruptibly();
+    for (Reactor reactor : reactors) {
+      reactor.loop().submit(reactor.connections()::closeAll).awaitUninterruptibly();
+    }
+  }
+
+  private final class Acceptor extends ChannelInboundHandlerAdapter {
+    private int nextReactorIndex;
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      Channel channel = (Channel) message;
+      Reactor reactor = reactors.get(nextReactorIndex);
+      nextReactorIndex = (nextReactorIndex + 1) % reactors.size();
+      configurePipeline(channel, sslContext, reactor.connections(), reactor.endpoint());
+      reactor.loop().register(channel);
+    }
+
+    /** Pauses, because an error such as running out of file descriptors would repeat at once. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+      LOGGER.warn("Cannot accept a connection: {}", error.toString());
+      context.channel().config().setAutoRead(false);
+      context
+          .executor()
+          .schedule(() -> context.channel().config().setAutoRead(true), 1, TimeUnit.SECONDS);
+    }
+  }
+
+  /** Installs the handlers of a client connection on a channel that is not registered yet. */
+  public static void configurePipeline(
+      Channel channel,
+      @Nullable SslContext sslContext,
+      ClientConnections connections,
+      Endpoint endpoint) {
+    ClientConnection connection = new ClientConnection(connections, channel);
+    channel.pipeline().addLast(connection);
+    if (sslContext != null) {
+      channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+    }
+    HttpDecoderConfig limits =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+            .setMaxHeaderSize(MAX_HEADER_BYTES)
+            .setMaxChunkSize(MAX_CHUNK_BYTES);
+    channel
+        .pipeline()
+        .addLast(new HttpServerCodec(limits), new HttpConnection(connection, endpoint));
+  }
+}

@@ -1,0 +1,214 @@
+package dev.leasehold.gateway.http;
+
+import dev.leasehold.gateway.ApiException;
+import dev.leasehold.gateway.connection.ClientConnection;
+import dev.leasehold.gateway.json.JsonOutput;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.codec.ByteWriter;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.CodecException;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import java.io.IOException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The framing, liveness and closing of one WebSocket. A {@link Listener} interprets its messages.
+ */
+public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFrame> {
+  /**
+   * Above the limit on arguments, so that a call somewhat over that limit gets an error response.
+   */
+  public static final int MAX_MESSAGE_BYTES = 4 << 20;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(WebSocketConnection.class);
+  private static final WebSocketDecoderConfig DECODER_CONFIG =
+      WebSocketDecoderConfig.newBuilder().maxFramePayloadLength(MAX_MESSAGE_BYTES).build();
+  private static final int PING_AFTER_SECONDS = 30;
+  private static final int CLOSE_AFTER_SECONDS = 90;
+
+  /**
+   * The frames read from an untrusted client per timer period; each KiB counts as another frame.
+   * Refusing a request costs CPU time too, so a flood has to be left in the socket.
+   */
+  private static final int MAX_UNTRUSTED_FRAMES = 4096;
+
+  /** Callbacks run on the connection's loop. */
+  public interface Listener extends HttpExchange.StreamListener {
+    void onMessage(byte[] message);
+
+    /** Returns whether the client may send at any rate. */
+    boolean isTrusted();
+  }
+
+  private final ClientConnection connection;
+  private final Listener listener;
+  private @Nullable ByteWriter fragments;
+  private int frameCount;
+  private boolean isClosing;
+
+  private WebSocketConnection(
+      ClientConnection connection, Function<WebSocketConnection, Listener> listenerFactory) {
+    this.connection = connection;
+    this.listener = listenerFactory.apply(this);
+  }
+
+  /** Completes the handshake that {@code exchange} began, or throws an {@link ApiException}. */
+  public static void upgrade(
+      HttpExchange exchange, Function<WebSocketConnection, Listener> listenerFactory) {
+    HttpRequest head = exchange.getRequest();
+    if (!head.headers().contains(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13", false)) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST, "expected a WebSocket handshake of version 13");
+    }
+    FullHttpRequest request =
+        new DefaultFullHttpRequest(
+            head.protocolVersion(),
+            head.method(),
+            head.uri(),
+            Unpooled.EMPTY_BUFFER,
+            head.headers(),
+            EmptyHttpHeaders.INSTANCE);
+    try {
+      new WebSocketServerHandshaker13(head.uri(), null, DECODER_CONFIG)
+          .handshake(exchange.getConnection().getChannel(), request);
+    } catch (WebSocketHandshakeException e) {
+      throw new ApiException(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()), e);
+    }
+    exchange.switchProtocol(new WebSocketConnection(exchange.getConnection(), listenerFactory));
+  }
+
+  /** Returns a writer for a message of about {@code expectedBytes}. */
+  public JsonOutput createMessage(int expectedBytes) {
+    return new JsonOutput(connection.getChannel().alloc().buffer(expectedBytes));
+  }
+
+  public void sendMessage(JsonOutput message) {
+    sendFrame(new TextWebSocketFrame(message.finish()));
+  }
+
+  public boolean isCongested() {
+    return connection.isCongested();
+  }
+
+  /**
+   * Sends a close frame, and closes the socket when the client answers or at the next timer event.
+   */
+  public void close(WebSocketCloseStatus status, String reason) {
+    sendFrame(new CloseWebSocketFrame(status, reason));
+    isClosing = true;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+    frameCount += 1 + (frame.content().readableBytes() >> 10);
+    if (frameCount > MAX_UNTRUSTED_FRAMES && !listener.isTrusted()) {
+      context.channel().config().setAutoRead(false);
+    }
+    switch (frame) {
+      case CloseWebSocketFrame close -> {
+        sendFrame(close.retain());
+        isClosing = true;
+        context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      }
+      case PingWebSocketFrame ping -> sendFrame(new PongWebSocketFrame(ping.content().copy()));
+      case PongWebSocketFrame _ -> {}
+      default -> acceptData(ByteBufUtil.getBytes(frame.content()), frame.isFinalFragment());
+    }
+    if (fragments == null) {
+      connection.markInputConsumed();
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event == ClientConnection.Signal.SHUTDOWN) {
+      close(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE, "the worker is shutting down");
+    } else if (event == ClientConnection.Signal.TIMER) {
+      frameCount = 0;
+      context.channel().config().setAutoRead(true);
+      checkLiveness();
+      listener.onTimer();
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (context.channel().isWritable()) {
+      // Deferred, because this event can fire within a write, before that message is complete.
+      context.executor().execute(listener::onWritable);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    listener.onClosed();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    if (!(error instanceof IOException || error instanceof CodecException)) {
+      LOGGER.error("Closing the WebSocket from {}", context.channel().remoteAddress(), error);
+    }
+    connection.close();
+  }
+
+  private void acceptData(byte[] data, boolean isFinal) {
+    if (isClosing) {
+      return;
+    }
+    if (isFinal && fragments == null) {
+      listener.onMessage(data);
+      return;
+    }
+    ByteWriter message = fragments == null ? new ByteWriter(0) : fragments;
+    message.writeRaw(data, 0, data.length);
+    fragments = isFinal ? null : message;
+    if (message.size() > MAX_MESSAGE_BYTES) {
+      close(
+          WebSocketCloseStatus.MESSAGE_TOO_BIG,
+          "the message exceeds " + MAX_MESSAGE_BYTES + " bytes");
+    } else if (isFinal) {
+      listener.onMessage(message.toByteArray());
+    }
+  }
+
+  private void checkLiveness() {
+    int silentSeconds = connection.getSilentSeconds();
+    if (isClosing) {
+      connection.close();
+    } else if (silentSeconds > CLOSE_AFTER_SECONDS) {
+      close(
+          WebSocketCloseStatus.ENDPOINT_UNAVAILABLE, "no input for " + CLOSE_AFTER_SECONDS + " s");
+    } else if (silentSeconds % PING_AFTER_SECONDS == 0) {
+      sendFrame(new PingWebSocketFrame());
+    }
+  }
+
+  private void sendFrame(WebSocketFrame frame) {
+    if (isClosing) {
+      frame.release();
+    } else {
+      connection.write(frame, frame.content().readableBytes());
+    }
+  }
+}

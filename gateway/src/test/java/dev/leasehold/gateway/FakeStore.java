@@ -1,0 +1,125 @@
+package dev.leasehold.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.leasehold.gateway.json.JsonOutput;
+import dev.leasehold.protocol.CallIds;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.object.ObjectEvent;
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.Frame;
+import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.protocol.shard.GatewayMessage.CallRequest;
+import dev.leasehold.protocol.shard.GatewayMessage.CallResponse;
+import dev.leasehold.protocol.shard.GatewayMessage.Verdict;
+import dev.leasehold.protocol.shard.LinkMessage;
+import dev.leasehold.protocol.shard.Message;
+import dev.leasehold.transport.Connection;
+import dev.leasehold.transport.EventLoop;
+import dev.leasehold.transport.Network;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/** One in-memory shard leader that answers the methods of {@link TestWorlds} itself. */
+public final class FakeStore implements Network, Connection {
+  private final Map<CallKey, Long> digests = new HashMap<>();
+  private EventLoop loop;
+  private Connection.Listener listener;
+  private long linkId;
+  private long eventCount;
+
+  @Override
+  public void connect(String address, EventLoop clientLoop, Connection.Listener clientListener) {
+    loop = clientLoop;
+    listener = clientListener;
+    loop.execute(() -> listener.onOpened(this));
+    sendToGateway(new LinkMessage.Welcome(Frame.PROTOCOL_VERSION, "test", 1, List.of(address)));
+    sendToGateway(new LinkMessage.LeaderAnnouncement(1));
+  }
+
+  @Override
+  public AutoCloseable listen(
+      String address, EventLoop serverLoop, Supplier<Connection.Listener> factory) {
+    throw new UnsupportedOperationException();
+  }
+
+  /** Emits the next event of {@code orc/1}. */
+  public void emitEvent(String name, String dataJson) {
+    byte[] payload = ObjectEvent.CODEC.encode(new ObjectEvent(name, dataJson.getBytes(UTF_8)));
+    loop.execute(
+        () ->
+            sendToGateway(
+                new GatewayMessage.Results(
+                    List.of(), List.of(new GatewayMessage.Event("orc/1", ++eventCount, payload)))));
+  }
+
+  @Override
+  public void send(byte[] bytes) {
+    Frame frame = Frame.CODEC.decode(bytes);
+    linkId = frame.linkId();
+    if (frame.message() instanceof GatewayMessage.Calls calls) {
+      sendToGateway(
+          new GatewayMessage.Results(
+              calls.requests().stream().map(this::answerCall).filter(Objects::nonNull).toList(),
+              List.of()));
+    } else if (frame.message() instanceof GatewayMessage.Subscribe request) {
+      sendToGateway(
+          new GatewayMessage.Subscribed(
+              request.requestId(), request.objectId(), eventCount, List.of()));
+    }
+  }
+
+  @Override
+  public void close() {}
+
+  private CallResponse answerCall(CallRequest call) {
+    Verdict verdict = chooseVerdict(call);
+    if (verdict != Verdict.REPLY) {
+      return new CallResponse(call.requestId(), verdict, new byte[0]);
+    }
+    ObjectReply reply =
+        ObjectRequest.CODEC.decode(call.payload()) instanceof ObjectRequest.Invoke invoke
+            ? runMethod(invoke)
+            : new ObjectReply.Success(JsonOutput.quoteString(call.objectId()), 7);
+    return reply == null
+        ? null
+        : new CallResponse(call.requestId(), verdict, ObjectReply.CODEC.encode(reply));
+  }
+
+  /** An object whose key names a verdict gets that verdict. */
+  private Verdict chooseVerdict(CallRequest call) {
+    for (Verdict verdict : Verdict.values()) {
+      if (call.objectId().endsWith("/" + verdict)) {
+        return verdict;
+      }
+    }
+    if (call.mode() == GatewayMessage.CallMode.LOOKUP) {
+      return Verdict.NOT_FOUND;
+    }
+    boolean isPermanent = CallIds.getTimestampMillis(call.key().callId()) == CallIds.PERMANENT;
+    return isPermanent && digests.computeIfAbsent(call.key(), _ -> call.digest()) != call.digest()
+        ? Verdict.CALL_ID_CONFLICT
+        : Verdict.REPLY;
+  }
+
+  private static ObjectReply runMethod(ObjectRequest.Invoke invoke) {
+    return switch (invoke.method()) {
+      case "echo" -> new ObjectReply.Success(invoke.arguments(), 7);
+      case "get" -> new ObjectReply.Success(JsonOutput.quoteString(invoke.subject()), 7);
+      case "refuse" ->
+          new ObjectReply.Failure(ErrorCode.REFUSED, "no", "too_far", invoke.arguments());
+      case "fail" -> new ObjectReply.Failure(ErrorCode.SCRIPT_ERROR, "\"broken\"\nat orc.js:3");
+      default -> null;
+    };
+  }
+
+  private void sendToGateway(Message message) {
+    byte[] frame = Frame.CODEC.encode(new Frame(0, linkId, message));
+    loop.execute(() -> listener.onFrame(frame));
+  }
+}

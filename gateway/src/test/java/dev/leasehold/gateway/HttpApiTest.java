@@ -1,0 +1,168 @@
+package dev.leasehold.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.gateway.http.RouteResponse;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.auth.Role;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HttpApiTest {
+  private static final String ECHO = "POST /v1/objects/orc/1/calls/echo";
+
+  @AutoClose private final TestGateway gateway = new TestGateway();
+  private final String token = gateway.issueToken(Role.SERVICE);
+  private final RawClient client = gateway.connect();
+
+  HttpApiTest() throws Exception {}
+
+  @ParameterizedTest
+  @CsvSource({
+    "POST /v1/objects/orc/1/calls/refuse, 409, refused",
+    "POST /v1/objects/orc/1/calls/fail, 500, script_error",
+    "POST /v1/objects/orc/1/calls/hang, 504, outcome_unknown",
+    "POST /v1/objects/orc/UNAVAILABLE/calls/echo, 503, unavailable",
+    "POST /v1/objects/orc/OVERLOADED/calls/echo, 429, overloaded",
+    "POST /v1/objects/orc/CALL_ID_EXPIRED/calls/echo, 410, call_id_expired",
+    "POST /v1/objects/orc/a%2Fb/calls/echo, 400, invalid_request",
+    "POST /v1/objects/orc/%FF/calls/echo, 400, invalid_request",
+    "POST /v1/objects/orc/%F/calls/echo, 400, invalid_request",
+    "POST /v1/objects/elf/1/calls/echo, 404, not_found",
+    "GET /v1/objects/elf/1/events, 404, not_found",
+    "GET /v1/objects/orc/1, 403, forbidden",
+    "GET /v1/ws, 400, invalid_request",
+    "GET /console/..%2Fopenapi.json, 404, not_found",
+    "GET /nothing, 404, not_found"
+  })
+  void reportsProblemAndKeepsConnection(String requestLine, int expectedStatus, String expectedCode)
+      throws Exception {
+    RawClient.Response response =
+        client.sendRequest(
+            requestLine,
+            token,
+            "",
+            "Leasehold-Timeout-Ms: " + (expectedStatus == 504 ? 1 : 10_000));
+    assertThat(response.status()).isEqualTo(expectedStatus);
+    assertThat(response.head()).contains("application/problem+json");
+    assertThat(response.parseBody().path("code").asText()).isEqualTo(expectedCode);
+    assertThat(client.sendRequest(ECHO, token, "").body())
+        .isEqualTo("{\"result\":{},\"version\":7}");
+  }
+
+  @Test
+  void scopesCallIdsToCaller() throws Exception {
+    assertThat(client.sendRequest(ECHO, token, "[1]", "Idempotency-Key: a").status())
+        .isEqualTo(200);
+    assertThat(client.sendRequest(ECHO, token, "[ 1 ]", "Idempotency-Key: a").status())
+        .isEqualTo(200);
+    assertThat(client.sendRequest(ECHO, token, "[2]", "Idempotency-Key: a").status())
+        .isEqualTo(422);
+    assertThat(
+            client
+                .sendRequest(ECHO, token, "[2]", "Idempotency-Key: a", "Leasehold-Caller: orc/2")
+                .status())
+        .isEqualTo(200);
+  }
+
+  @Test
+  void decodesObjectKey() throws Exception {
+    assertThat(
+            client
+                .sendRequest(
+                    "GET /v1/objects/orc/%C3%A9+%20x?a=b", gateway.issueToken(Role.ADMIN), null)
+                .body())
+        .isEqualTo("\"orc/é+ x\"");
+  }
+
+  @Test
+  void refusesFromHeadAlone() throws Exception {
+    assertThat(client.sendRequest(ECHO, null, null, "Content-Length: 10").status()).isEqualTo(401);
+    assertThat(
+            gateway.connect().sendRequest(ECHO, token, null, "Content-Length: 9000000000").status())
+        .isEqualTo(413);
+    assertThat(gateway.connect().sendRequest(ECHO, token, null, "Content-Length: -1").status())
+        .isEqualTo(400);
+    assertThat(
+            gateway
+                .connect()
+                .sendRequest(ECHO, token, null, "Content-Length: 1", "Expect: 100-continue")
+                .status())
+        .isEqualTo(100);
+  }
+
+  @Test
+  void discardsOversizedChunkedBody() throws Exception {
+    client.writeBytes(
+        (RawClient.formatRequest(ECHO, token, null, "Transfer-Encoding: chunked")
+                + "200000\r\n"
+                + " ".repeat(2 << 20)
+                + "\r\n0\r\n\r\n")
+            .getBytes(UTF_8));
+    assertThat(client.readResponse().status()).isEqualTo(413);
+    assertThat(client.sendRequest(ECHO, token, "1").status()).isEqualTo(200);
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrder() throws Exception {
+    client.writeBytes(
+        IntStream.range(0, 100)
+            .mapToObj(
+                index -> RawClient.formatRequest(ECHO, index % 3 == 0 ? null : token, "" + index))
+            .collect(Collectors.joining())
+            .getBytes(UTF_8));
+    for (int index = 0; index < 100; index++) {
+      assertThat(client.readResponse().body())
+          .contains(index % 3 == 0 ? "unauthenticated" : "\"result\":" + index + ",");
+    }
+  }
+
+  @Test
+  void streamsEventsAndReportsGap() throws Exception {
+    gateway.store.emitEvent("old", "1");
+    gateway.store.emitEvent("old", "2");
+    assertThat(
+            client
+                .sendRequest("GET /v1/objects/orc/1/events", token, null, "Last-Event-ID: 0")
+                .head())
+        .contains("text/event-stream");
+    gateway.store.emitEvent("a\n\nid: 99", "{}");
+    assertThat(client.readChunk() + client.readChunk() + client.readChunk())
+        .isEqualTo(
+            "id: 0\n\nid: 2\nevent: gap\ndata: {\"from\":1,\"to\":2}\n\nid: 3\nevent: a  id: 99\ndata: {}\n\n");
+    client.close();
+    TestGateway.waitUntil(() -> gateway.readMetric("subscriptions") == 0);
+  }
+
+  @Test
+  void truncatesFailedStreamVisibly() throws Exception {
+    gateway.routes.addAdmin(
+        "POST",
+        "/copy/{outcome}",
+        request ->
+            RouteResponse.stream(
+                "text/plain",
+                output -> {
+                  output.write(request.body());
+                  output.flush();
+                  if (request.getPathParameter("outcome").equals("failure")) {
+                    throw new ApiException(ErrorCode.UNAVAILABLE, "lost the store");
+                  }
+                }));
+    String adminToken = gateway.issueToken(Role.ADMIN);
+    assertThat(client.sendRequest("POST /copy/success", token, "abc").status()).isEqualTo(403);
+    assertThat(client.sendRequest("POST /copy/failure", adminToken, "").status()).isEqualTo(503);
+    client.sendRequest("POST /copy/success", adminToken, "abc");
+    assertThat(List.of(client.readChunk(), client.readChunk())).containsExactly("abc", "");
+    client.sendRequest("POST /copy/failure", adminToken, "abc");
+    assertThat(client.readChunk()).isEqualTo("abc");
+    assertThatThrownBy(client::readChunk).isInstanceOf(java.io.EOFException.class);
+  }
+}

@@ -1,0 +1,85 @@
+package dev.leasehold.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.gateway.auth.Tokens;
+import dev.leasehold.gateway.http.Routes;
+import dev.leasehold.protocol.auth.Role;
+import dev.leasehold.protocol.auth.TokenKey;
+import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.netty.NettyEventLoop;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** A gateway on a free loopback port, in front of a {@link FakeStore}. */
+final class TestGateway implements AutoCloseable {
+  static final int MAX_BUFFERED_BYTES = 16 << 20;
+
+  final FakeStore store = new FakeStore();
+  final Routes routes = new Routes();
+  final GatewayServer server;
+
+  private final MeterRegistry registry = new SimpleMeterRegistry();
+  private final TokenKey key = TokenKey.generate(Role.ADMIN);
+  private final NettyEventLoop loop = new NettyEventLoop("gateway");
+  private final List<RawClient> clients = new ArrayList<>();
+
+  TestGateway() throws Exception {
+    GatewayConfig config =
+        new GatewayConfig(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            null,
+            100,
+            1000,
+            MAX_BUFFERED_BYTES);
+    server =
+        new GatewayServer(
+            config,
+            List.of(new ClusterRouter(loop, store, List.of("store:1"))),
+            _ -> true,
+            routes,
+            registry);
+    server.setTokenKeys(List.of(key));
+    server.updateWorld(TestWorlds.createWorld(1));
+    waitUntil(server::isReady);
+  }
+
+  static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    for (int attempt = 0; !condition.getAsBoolean(); attempt++) {
+      assertThat(attempt).as("polls of the condition").isLessThan(2000);
+      Thread.sleep(10);
+    }
+  }
+
+  /** Returns a token for the subject {@code orc/me}. */
+  String issueToken(Role role) {
+    return Tokens.issue(key, role, "orc/me", Instant.now(), Duration.ofHours(1));
+  }
+
+  RawClient connect() throws IOException {
+    clients.add(new RawClient(server.getAddress()));
+    return clients.getLast();
+  }
+
+  long readMetric(String name) {
+    return (long)
+        registry.get("leasehold.gateway." + name).meter().measure().iterator().next().getValue();
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (RawClient client : clients) {
+      client.close();
+    }
+    server.close();
+    loop.close();
+  }
+}

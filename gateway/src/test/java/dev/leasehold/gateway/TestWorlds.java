@@ -1,0 +1,33 @@
+package dev.leasehold.gateway;
+
+import dev.leasehold.gateway.forwarding.WorldView;
+import dev.leasehold.protocol.release.PlayerAccess;
+import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.protocol.release.TypeManifest;
+import dev.leasehold.protocol.shard.WorldSettings;
+import java.util.List;
+import java.util.Map;
+
+/** The manifest that the gateway's tests share. */
+public final class TestWorlds {
+  private TestWorlds() {}
+
+  public static WorldView createWorld(long version, String... disabledMethods) {
+    return createWorld(
+        version,
+        Map.of("echo", PlayerAccess.ANY, "get", PlayerAccess.SELF, "events", PlayerAccess.ANY),
+        disabledMethods);
+  }
+
+  public static WorldView createWorld(
+      long version, Map<String, PlayerAccess> playerAccess, String... disabledMethods) {
+    List<String> methods = List.of("echo", "refuse", "fail", "hang");
+    return new WorldView(
+        new WorldSettings(version, 1, false, List.of(disabledMethods)),
+        new ReleaseManifest(
+            List.of(
+                new TypeManifest("item", methods, List.of("get"), 1, 0, false, Map.of(), List.of()),
+                new TypeManifest(
+                    "orc", methods, List.of("get"), 1, 0, true, playerAccess, List.of()))));
+  }
+}

@@ -1,0 +1,189 @@
+package dev.leasehold.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.protocol.CallIds;
+import dev.leasehold.protocol.auth.Role;
+import dev.leasehold.protocol.auth.TokenKey;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class WebSocketApiTest {
+  private static final String ECHO = "{'id':1,'op':'call','object':'orc/1','method':'echo'";
+  private static final String SUBSCRIBE = "{'id':'s','op':'subscribe','object':'orc/1'}";
+
+  @AutoClose private final TestGateway gateway = new TestGateway();
+  private final RawClient service = connectAs(Role.SERVICE);
+
+  WebSocketApiTest() throws Exception {}
+
+  @Test
+  void forwardsEveryKindOfArgumentUnchanged() throws Exception {
+    for (String json : List.of("null", "true", "-1.5", "12", "\"é\\\"\"", "[1,[]]", "{\"id\":2}")) {
+      String expected = "{\"id\":1,\"result\":" + json + ",\"version\":7}";
+      assertThat(service.exchangeMessage(ECHO + ",'args':" + json + "}")).hasToString(expected);
+      assertThat(
+              service.exchangeMessage(
+                  "{'args' : " + json + " , 'x':{'id':3}," + ECHO.substring(1) + "}"))
+          .hasToString(expected);
+    }
+  }
+
+  @Test
+  void attributesErrorsToTheirRequest() throws Exception {
+    for (String members :
+        List.of(
+            "'op':'fly'",
+            "'op':'call'",
+            "'op':7",
+            "'args':" + "[".repeat(70) + "]".repeat(70),
+            "'op':'subscribe','object':'orc/1','after':-1",
+            "'op':'call','object':'orc/1','method':'echo','callId':'\\ud800'")) {
+      JsonNode response = service.exchangeMessage("{" + members + ",'id':'a'}");
+      assertThat(response.path("id").asText() + " " + getErrorCode(response))
+          .as(members)
+          .isEqualTo("a invalid_request");
+    }
+    assertThat(service.exchangeMessage("[").path("id").isNull()).isTrue();
+    assertThat(getErrorCode(service.exchangeMessage(ECHO + ",'args':" + "[".repeat(1_000_000))))
+        .isEqualTo("invalid_request");
+    assertThat(
+            getErrorCode(service.exchangeMessage(ECHO + ",'args':'" + "x".repeat(2 << 20) + "'}")))
+        .isEqualTo("too_large");
+    service.writeBytes(RawClient.encodeFrame(0x81, 1 << 30, new byte[0]));
+    assertThat(service.readMessage().path("closeCode").asInt()).isEqualTo(1009);
+  }
+
+  @Test
+  void joinsFragments() throws Exception {
+    service.writeBytes(RawClient.encodeFrame(0x01, 8, "{\"id\":5,".getBytes(UTF_8)));
+    service.writeBytes(RawClient.encodeFrame(0x80, 12, "\"op\":\"ping\"}".getBytes(UTF_8)));
+    assertThat(service.readMessage().at("/result/serverTime").asLong()).isPositive();
+  }
+
+  @Test
+  void authenticatesByMessageAndClosesWhenKeyIsRemoved() throws Exception {
+    RawClient client = gateway.connect().upgrade(null);
+    assertThat(getErrorCode(client.exchangeMessage(ECHO + "}"))).isEqualTo("unauthenticated");
+    assertThat(getErrorCode(client.exchangeMessage(SUBSCRIBE))).isEqualTo("unauthenticated");
+    String authenticate = "{'id':1,'op':'authenticate','token':'";
+    assertThat(
+            client
+                .exchangeMessage(authenticate + gateway.issueToken(Role.ADMIN) + "'}")
+                .at("/result/role")
+                .asText())
+        .isEqualTo("admin");
+    assertThat(
+            getErrorCode(
+                client.exchangeMessage(authenticate + gateway.issueToken(Role.PLAYER) + "'}")))
+        .isEqualTo("forbidden");
+    gateway.server.setTokenKeys(List.of(TokenKey.generate(Role.ADMIN)));
+    assertThat(client.readMessage().path("closeCode").asInt()).isEqualTo(1008);
+  }
+
+  @Test
+  void restrictsPlayers() throws Exception {
+    RawClient player = connectAs(Role.PLAYER);
+    String futureId =
+        CallIds.createUuidV7(System.currentTimeMillis() + 3_600_000, new SplittableRandom(1));
+    assertThat(getErrorCode(player.exchangeMessage(ECHO + ",'caller':'orc/2'}")))
+        .isEqualTo("forbidden");
+    assertThat(getErrorCode(player.exchangeMessage(ECHO + ",'callId':'forever'}")))
+        .isEqualTo("invalid_request");
+    assertThat(getErrorCode(player.exchangeMessage(ECHO + ",'callId':'" + futureId + "'}")))
+        .isEqualTo("invalid_request");
+    List<String> codes = new ArrayList<>();
+    while (codes.size() < 50 && !codes.contains("overloaded")) {
+      codes.add(
+          getErrorCode(
+              connectAs(Role.PLAYER)
+                  .exchangeMessage(ECHO + ",'args':'" + "x".repeat(1_000_000) + "'}")));
+    }
+    assertThat(codes).startsWith("", "", "").endsWith("overloaded");
+    assertThat(service.exchangeMessage(ECHO + "}").has("result")).isTrue();
+  }
+
+  @Test
+  void stalledSubscriberGetsGapWhileOthersGetEveryEvent() throws Exception {
+    RawClient stalled = connectAs(Role.PLAYER);
+    assertThat(stalled.exchangeMessage(SUBSCRIBE))
+        .hasToString("{\"id\":\"s\",\"result\":{\"after\":0}}");
+    service.exchangeMessage(SUBSCRIBE);
+    int eventCount = 400;
+    for (int eventId = 1; eventId <= eventCount; eventId++) {
+      gateway.store.emitEvent("noise", '"' + "x".repeat(100_000) + '"');
+      assertThat(service.readMessage().path("eventId").asInt()).isEqualTo(eventId);
+    }
+    int gapCount = 0;
+    int position = 0;
+    while (position < eventCount) {
+      JsonNode message = stalled.readMessage();
+      boolean isGap = message.has("gap");
+      assertThat(message.at(isGap ? "/gap/from" : "/eventId").asInt()).isEqualTo(position + 1);
+      position = message.at(isGap ? "/gap/to" : "/eventId").asInt();
+      gapCount += isGap ? 1 : 0;
+    }
+    assertThat(gapCount).isPositive();
+  }
+
+  @Test
+  void evictsClientThatReadsNoResponses() throws Exception {
+    RawClient stalled = connectAs(Role.SERVICE);
+    byte[] payload =
+        (ECHO + ",'args':'" + "x".repeat(100_000) + "'}").replace('\'', '"').getBytes(UTF_8);
+    byte[] frame = RawClient.encodeFrame(0x81, payload.length, payload);
+    assertThatThrownBy(
+            () -> {
+              for (int index = 0; index < 1000; index++) {
+                stalled.writeBytes(frame);
+              }
+            })
+        .isInstanceOf(IOException.class);
+    assertThat(service.exchangeMessage(ECHO + "}").has("result")).isTrue();
+    assertThat(gateway.readMetric("evictions")).isEqualTo(1);
+  }
+
+  @Test
+  void evictsClientsThatLeaveMessagesIncomplete() throws Exception {
+    byte[] incompleteFrame = RawClient.encodeFrame(0x81, 2 << 20, new byte[1 << 20]);
+    int writeFailureCount = 0;
+    for (int index = 0; index < 40; index++) {
+      RawClient stalled = connectAs(Role.PLAYER);
+      try {
+        stalled.writeBytes(incompleteFrame);
+      } catch (IOException _) {
+        writeFailureCount++;
+      }
+    }
+    TestGateway.waitUntil(() -> gateway.readMetric("evictions") >= 40 - 18);
+    assertThat(gateway.readMetric("evictions")).isGreaterThanOrEqualTo(writeFailureCount);
+    assertThat(service.exchangeMessage(ECHO + "}").has("result")).isTrue();
+  }
+
+  @Test
+  void answersForwardedCallsBeforeClosing() throws Exception {
+    byte[] call =
+        (ECHO.replace("echo", "hang") + ",'timeoutMs':1000}").replace('\'', '"').getBytes(UTF_8);
+    service.writeBytes(RawClient.encodeFrame(0x81, call.length, call));
+    TestGateway.waitUntil(
+        () -> gateway.readMetric("pending.calls") + gateway.readMetric("calls") == 1);
+    gateway.server.close();
+    assertThat(getErrorCode(service.readMessage())).isEqualTo("outcome_unknown");
+    assertThat(service.readMessage().path("closeCode").asInt()).isEqualTo(1001);
+  }
+
+  private RawClient connectAs(Role role) throws IOException {
+    return gateway.connect().upgrade(gateway.issueToken(role));
+  }
+
+  private static String getErrorCode(JsonNode response) {
+    return response.at("/error/code").asText();
+  }
+}
