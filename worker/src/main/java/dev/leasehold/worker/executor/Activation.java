@@ -25,7 +25,7 @@ final class Activation {
   final CostCounter cost = new CostCounter();
 
   // The header as of the latest record, which may not be committed yet.
-  long version;
+  long recordVersion;
   long tickNumber;
   int release;
   boolean exists;
@@ -72,7 +72,7 @@ final class Activation {
     objectId = header.objectId();
     epoch = header.epoch();
     quarantine = header.quarantine();
-    version = header.version();
+    recordVersion = header.version();
     tickNumber = header.tickNumber();
     release = header.release();
     exists = (header.flags() & ObjectFlags.EXISTS) != 0;

@@ -153,9 +153,10 @@ final class HandlerRunner {
           turn.sendInScriptOrder(
               List.of(call.caller()), new ObjectMessage.Result(call.operation(), result));
       case ReplyAddress.ClientCall call ->
-          turn.replyToCall(call.key(), new ObjectReply.Success(result, activation.version + 1));
+          turn.replyToCall(
+              call.key(), new ObjectReply.Success(result, activation.getLog().advanceVersion()));
       case ReplyAddress.ClientRead read ->
-          replyToRead(read, new ObjectReply.Success(result, activation.version));
+          replyToRead(read, new ObjectReply.Success(result, activation.getLog().getVersion()));
       case ReplyAddress.None _, ReplyAddress.Tick _, ReplyAddress.OneWay _ -> {}
     }
   }

@@ -62,11 +62,12 @@ final class OperatorRequests {
   }
 
   private @Nullable ScriptFailure editState(Activation activation, ObjectRequest.Edit edit) {
-    if (edit.expectedVersion() != activation.version) {
+    if (edit.expectedVersion() != activation.getLog().getVersion()) {
       return Failures.createRefusal(
           "version_mismatch",
           "%s is at version %d, not at the expected version %d"
-              .formatted(activation.objectId, activation.version, edit.expectedVersion()));
+              .formatted(
+                  activation.objectId, activation.getLog().getVersion(), edit.expectedVersion()));
     }
     if (activation.quarantine != null && activation.getScript().getHandlerCount() > 0) {
       return Failures.createRefusal(
@@ -97,7 +98,7 @@ final class OperatorRequests {
     Custody custody = activation.getLog().getExchanges().getCustody();
     json.writeStartObject();
     json.writeStringField("id", activation.objectId);
-    json.writeNumberField("version", activation.version);
+    json.writeNumberField("version", activation.getLog().getVersion());
     json.writeNumberField("epoch", activation.epoch);
     json.writeStringField("worker", workerName);
     json.writeNumberField("release", activation.release);

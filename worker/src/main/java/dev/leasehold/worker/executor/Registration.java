@@ -125,7 +125,8 @@ final class Registration {
 
   /** Answers a read, or rejects a call or read as overloaded if {@code reply} is null. */
   void addAnswer(Activation activation, long deliveryId, byte @Nullable [] reply) {
-    answers.add(new WorkerMessage.Answer(deliveryId, activation.epoch, activation.version, reply));
+    answers.add(
+        new WorkerMessage.Answer(deliveryId, activation.epoch, activation.recordVersion, reply));
   }
 
   /** Runs {@code callback} when the latest record is committed, or the registration has expired. */

@@ -124,10 +124,12 @@ final class Turn {
     Activation current = getActivation();
     boolean hasOutput =
         !messages.isEmpty() || !replies.isEmpty() || !events.isEmpty() || !deadLetters.isEmpty();
-    if (!(input instanceof TurnInput.None)
-        || hasOutput
-        || current.getLog().hasChanges()
-        || current.getStatusFlags() != initialStatusFlags) {
+    boolean hasChanges =
+        current.getLog().hasChanges() || current.getStatusFlags() != initialStatusFlags;
+    if (hasChanges) {
+      current.getLog().advanceVersion();
+    }
+    if (hasChanges || hasOutput || !(input instanceof TurnInput.None)) {
       appendRecord(current, 0, false);
     }
     // A record holds one dead letter. Several handlers rarely fail in one turn.
@@ -171,12 +173,12 @@ final class Turn {
         log.writeRecordData(data, scratch, continuesSnapshot)
             | target.getStatusFlags()
             | actionFlags;
-    target.version++;
+    target.recordVersion++;
     target.registration.appendRecord(
         new TurnRecord(
             target.objectId,
             target.epoch,
-            target.version,
+            target.recordVersion,
             target.release,
             input,
             flags,

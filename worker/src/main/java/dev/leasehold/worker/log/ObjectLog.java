@@ -21,6 +21,10 @@ public final class ObjectLog {
   private static final int SCHEDULE_SECTION = 1;
   private static final int CUSTODY_SECTION = 2;
   private static final int SCRIPT_SECTION = 3;
+  private static final int VERSION_SECTION = 4;
+
+  /** An empty section that adds 1 to the version. */
+  private static final int NEXT_VERSION_SECTION = 5;
 
   private static final int SNAPSHOT_CHUNK_BYTES = 64 << 10;
   private static final int MIN_DELTA_BYTES = 1 << 10;
@@ -36,6 +40,8 @@ public final class ObjectLog {
   /** The length of the log after the latest snapshot, or an estimate. */
   private long compactedBytes;
 
+  private long version;
+  private boolean hasUnwrittenVersion;
   private boolean isSnapshotRequested;
   private @Nullable Snapshot snapshot;
 
@@ -63,6 +69,7 @@ public final class ObjectLog {
     Schedule schedule = new Schedule();
     List<byte[]> scriptSections = new ArrayList<>();
     long logBytes = 0;
+    long version = 0;
     for (byte[] element : log) {
       logBytes += element.length;
       ByteReader input = new ByteReader(element);
@@ -71,6 +78,8 @@ public final class ObjectLog {
         switch (tag) {
           case SCHEDULE_SECTION -> schedule.applyChange(ScheduleChange.CODEC.read(input));
           case CUSTODY_SECTION -> exchanges.loadChanges(input);
+          case VERSION_SECTION -> version = input.readLong();
+          case NEXT_VERSION_SECTION -> version++;
           case SCRIPT_SECTION -> scriptSections.add(input.readBytes());
           default ->
               throw new DecodingException(
@@ -88,6 +97,7 @@ public final class ObjectLog {
             : ScriptInstance.load(objectId, scriptSections);
     ObjectLog loaded = new ObjectLog(script, exchanges, schedule);
     loaded.logBytes = logBytes;
+    loaded.version = version;
     loaded.compactedBytes = (long) exchanges.getCustody().getItemCount() * ESTIMATED_ITEM_BYTES;
     return loaded;
   }
@@ -102,6 +112,23 @@ public final class ObjectLog {
 
   public Schedule getSchedule() {
     return schedule;
+  }
+
+  /**
+   * Returns the version that clients see. The header's version counts all records; this one leaves
+   * out those that change nothing, such as a release, a snapshot chunk or another object's query.
+   */
+  public long getVersion() {
+    return version;
+  }
+
+  /** Gives the next record a new version, if it has none yet, and returns that version. */
+  public long advanceVersion() {
+    if (!hasUnwrittenVersion) {
+      hasUnwrittenVersion = true;
+      version++;
+    }
+    return version;
   }
 
   public long getLogBytes() {
@@ -126,6 +153,7 @@ public final class ObjectLog {
   /** Returns the unwritten changes. After {@link #createEmpty}, they are a complete log. */
   public byte[] encodeChanges() {
     ByteWriter output = new ByteWriter();
+    output.writeByte(NEXT_VERSION_SECTION);
     writeScriptDelta(output, new ByteWriter());
     writeRuntimeChanges(output);
     return output.toByteArray();
@@ -148,6 +176,10 @@ public final class ObjectLog {
    */
   public int writeRecordData(ByteWriter output, ByteWriter scratch, boolean continuesSnapshot) {
     int flags = 0;
+    if (hasUnwrittenVersion) {
+      hasUnwrittenVersion = false;
+      output.writeByte(NEXT_VERSION_SECTION);
+    }
     writeScriptDelta(output, scratch);
     if (snapshot == null && (isSnapshotRequested || isSnapshotDue())) {
       isSnapshotRequested = false;
@@ -157,6 +189,8 @@ public final class ObjectLog {
       script.beginSnapshot();
       exchanges.beginSnapshot();
       schedule.takeSnapshot();
+      output.writeByte(VERSION_SECTION);
+      output.writeLong(version);
     }
     if (snapshot != null && (flags != 0 || continuesSnapshot)) {
       writeSnapshotChunk(snapshot, output, scratch);
