@@ -45,7 +45,6 @@ final class Activation {
   @Nullable ScriptFailure blockingFailure;
 
   boolean isTickSuspended;
-  int consecutiveTickOverrunCount;
   long tickNotBeforeNanos;
   long lastUseNanos;
 

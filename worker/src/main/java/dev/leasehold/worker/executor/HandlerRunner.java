@@ -62,8 +62,15 @@ final class HandlerRunner {
     host.beginStep(handler, method.kind == HandlerKind.TICK);
     turn.chargeTo(method);
     StepResult result;
-    if (method.getRemainingSuspensionNanos(clock.getNanoTime()) > 0) {
-      result = new StepResult(0, null, null, method.createSuspensionFailure(), true, false);
+    if (method.breaker.getOpenNanos(activation.objectId, clock.getNanoTime()) > 0) {
+      result =
+          new StepResult(
+              0,
+              null,
+              null,
+              method.breaker.createFailure(activation.objectId, clock.getNanoTime()),
+              true,
+              false);
     } else {
       result =
           activation
@@ -72,7 +79,7 @@ final class HandlerRunner {
                   type.scripts,
                   new Invocation(method.kind, method.name, arguments, caller, chain.callId()),
                   host);
-      method.recordStep(result, context.getLoop());
+      updateBreaker(method, result);
     }
     completeStep(handler, result);
     return result;
@@ -220,11 +227,16 @@ final class HandlerRunner {
     if (result == null) {
       return;
     }
-    MethodBinding method = findMethod(handler);
-    if (method != null) {
-      method.recordStep(result, context.getLoop());
-    }
+    updateBreaker(findMethod(handler), result);
     completeStep(handler, result);
+  }
+
+  private void updateBreaker(@Nullable MethodBinding method, StepResult result) {
+    if (method != null && result.limitExceeded()) {
+      method.breaker.recordOverrun(turn.getActivation().objectId, context.getLoop().getNanoTime());
+    } else if (method != null && result.finished()) {
+      method.breaker.recordCompletion(turn.getActivation().objectId);
+    }
   }
 
   private void completeStep(HandlerContext handler, StepResult result) {
@@ -238,7 +250,7 @@ final class HandlerRunner {
       sendResult(handler.replyAddress(), result.result());
     }
     if (handler.replyAddress() instanceof ReplyAddress.Tick) {
-      ScheduleRunner.recordTickStep(activation, result, clock);
+      activation.isTickSuspended = !result.finished();
     }
     ExchangeAgent agent = activation.getLog().getExchanges();
     if (result.attachment() != null

@@ -39,10 +39,7 @@ final class ReleaseBinder {
     activation.type = type;
     activation.isAwaitingMigration = false;
     activation.blockingFailure = null;
-    if (activation.consecutiveTickOverrunCount > 0) {
-      activation.consecutiveTickOverrunCount = 0;
-      activation.tickNotBeforeNanos = clock.getNanoTime();
-    }
+
     if (activation.mailbox.hasHeldInput()) {
       activation.runnableSinceNanos = clock.getNanoTime();
       activation.mailbox.restoreHeld();

@@ -119,7 +119,7 @@ final class ReleaseCache {
         .flatMap(entry -> entry.types().values().stream())
         .flatMap(type -> type.listFunctions().stream())
         .filter(method -> functions.contains(method.getFunction()))
-        .forEach(MethodBinding::block);
+        .forEach(method -> method.breaker.openPermanently());
   }
 
   boolean hasOldReleases() {

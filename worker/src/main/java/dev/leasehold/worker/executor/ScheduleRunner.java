@@ -10,11 +10,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Runs an activation's ticks and timers when they are due. */
 final class ScheduleRunner {
-  /** The pause after a tick that reached a resource limit. It doubles with each further one. */
-  private static final long OVERRUN_BACKOFF_NANOS = 10_000_000_000L;
-
-  private static final int MAX_BACKOFF_SHIFT = 6;
-
   private final TurnClock clock;
   private final WorkerMetrics metrics;
   private final Turn turn;
@@ -32,17 +27,6 @@ final class ScheduleRunner {
     this.turn = turn;
     this.handlers = handlers;
     this.inputs = inputs;
-  }
-
-  /** Updates {@code activation} after any step of its tick handler. */
-  static void recordTickStep(Activation activation, StepResult result, TurnClock clock) {
-    activation.isTickSuspended = !result.finished();
-    if (result.limitExceeded()) {
-      int shift = Math.min(activation.consecutiveTickOverrunCount++, MAX_BACKOFF_SHIFT);
-      activation.delayTick(clock.getNanoTime() + (OVERRUN_BACKOFF_NANOS << shift));
-    } else if (result.finished()) {
-      activation.consecutiveTickOverrunCount = 0;
-    }
   }
 
   /** Returns the time until a tick or timer may run, or {@link TimerWheel#NEVER}. */
@@ -85,7 +69,7 @@ final class ScheduleRunner {
     long pauseNanos =
         Math.max(
             activation.tickNotBeforeNanos - nowNanos,
-            type.tick.getRemainingSuspensionNanos(nowNanos));
+            type.tick.breaker.getOpenNanos(activation.objectId, nowNanos));
     return pauseNanos > 0
         ? Math.max(delayMillis, Math.ceilDiv(pauseNanos, TurnClock.NANOS_PER_MILLI))
         : delayMillis;

@@ -1,0 +1,101 @@
+package dev.leasehold.worker.executor;
+
+import dev.leasehold.script.ScriptFailure;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Limits how much of an executor's time one function can spend in overruns: steps that run until
+ * the CPU or allocation limit stops them, and stall every other object meanwhile.
+ *
+ * <p>The breaker opens first for the object that overran, for a time that doubles with each
+ * overrun. It opens for all objects only when several different ones have overrun.
+ */
+final class CircuitBreaker {
+  private static final long SECOND_NANOS = 1_000_000_000L;
+  private static final long INITIAL_BACKOFF_NANOS = 10 * SECOND_NANOS;
+  private static final int MAX_BACKOFF_SHIFT = 6;
+  private static final long OVERRUN_MEMORY_NANOS = 60 * SECOND_NANOS;
+
+  enum Policy {
+    /** An open breaker fails a call, so it opens late, and any completed call resets the count. */
+    CALLS(2, 5, 10 * SECOND_NANOS),
+    /** An open breaker only delays a tick, so it opens early. */
+    TICKS(1, 3, 3 * SECOND_NANOS);
+
+    private final int overrunsPerObject;
+    private final int objectsPerFunction;
+    private final long openNanos;
+
+    Policy(int overrunsPerObject, int objectsPerFunction, long openNanos) {
+      this.overrunsPerObject = overrunsPerObject;
+      this.objectsPerFunction = objectsPerFunction;
+      this.openNanos = openNanos;
+    }
+  }
+
+  private record Overruns(int count, long openUntilNanos) {}
+
+  private final String functionName;
+  private final Policy policy;
+  private final Map<String, Overruns> overrunsByObject = new HashMap<>();
+  private int recentObjectCount;
+  private long lastOverrunNanos;
+  private boolean isPermanentlyOpen;
+
+  CircuitBreaker(String functionName, Policy policy) {
+    this.functionName = functionName;
+    this.policy = policy;
+  }
+
+  void openPermanently() {
+    isPermanentlyOpen = true;
+  }
+
+  void recordOverrun(String objectId, long nowNanos) {
+    Overruns previous = overrunsByObject.get(objectId);
+    int count = previous == null ? 1 : previous.count() + 1;
+    int shift = Math.min(count - policy.overrunsPerObject, MAX_BACKOFF_SHIFT);
+    overrunsByObject.put(
+        objectId, new Overruns(count, nowNanos + (shift < 0 ? 0 : INITIAL_BACKOFF_NANOS << shift)));
+    if (nowNanos - lastOverrunNanos > OVERRUN_MEMORY_NANOS) {
+      recentObjectCount = 0;
+    }
+    recentObjectCount = Math.min(recentObjectCount + 1, overrunsByObject.size());
+    lastOverrunNanos = nowNanos;
+  }
+
+  void recordCompletion(String objectId) {
+    if (!overrunsByObject.isEmpty()) {
+      overrunsByObject.remove(objectId);
+      if (policy == Policy.CALLS) {
+        recentObjectCount = 0;
+      }
+    }
+  }
+
+  /** Returns for how long the function may not run on the object; not positive if it may. */
+  long getOpenNanos(String objectId, long nowNanos) {
+    if (isPermanentlyOpen) {
+      return policy.openNanos;
+    }
+    Overruns overruns = overrunsByObject.get(objectId);
+    return Math.max(
+        overruns == null ? 0 : overruns.openUntilNanos() - nowNanos,
+        recentObjectCount < policy.objectsPerFunction
+            ? 0
+            : lastOverrunNanos + policy.openNanos - nowNanos);
+  }
+
+  ScriptFailure createFailure(String objectId, long nowNanos) {
+    return ScriptFailure.createScriptError(
+        isPermanentlyOpen
+            ? functionName
+                + " repeatedly passed its CPU limit and could not be interrupted, so it is not run until a new release is deployed"
+            : "%s repeatedly passed its CPU or allocation limit, so it is not run on %s for %d s, or until a new release is deployed"
+                .formatted(
+                    functionName,
+                    objectId,
+                    Math.ceilDiv(getOpenNanos(objectId, nowNanos), SECOND_NANOS)));
+  }
+}
