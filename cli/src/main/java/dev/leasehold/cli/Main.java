@@ -51,6 +51,7 @@ import picocli.CommandLine.ScopeType;
       HandlersCommand.class,
       NodeCommands.class,
       ChaosCommand.class,
+      SimulateCommand.class,
       CheckCommand.class,
       CommandLine.HelpCommand.class,
       AutoComplete.GenerateCompletion.class,

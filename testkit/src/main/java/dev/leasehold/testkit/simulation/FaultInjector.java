@@ -1,0 +1,215 @@
+package dev.leasehold.testkit.simulation;
+
+import dev.leasehold.testkit.history.HistoryEvent;
+import dev.leasehold.testkit.simulation.SimulatedNetwork.Direction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** Injects overlapping faults. The seed selects which kinds occur, and how often. */
+final class FaultInjector {
+  private static final int MAX_WORKER_COUNT = 8;
+
+  private final SimulatedCluster cluster;
+  private final SplittableRandom random;
+  private final List<HistoryEvent> history;
+  private final List<FaultKind> enabledKinds;
+  private final Set<Runnable> pendingRecoveries = new LinkedHashSet<>();
+  private boolean isStopped;
+
+  private enum FaultKind {
+    KILL_WORKER,
+    KILL_STORE,
+    KILL_ALL,
+    PAUSE,
+    ISOLATE_WORKER,
+    PARTITION,
+    ONE_WAY_PARTITION,
+    RECONNECT,
+    LEADER_CHANGE,
+    CLOCK_JUMP,
+    HOT_SWAP,
+    ADD_WORKER,
+    DRAIN_WORKER
+  }
+
+  FaultInjector(SimulatedCluster cluster, List<HistoryEvent> history) {
+    this.cluster = cluster;
+    this.random = cluster.random;
+    this.history = history;
+    List<FaultKind> kinds = Arrays.asList(FaultKind.values());
+    Collections.shuffle(kinds, random);
+    enabledKinds = kinds.subList(0, random.nextInt(3, kinds.size() + 1));
+  }
+
+  boolean changesClocks() {
+    return enabledKinds.contains(FaultKind.CLOCK_JUMP);
+  }
+
+  boolean hasInjectedFault() {
+    return !pendingRecoveries.isEmpty()
+        || history.stream().anyMatch(HistoryEvent.Fault.class::isInstance);
+  }
+
+  void start() {
+    scheduleFault((200L << random.nextInt(5)) * Scheduler.MILLISECOND);
+  }
+
+  /** Ends every fault and injects no more. */
+  void stop() {
+    isStopped = true;
+    List.copyOf(pendingRecoveries).forEach(this::recover);
+  }
+
+  private void scheduleFault(long maxIntervalNanos) {
+    cluster.scheduler.schedule(
+        random.nextLong(maxIntervalNanos),
+        () -> {
+          if (!isStopped) {
+            injectFault(cluster.pickRandom(enabledKinds));
+            scheduleFault(maxIntervalNanos);
+          }
+        });
+  }
+
+  private void injectFault(FaultKind kind) {
+    String worker = cluster.pickRandom(cluster.workers.keySet());
+    String node = cluster.pickRandom(cluster.listNodeNames());
+    switch (kind) {
+      case KILL_WORKER -> killNode(kind, worker);
+      case KILL_STORE -> killNode(kind, cluster.pickRandom(cluster.storeNames));
+      case KILL_ALL -> {
+        if (random.nextInt(3) == 0) {
+          cluster.listNodeNames().forEach(name -> killNode(kind, name));
+        }
+      }
+      case PAUSE -> {
+        SimulatedProcess process = cluster.getProcess(node);
+        process.pause();
+        scheduleRecovery(kind, node, process::resume);
+      }
+      case ISOLATE_WORKER -> partitionNodes(kind, List.of(worker), cluster.storeNames);
+      case PARTITION, ONE_WAY_PARTITION -> {
+        List<String> names = new ArrayList<>(cluster.listNodeNames());
+        Collections.shuffle(names, random);
+        int split = random.nextInt(1, names.size());
+        partitionNodes(
+            kind,
+            names.subList(0, split),
+            names.subList(split, random.nextInt(split, names.size()) + 1));
+      }
+      case RECONNECT -> {
+        IntStream.range(0, random.nextInt(1, 12))
+            .forEach(_ -> cluster.network.closeRandomConnection());
+        recordFault(kind, "", cluster.getTimeMicros());
+      }
+      case LEADER_CHANGE -> {
+        cluster.pickRandom(cluster.shards).deposeLeader(Scheduler.SECOND);
+        recordFault(kind, "", cluster.getTimeMicros());
+      }
+      // A majority of store clocks stays right, as the expiry of call IDs requires.
+      case CLOCK_JUMP ->
+          shiftClock(
+              cluster.getProcess(random.nextBoolean() ? worker : cluster.storeNames.getFirst()));
+      case HOT_SWAP -> deployRelease();
+      case ADD_WORKER -> {
+        if (cluster.workers.size() < MAX_WORKER_COUNT) {
+          cluster.startNode("worker-" + cluster.workers.size());
+          recordFault(kind, "", cluster.getTimeMicros());
+        }
+      }
+      case DRAIN_WORKER -> {
+        SimulatedProcess process = cluster.getProcess(worker);
+        cluster.drainWorker(worker);
+        scheduleRecovery(
+            kind,
+            worker,
+            () -> {
+              if (!process.isKilled()) {
+                cluster.killNode(worker);
+                cluster.startNode(worker);
+              }
+            });
+      }
+    }
+  }
+
+  private void killNode(FaultKind kind, String name) {
+    if (cluster.getProcess(name).isKilled()) {
+      return;
+    }
+    // A machine that loses power closes no connection.
+    if (random.nextInt(3) == 0) {
+      cluster.getProcess(name).kill();
+    } else {
+      cluster.killNode(name);
+    }
+    scheduleRecovery(kind, name, () -> cluster.startNode(name));
+  }
+
+  private void partitionNodes(FaultKind kind, List<String> sources, List<String> targets) {
+    List<Direction> directions = new ArrayList<>();
+    for (String source : sources) {
+      for (String target : targets) {
+        directions.add(new Direction(source, target));
+        if (kind != FaultKind.ONE_WAY_PARTITION) {
+          directions.add(new Direction(target, source));
+        }
+      }
+    }
+    cluster.network.block(directions);
+    scheduleRecovery(kind, String.join(",", sources), () -> cluster.network.unblock(directions));
+  }
+
+  private void shiftClock(SimulatedProcess process) {
+    long maxOffsetMillis = 1L << random.nextInt(6, 24);
+    process.setClockOffsetMillis(random.nextLong(-maxOffsetMillis, maxOffsetMillis));
+    scheduleRecovery(FaultKind.CLOCK_JUMP, process.name, () -> process.setClockOffsetMillis(0));
+  }
+
+  private void deployRelease() {
+    if (cluster.hasNextRelease()) {
+      int revision = cluster.getSettings().activeRelease() + 1;
+      recordFault(FaultKind.HOT_SWAP, "", cluster.getTimeMicros());
+      cluster
+          .deployNextRelease()
+          .thenRun(
+              () -> history.add(new HistoryEvent.Deployment(revision, cluster.getTimeMicros())));
+    }
+  }
+
+  /** Durations range from below a renewal interval to above every timeout. */
+  private void scheduleRecovery(FaultKind kind, String target, Runnable action) {
+    long startMicros = cluster.getTimeMicros();
+    Runnable recovery =
+        () -> {
+          recordFault(kind, target, startMicros);
+          action.run();
+        };
+    pendingRecoveries.add(recovery);
+    cluster.scheduler.schedule(
+        random.nextLong((300L << random.nextInt(6)) * Scheduler.MILLISECOND),
+        () -> recover(recovery));
+  }
+
+  private void recover(Runnable recovery) {
+    if (pendingRecoveries.remove(recovery)) {
+      recovery.run();
+    }
+  }
+
+  private void recordFault(FaultKind kind, String target, long startMicros) {
+    history.add(
+        new HistoryEvent.Fault(
+            kind.name().toLowerCase(Locale.ROOT).replace('_', '-'),
+            target,
+            startMicros,
+            cluster.getTimeMicros()));
+  }
+}

@@ -1,0 +1,322 @@
+package dev.leasehold.testkit.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.gateway.forwarding.Call;
+import dev.leasehold.gateway.forwarding.CallPlan;
+import dev.leasehold.gateway.forwarding.WorldView;
+import dev.leasehold.gateway.json.Arguments;
+import dev.leasehold.protocol.auth.Role;
+import dev.leasehold.protocol.control.ScriptLogEntry;
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.protocol.shard.WorldSettings;
+import dev.leasehold.store.group.GroupHost;
+import dev.leasehold.store.group.StoreServer;
+import dev.leasehold.store.shard.Shard;
+import dev.leasehold.store.shard.ShardContext;
+import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.worker.executor.ExecutorLimits;
+import dev.leasehold.worker.executor.WorkerMetrics;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * The production shard, worker and forwarding code on a simulated network, clock, disk and
+ * consensus log, in one thread. One seed gives one execution.
+ *
+ * <p>The public methods advance simulated time until they have their result, so tests read
+ * sequentially.
+ */
+public final class SimulatedCluster {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final MeterRegistry NO_METERS = new CompositeMeterRegistry();
+
+  final Scheduler scheduler = new Scheduler();
+  final SplittableRandom random;
+  final SimulatedNetwork network;
+  final List<SimulatedGroup> shards = new ArrayList<>();
+  final List<String> storeNames;
+  final Map<String, SimulatedWorker> workers = new TreeMap<>();
+  private final Map<String, SimulatedProcess> processes = new TreeMap<>();
+  private final SimulatedWorld world;
+  private final Options options;
+  private final WorkerMetrics workerMetrics = new WorkerMetrics(NO_METERS);
+  private final List<ScriptLogEntry> scriptLog = new ArrayList<>();
+  private final ClusterRouter operatorRouter;
+  private WorldSettings settings = WorldSettings.INITIAL;
+  private long callCount;
+
+  public record Options(
+      int storeCount,
+      int shardCount,
+      int workerCount,
+      long maxLatencyNanos,
+      ExecutorLimits limits) {
+    public static Options createDefault(ExecutorLimits limits) {
+      return new Options(3, 3, 3, 500_000, limits);
+    }
+  }
+
+  /** Starts nodes named {@code store-0}, {@code worker-0} and so on, and deploys release 1. */
+  public SimulatedCluster(long seed, SimulatedWorld world, Options options) {
+    this.world = world;
+    this.options = options;
+    random = new SplittableRandom(seed);
+    network = new SimulatedNetwork(scheduler, random.split(), options.maxLatencyNanos());
+    storeNames =
+        IntStream.range(0, options.storeCount()).mapToObj(index -> "store-" + index).toList();
+    for (int shardId = 0; shardId < options.shardCount(); shardId++) {
+      shards.add(new SimulatedGroup(scheduler, network, random.split()));
+    }
+    storeNames.forEach(this::startNode);
+    for (int index = 0; index < options.workerCount(); index++) {
+      startNode("worker-" + index);
+    }
+    operatorRouter =
+        new ClusterRouter(new SimulatedProcess("operator", scheduler, 0), network, storeNames);
+    operatorRouter.start();
+    waitFor(deployNextRelease());
+    runUntil(
+        "workers are ready",
+        () -> workers.values().stream().allMatch(worker -> worker.executor.isReady()));
+  }
+
+  public WorldSettings getSettings() {
+    return settings;
+  }
+
+  public List<ScriptLogEntry> getScriptLog() {
+    return scriptLog;
+  }
+
+  /** Starts a killed node again, or a new worker. */
+  public void startNode(String name) {
+    SimulatedProcess process =
+        new SimulatedProcess(name, scheduler, random.nextLong(-(1L << 60), 1L << 60));
+    processes.put(name, process);
+    Supplier<ClusterRouter> routerFactory = () -> new ClusterRouter(process, network, storeNames);
+    if (storeNames.contains(name)) {
+      startStore(process, routerFactory);
+    } else {
+      SimulatedWorker worker =
+          new SimulatedWorker(
+              process,
+              routerFactory,
+              random.split(),
+              world,
+              options.limits(),
+              workerMetrics,
+              scriptLog::add);
+      workers.put(name, worker);
+      publishSettings(worker);
+    }
+  }
+
+  public void killNode(String name) {
+    getProcess(name).kill();
+    network.closeConnections(getProcess(name));
+  }
+
+  public void pauseNode(String name) {
+    getProcess(name).pause();
+  }
+
+  public void resumeNode(String name) {
+    getProcess(name).resume();
+  }
+
+  public CompletableFuture<?> drainWorker(String name) {
+    return requireNonNull(workers.get(name)).executor.drain();
+  }
+
+  public CompletableFuture<?> deployNextRelease() {
+    return changeSettings(
+        new WorldSettings(
+            settings.version() + 1,
+            settings.activeRelease() + 1,
+            settings.ticksPaused(),
+            settings.disabledMethods()));
+  }
+
+  /**
+   * Does the control group's part: the result completes when every shard has {@code newSettings}.
+   */
+  public CompletableFuture<?> changeSettings(WorldSettings newSettings) {
+    settings = newSettings;
+    workers.values().forEach(this::publishSettings);
+    return CompletableFuture.allOf(
+        IntStream.range(0, shards.size())
+            .mapToObj(
+                shardId ->
+                    operatorRouter.sendShardRequest(
+                        shardId, new ShardRequest.SetSettings(newSettings), TIMEOUT))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Calls a method or query with a service token and a new call ID; {@code arguments} is JSON. */
+  public CompletableFuture<ObjectReply> submitCall(
+      String objectId, String method, String arguments) {
+    return submit(
+        Call.createInvocation(
+            Role.SERVICE,
+            objectId,
+            method,
+            Arguments.parse(arguments.getBytes(UTF_8)),
+            createCallKey(),
+            Call.DEFAULT_TIMEOUT_MILLIS));
+  }
+
+  public CompletableFuture<ObjectReply> submitRequest(
+      String objectId, GatewayMessage.CallMode mode, ObjectRequest request) {
+    return submit(
+        new Call(
+            objectId,
+            createCallKey(),
+            0,
+            request,
+            Call.DEFAULT_TIMEOUT_MILLIS,
+            _ -> CallPlan.allow(mode)));
+  }
+
+  public ShardResponse sendRequest(int shardId, ShardRequest request) {
+    return waitFor(operatorRouter.sendShardRequest(shardId, request, TIMEOUT));
+  }
+
+  public <T extends ShardResponse> List<T> sendToAllShards(
+      ShardRequest request, Class<T> responseType) {
+    return IntStream.range(0, shards.size())
+        .mapToObj(shardId -> responseType.cast(sendRequest(shardId, request)))
+        .toList();
+  }
+
+  public void runFor(Duration duration) {
+    scheduler.runFor(duration.toNanos());
+  }
+
+  public <T> T waitFor(CompletableFuture<T> result) {
+    runUntil("a request is answered", result::isDone);
+    return result.join();
+  }
+
+  public void runUntil(String description, BooleanSupplier condition) {
+    if (!scheduler.runUntil(condition, TIMEOUT.toNanos())) {
+      throw new IllegalStateException(
+          "Timed out after " + TIMEOUT.toSeconds() + " s waiting until " + description);
+    }
+  }
+
+  /** Runs until no message, handler or exchange is open. */
+  public void waitUntilIdle() {
+    long deadlineNanos = scheduler.getNanoTime() + TIMEOUT.toNanos();
+    List<Long> previousCounts = List.of();
+    while (true) {
+      List<ShardResponse.Status> statuses =
+          sendToAllShards(new ShardRequest.GetStatus(), ShardResponse.Status.class);
+      List<Long> counts =
+          statuses.stream()
+              .filter(ShardResponse.Status::isIdle)
+              .map(ShardResponse.Status::sentMessageCount)
+              .toList();
+      if (counts.size() == shards.size() && counts.equals(previousCounts)) {
+        return;
+      }
+      if (scheduler.getNanoTime() > deadlineNanos) {
+        throw new IllegalStateException(
+            "The world did not become idle: "
+                + statuses
+                + " "
+                + listObjects(ShardRequest.ObjectFilter.OPEN_WORK));
+      }
+      previousCounts = counts;
+      runFor(Duration.ofMillis(100));
+    }
+  }
+
+  public List<ShardResponse.ObjectSummary> listObjects(ShardRequest.ObjectFilter filter) {
+    return sendToAllShards(
+            new ShardRequest.ListObjects(filter, "", "", Integer.MAX_VALUE),
+            ShardResponse.ObjectPage.class)
+        .stream()
+        .flatMap(page -> page.objects().stream())
+        .toList();
+  }
+
+  boolean hasNextRelease() {
+    return settings.activeRelease() < world.getReleaseCount();
+  }
+
+  List<String> listNodeNames() {
+    return List.copyOf(processes.keySet());
+  }
+
+  SimulatedProcess getProcess(String name) {
+    return requireNonNull(processes.get(name), name);
+  }
+
+  long getTimeMicros() {
+    return scheduler.getNanoTime() / 1000;
+  }
+
+  <T> T pickRandom(Collection<T> elements) {
+    return List.copyOf(elements).get(random.nextInt(elements.size()));
+  }
+
+  private CallKey createCallKey() {
+    return new CallKey("service", "call-" + ++callCount);
+  }
+
+  private CompletableFuture<ObjectReply> submit(Call call) {
+    CompletableFuture<ObjectReply> reply = new CompletableFuture<>();
+    workers.values().stream()
+        .filter(worker -> worker.process.isRunning())
+        .findFirst()
+        .orElseThrow()
+        .forwarder
+        .submitCall(call, reply::complete);
+    return reply;
+  }
+
+  private void publishSettings(SimulatedWorker worker) {
+    if (settings.activeRelease() > 0) {
+      WorldView view =
+          new WorldView(settings, world.getRelease(settings.activeRelease()).manifest());
+      worker.process.schedule(
+          random.nextLong(100 * Scheduler.MILLISECOND), () -> worker.forwarder.updateWorld(view));
+    }
+  }
+
+  private void startStore(SimulatedProcess process, Supplier<ClusterRouter> routerFactory) {
+    StoreServer server = new StoreServer(process, "simulation", shards.size(), storeNames);
+    for (int shardId = 0; shardId < shards.size(); shardId++) {
+      ShardContext context =
+          new ShardContext(
+              shardId,
+              shards.size(),
+              process,
+              task -> process.schedule(5 * network.drawLatencyNanos(), task),
+              routerFactory,
+              new CompositeMeterRegistry());
+      GroupHost host = new GroupHost(shardId, process, view -> new Shard(context, view));
+      shards.get(shardId).startReplica(process.name, host);
+      server.addGroup(host);
+    }
+    network.listen(process.name, process, server::createListener);
+  }
+}

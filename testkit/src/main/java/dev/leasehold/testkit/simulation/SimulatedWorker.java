@@ -1,0 +1,50 @@
+package dev.leasehold.testkit.simulation;
+
+import dev.leasehold.gateway.forwarding.Forwarder;
+import dev.leasehold.protocol.control.ScriptLogEntry;
+import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.worker.executor.ExecutorContext;
+import dev.leasehold.worker.executor.ExecutorLimits;
+import dev.leasehold.worker.executor.ObjectExecutor;
+import dev.leasehold.worker.executor.WorkerMetrics;
+import dev.leasehold.worker.lease.LeaseRenewer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** One incarnation of a worker: the production lease renewer, executor and call forwarder. */
+final class SimulatedWorker {
+  final SimulatedProcess process;
+  final ObjectExecutor executor;
+  final Forwarder forwarder;
+
+  SimulatedWorker(
+      SimulatedProcess process,
+      Supplier<ClusterRouter> routerFactory,
+      RandomGenerator random,
+      SimulatedWorld world,
+      ExecutorLimits limits,
+      WorkerMetrics metrics,
+      Consumer<ScriptLogEntry> scriptLog) {
+    this.process = process;
+    LeaseRenewer renewer = new LeaseRenewer(routerFactory.get());
+    executor =
+        new ObjectExecutor(
+            new ExecutorContext(
+                process.name,
+                routerFactory.get(),
+                renewer,
+                random,
+                world.getEngine(),
+                number -> CompletableFuture.completedFuture(world.getRelease(number)),
+                task -> process.schedule(random.nextLong(200 * Scheduler.MILLISECOND), task),
+                metrics,
+                scriptLog,
+                limits));
+    forwarder = new Forwarder(process, executor::hasValidLease);
+    renewer.start();
+    executor.start();
+    routerFactory.get().start(forwarder::joinCluster);
+  }
+}

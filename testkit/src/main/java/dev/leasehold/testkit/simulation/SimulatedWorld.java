@@ -1,0 +1,43 @@
+package dev.leasehold.testkit.simulation;
+
+import dev.leasehold.protocol.release.Release;
+import dev.leasehold.script.ScriptEngine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The releases that a simulation may deploy, numbered from 1. Simulations on one thread share it,
+ * because compiling scripts costs more than a simulation.
+ */
+public final class SimulatedWorld implements AutoCloseable {
+  private final ScriptEngine engine = ScriptEngine.createDeterministic();
+  private final List<Release> releases = new ArrayList<>();
+
+  /**
+   * Each element of {@code releaseSources} maps paths such as {@code scripts/orc.js} to source
+   * text.
+   */
+  public SimulatedWorld(List<Map<String, String>> releaseSources) {
+    for (Map<String, String> sources : releaseSources) {
+      releases.add(new Release(releases.size() + 1, sources, ScriptEngine.validate(sources)));
+    }
+  }
+
+  ScriptEngine getEngine() {
+    return engine;
+  }
+
+  Release getRelease(int number) {
+    return releases.get(number - 1);
+  }
+
+  int getReleaseCount() {
+    return releases.size();
+  }
+
+  @Override
+  public void close() {
+    engine.close();
+  }
+}

@@ -1,0 +1,150 @@
+package dev.leasehold.testkit.simulation;
+
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.testkit.history.CheckReport;
+import dev.leasehold.testkit.history.History;
+import dev.leasehold.testkit.history.HistoryEvent;
+import dev.leasehold.testkit.history.Operation;
+import dev.leasehold.testkit.history.TestWorld;
+import dev.leasehold.testkit.history.Workload;
+import dev.leasehold.testkit.history.WorkloadOptions;
+import dev.leasehold.worker.executor.ExecutorLimits;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seeded run of the test world. The safety phase has load and faults. In the liveness phase the
+ * faults have ended, and every operation must finish, ticks must catch up and the world must become
+ * idle. The history is then checked against every promise.
+ */
+public final class Simulation {
+  private static final int RELEASE_COUNT = 4;
+  private static final int MAX_OPEN_OPERATIONS = 150;
+  private static final int LIVENESS_OPERATION_COUNT = 60;
+
+  private final List<HistoryEvent> history;
+  private final SimulatedCluster cluster;
+  private final SimulatedClient client;
+  private final FaultInjector faults;
+  private final Workload workload;
+
+  /**
+   * The outcome of one seed.
+   *
+   * @param traceHash covers the time and content of every frame
+   * @param failure the violations, or the exception that ended the run; null if the run passed
+   */
+  public record Result(
+      long seed,
+      long traceHash,
+      List<HistoryEvent> history,
+      @Nullable CheckReport report,
+      @Nullable String failure) {}
+
+  private Simulation(long seed, SimulatedWorld world, List<HistoryEvent> history) {
+    this.history = history;
+    SplittableRandom random = new SplittableRandom(seed);
+    ExecutorLimits limits =
+        new ExecutorLimits(
+            50L << random.nextInt(10),
+            ExecutorLimits.DEFAULT.maxChainMessageCount(),
+            ExecutorLimits.DEFAULT.maxQueueDelayMillis());
+    cluster =
+        new SimulatedCluster(
+            random.nextLong(),
+            world,
+            new SimulatedCluster.Options(
+                random.nextInt(5) == 0 ? 5 : 3,
+                random.nextInt(1, 6),
+                random.nextInt(1, 6),
+                200_000L << random.nextInt(7),
+                limits));
+    workload =
+        new Workload(
+            random.nextLong(),
+            new WorkloadOptions(
+                "s",
+                random.nextInt(5) == 0 ? WorkloadOptions.Mix.AUCTION : WorkloadOptions.Mix.ALL,
+                random.nextInt(2, 14),
+                random.nextInt(2, 7),
+                random.nextInt(1, 4)));
+    client = new SimulatedClient(cluster, history);
+    faults = new FaultInjector(cluster, history);
+    history.add(HistoryEvent.Header.of(seed, 10, true, !faults.changesClocks()));
+  }
+
+  /** Compiles the test world for {@link #runSeed}. */
+  public static SimulatedWorld createWorld() {
+    return new SimulatedWorld(
+        IntStream.rangeClosed(1, RELEASE_COUNT).mapToObj(TestWorld::getSources).toList());
+  }
+
+  public static Result runSeed(long seed, SimulatedWorld world) {
+    List<HistoryEvent> history = new ArrayList<>();
+    try {
+      Simulation simulation = new Simulation(seed, world, history);
+      simulation.runLivenessPhase(simulation.runSafetyPhase());
+      CheckReport report = CheckReport.check(new History(history));
+      return new Result(
+          seed,
+          simulation.cluster.network.getTraceHash(),
+          history,
+          report,
+          report.isPassed() ? null : report.formatChecks());
+    } catch (RuntimeException error) {
+      StringWriter stackTrace = new StringWriter();
+      error.printStackTrace(new PrintWriter(stackTrace));
+      return new Result(seed, 0, history, null, stackTrace.toString());
+    }
+  }
+
+  private Duration runSafetyPhase() {
+    client.runOperations(workload.createSetupOperations());
+    workload.listCounterIds().subList(0, 2).forEach(client::recordEvents);
+    faults.start();
+    long startNanos = cluster.scheduler.getNanoTime();
+    long endNanos = startNanos + cluster.random.nextInt(6, 16) * Scheduler.SECOND;
+    long maxIntervalNanos = (30L << cluster.random.nextInt(3)) * Scheduler.MILLISECOND;
+    while (cluster.scheduler.getNanoTime() < endNanos || !faults.hasInjectedFault()) {
+      for (int count = cluster.random.nextInt(1, 6);
+          count > 0 && client.getOpenOperationCount() < MAX_OPEN_OPERATIONS;
+          count--) {
+        client.startOperation(
+            createOperation(), cluster.random.nextInt(10) == 0 ? 1 : Integer.MAX_VALUE);
+      }
+      cluster.scheduler.runFor(cluster.random.nextLong(maxIntervalNanos));
+    }
+    faults.stop();
+    return Duration.ofNanos(cluster.scheduler.getNanoTime() - startNanos);
+  }
+
+  private void runLivenessPhase(Duration faultDuration) {
+    long startNanos = cluster.scheduler.getNanoTime();
+    client.runOperations(
+        Stream.generate(this::createOperation).limit(LIVENESS_OPERATION_COUNT).toList());
+    // Late ticks run at twice their rate, so catching up takes as long as the outage.
+    cluster.runFor(faultDuration.plusNanos(cluster.scheduler.getNanoTime() - startNanos));
+    client.runOperations(Workload.createTeardownOperations(history));
+    cluster.runFor(Duration.ofMillis(2 * Workload.MAX_TIMER_DELAY_MILLIS));
+    cluster.waitUntilIdle();
+    List<ShardResponse.ObjectSummary> quarantined =
+        cluster.listObjects(ShardRequest.ObjectFilter.QUARANTINED);
+    if (!quarantined.isEmpty()) {
+      throw new IllegalStateException("Objects were quarantined: " + quarantined);
+    }
+    client.recordFinalStates(Workload.listObjectIds(history));
+  }
+
+  private Operation createOperation() {
+    return workload.nextOperation(
+        SimulatedProcess.START_TIME_MILLIS + cluster.getTimeMicros() / 1000);
+  }
+}

@@ -1,0 +1,41 @@
+package dev.leasehold.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SimulationTest {
+  private static final SimulatedWorld WORLD = Simulation.createWorld();
+
+  @AfterAll
+  static void closeWorld() {
+    WORLD.close();
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, 40);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsEveryPromise(long seed) {
+    assertThat(Simulation.runSeed(seed, WORLD).failure())
+        .as("leasehold simulate --seed %d", seed)
+        .isNull();
+  }
+
+  @Test
+  void givesOneTracePerSeed() {
+    Simulation.Result first = Simulation.runSeed(101, WORLD);
+    Simulation.Result other = Simulation.runSeed(102, WORLD);
+    try (SimulatedWorld freshWorld = Simulation.createWorld()) {
+      Simulation.Result repeated = Simulation.runSeed(101, freshWorld);
+      assertThat(repeated.traceHash()).isEqualTo(first.traceHash()).isNotEqualTo(other.traceHash());
+      assertThat(repeated.history()).isEqualTo(first.history());
+    }
+  }
+}
