@@ -17,6 +17,7 @@ import dev.leasehold.cli.admin.TicksCommand;
 import dev.leasehold.cli.admin.TopCommand;
 import dev.leasehold.cli.admin.WaitIdleCommand;
 import dev.leasehold.cli.cluster.ClusterCommand;
+import dev.leasehold.cli.node.WorkerCommand;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -34,6 +35,7 @@ import picocli.CommandLine.ScopeType;
     // To add a command, add one line here.
     subcommands = {
       ClusterCommand.class,
+      WorkerCommand.class,
       DeployCommand.class,
       RollbackCommand.class,
       ReleasesCommand.class,

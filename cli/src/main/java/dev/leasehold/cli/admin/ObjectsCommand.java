@@ -23,7 +23,6 @@ public final class ObjectsCommand extends AdminCommand {
         "/v1/admin/objects?filter=%s&prefix=%s&"
             .formatted(
                 activeOnly ? "active" : "all", type == null ? "" : AdminClient.encode(type + "/"));
-    printListing(
-        client, path, "objects", page, "id", "version", "epoch", "release", "tickNumber", "worker");
+    printListing(client, path, "objects", page, "id", "epoch", "release", "tickNumber", "worker");
   }
 }

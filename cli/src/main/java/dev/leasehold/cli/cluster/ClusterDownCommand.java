@@ -5,6 +5,7 @@ import dev.leasehold.cli.ClusterOptions;
 import dev.leasehold.cli.OutputOptions;
 import dev.leasehold.testkit.cluster.LocalCluster;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,8 +18,10 @@ final class ClusterDownCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     LocalCluster cluster = options.openLocalCluster();
-    // No node remains to drain to, and everything that was acknowledged is already on disk.
-    cluster.killAllNodes();
+    try (FileChannel _ = DirectoryLock.acquire(cluster.getDirectory())) {
+      // No node remains to drain to, and everything that was acknowledged is already on disk.
+      cluster.killAllNodes();
+    }
     output.print(
         JsonNodeFactory.instance
             .objectNode()

@@ -7,14 +7,11 @@ import dev.leasehold.testkit.cluster.AdminClient;
 import dev.leasehold.testkit.cluster.ClusterSize;
 import dev.leasehold.testkit.cluster.LocalCluster;
 import dev.leasehold.testkit.cluster.LocalNode;
-import dev.leasehold.testkit.cluster.PrivateFiles;
 import dev.leasehold.testkit.cluster.WorldFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -77,31 +74,19 @@ final class ClusterUpCommand implements Callable<Integer> {
             Objects.requireNonNullElse(workerCount, 3),
             Objects.requireNonNullElse(storeCount, 3),
             Objects.requireNonNullElse(shardCount, ClusterSize.getDefaultShardCount()));
-    PrivateFiles.createDirectories(dataDirectory);
-    try (FileChannel lockFile =
-        FileChannel.open(
-            dataDirectory.resolve("start.lock"),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE)) {
-      // Concurrent commands would start a node twice and record the PID of the one that fails.
-      lockFile.lock();
+    try (FileChannel _ = DirectoryLock.acquire(dataDirectory)) {
       LocalCluster cluster =
           LocalCluster.exists(dataDirectory)
               ? reopenCluster()
               : LocalCluster.create(
                   dataDirectory, size, Objects.requireNonNullElse(firstPort, 7400));
+      if (worldDirectory != null) {
+        cluster.serveGameOf(worldDirectory);
+      }
       startCluster(cluster);
       JsonNode status = cluster.getStatus();
-      URI url = cluster.getWorkerUrls().getFirst();
       output.print(
-          status,
-          ClusterStatusCommand.formatNodes(status)
-              + "%n%nAPI          %s%nConsole      %s/console%nAdmin token  %s%nLogs         %s"
-                  .formatted(
-                      url,
-                      url,
-                      cluster.getAdminTokenFile(),
-                      cluster.getDirectory().resolve("logs")));
+          status, ClusterStatusCommand.formatNodes(status) + "\n\n" + cluster.describeEndpoints());
     }
     return 0;
   }

@@ -9,6 +9,8 @@ import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.control.ControlResponse;
 import dev.leasehold.protocol.control.NodeCommand;
+import dev.leasehold.protocol.control.NodeInfo;
+import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
@@ -30,11 +32,9 @@ public final class ClusterAccess {
   private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(20);
 
   private final ControlClient control;
-  private final int shardCount;
 
-  public ClusterAccess(ControlClient control, int shardCount) {
+  public ClusterAccess(ControlClient control) {
     this.control = control;
-    this.shardCount = shardCount;
   }
 
   public ControlClient getControl() {
@@ -42,7 +42,18 @@ public final class ClusterAccess {
   }
 
   public int getShardCount() {
-    return shardCount;
+    return control.getShardCount();
+  }
+
+  /** Returns the URLs of all registered workers, including those that are down. */
+  public List<String> fetchWorkerUrls() {
+    return queryControl(new ControlRequest.ListNodes(), ControlResponse.Nodes.class)
+        .nodes()
+        .stream()
+        .map(ControlResponse.NodeStatus::node)
+        .filter(node -> node.role() == NodeRole.WORKER)
+        .map(NodeInfo::url)
+        .toList();
   }
 
   WorldSettings fetchSettings() {
@@ -77,7 +88,7 @@ public final class ClusterAccess {
 
   List<ShardResponse.Status> fetchShardStatuses() {
     List<CompletableFuture<ShardResponse>> responses =
-        IntStream.range(0, shardCount)
+        IntStream.range(0, getShardCount())
             .mapToObj(shardId -> sendToShard(shardId, new ShardRequest.GetStatus()))
             .toList();
     return responses.stream()
@@ -88,7 +99,7 @@ public final class ClusterAccess {
   /** Sends a request that changes {@code objectId} to that object's shard. */
   void changeObject(String objectId, ShardRequest request) {
     awaitResult(
-        sendToShard(ObjectIds.getShardId(objectId, shardCount), request),
+        sendToShard(ObjectIds.getShardId(objectId, getShardCount()), request),
         ErrorCode.OUTCOME_UNKNOWN);
   }
 

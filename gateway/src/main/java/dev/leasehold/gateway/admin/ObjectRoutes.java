@@ -91,7 +91,6 @@ final class ObjectRoutes {
       if (isListed && (worker == null || worker.equals(object.workerName()))) {
         rows.addObject()
             .put("id", header.objectId())
-            .put("version", header.version())
             .put("epoch", header.epoch())
             .put("release", header.release())
             .put("tickNumber", header.tickNumber())

@@ -33,6 +33,9 @@ public final class AdminException extends IOException {
     StringBuilder text = new StringBuilder(problem.path("code").asText("HTTP " + status));
     String detail = problem.path("detail").asText("");
     String reason = problem.path("reason").asText("");
+    if (reason.equals("invalid_release")) {
+      return "the scripts are invalid, and nothing was deployed:\n" + detail;
+    }
     if (!detail.contains(reason)) {
       text.append(": ").append(reason);
     }

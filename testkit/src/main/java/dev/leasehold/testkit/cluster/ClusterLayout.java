@@ -8,9 +8,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The settings of a local cluster, saved as {@code cluster.json} in its data directory. */
-record ClusterLayout(int formatVersion, String clusterId, int shardCount, List<LocalNode> nodes) {
+record ClusterLayout(
+    int formatVersion,
+    String clusterId,
+    int shardCount,
+    List<LocalNode> nodes,
+    @Nullable String gameDirectory) {
   private static final int FORMAT_VERSION = 1;
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -30,7 +36,7 @@ record ClusterLayout(int formatVersion, String clusterId, int shardCount, List<L
       nodes.add(new LocalNode("store-" + number, NodeRole.STORE, port, port + 1));
     }
     return new ClusterLayout(
-        FORMAT_VERSION, UUID.randomUUID().toString(), size.shardCount(), List.copyOf(nodes));
+        FORMAT_VERSION, UUID.randomUUID().toString(), size.shardCount(), List.copyOf(nodes), null);
   }
 
   static ClusterLayout read(Path file) throws IOException {
@@ -59,6 +65,15 @@ record ClusterLayout(int formatVersion, String clusterId, int shardCount, List<L
     String name = role.getLabel() + "-" + (listNodes(role).size() + 1);
     List<LocalNode> extended = new ArrayList<>(nodes);
     extended.add(new LocalNode(name, role, port, httpPort));
-    return new ClusterLayout(formatVersion, clusterId, shardCount, List.copyOf(extended));
+    return withNodes(extended);
+  }
+
+  ClusterLayout withNodes(List<LocalNode> newNodes) {
+    return new ClusterLayout(
+        formatVersion, clusterId, shardCount, List.copyOf(newNodes), gameDirectory);
+  }
+
+  ClusterLayout withGameDirectory(@Nullable String directory) {
+    return new ClusterLayout(formatVersion, clusterId, shardCount, nodes, directory);
   }
 }

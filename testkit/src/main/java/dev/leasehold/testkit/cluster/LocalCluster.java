@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.protocol.control.NodeRole;
+import dev.leasehold.transport.netty.CredentialFiles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
@@ -30,12 +31,12 @@ import org.jspecify.annotations.Nullable;
  * process. Nothing restarts by itself. {@link #close} kills all nodes; without it they outlive the
  * caller. Methods may be called from several threads for different nodes.
  *
- * <p>The directory holds {@code cluster.json}, {@code cluster.secret}, {@code admin.token}, {@code
+ * <p>The directory holds {@code cluster.json}, {@code credentials/}, {@code admin.token}, {@code
  * logs/NAME.log}, {@code run/NAME.pid} and one data directory per store node.
  */
 public final class LocalCluster implements AutoCloseable {
   private static final String LAYOUT_FILE = "cluster.json";
-  private static final String SECRET_FILE = "cluster.secret";
+  private static final String CREDENTIALS_DIRECTORY = "credentials";
 
   /** Exists until the first start has succeeded. Afterwards an empty disk never bootstraps. */
   private static final String BOOTSTRAP_FILE = "bootstrap";
@@ -74,7 +75,7 @@ public final class LocalCluster implements AutoCloseable {
       requireFreePorts(node);
     }
     PrivateFiles.createDirectories(directory);
-    PrivateFiles.writeRandomSecret(directory.resolve(SECRET_FILE));
+    CredentialFiles.createSecret(directory.resolve(CREDENTIALS_DIRECTORY));
     Files.writeString(directory.resolve(BOOTSTRAP_FILE), "");
     layout.write(directory.resolve(LAYOUT_FILE));
     return new LocalCluster(directory, layout);
@@ -165,6 +166,10 @@ public final class LocalCluster implements AutoCloseable {
     return getProcess(name).getLogFile();
   }
 
+  public Path getCredentialsDirectory() {
+    return directory.resolve(CREDENTIALS_DIRECTORY);
+  }
+
   public Path getAdminTokenFile() {
     return directory.resolve("admin.token");
   }
@@ -189,10 +194,48 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Adds a node to the settings without starting it. */
   public synchronized LocalNode addNode(NodeRole role) throws IOException {
-    ClusterLayout extended = layout.addNode(role);
-    extended.write(directory.resolve(LAYOUT_FILE));
-    layout = extended;
-    return extended.nodes().getLast();
+    saveLayout(layout.addNode(role));
+    return layout.nodes().getLast();
+  }
+
+  /** Changes the port of a worker that is not running. */
+  public synchronized void setWorkerPort(String name, int port) throws IOException {
+    LocalNode moved = new LocalNode(name, NodeRole.WORKER, port, port);
+    saveLayout(
+        layout.withNodes(
+            getNodes().stream().map(node -> node.name().equals(name) ? moved : node).toList()));
+  }
+
+  /**
+   * Makes workers that start afterwards serve the world's {@code public} directory, if it has one.
+   */
+  public synchronized void serveGameOf(Path worldDirectory) throws IOException {
+    Path gameDirectory = worldDirectory.resolve("public");
+    saveLayout(
+        layout.withGameDirectory(
+            Files.isDirectory(gameDirectory) ? gameDirectory.toRealPath().toString() : null));
+  }
+
+  /** Returns the lines that tell a user where to connect. */
+  public String describeEndpoints() {
+    URI url = getWorkerUrls().getFirst();
+    return (hasGame() ? "Game:        " + url + "/\n" : "")
+        + String.join(
+            "\n",
+            "API:         " + url,
+            "Console:     " + url + "/console",
+            "Admin token: " + getAdminTokenFile(),
+            "Commands:    leasehold COMMAND --data-dir " + directory);
+  }
+
+  private boolean hasGame() {
+    String gameDirectory = layout.gameDirectory();
+    return gameDirectory != null && Files.isDirectory(Path.of(gameDirectory));
+  }
+
+  private void saveLayout(ClusterLayout changed) throws IOException {
+    changed.write(directory.resolve(LAYOUT_FILE));
+    layout = changed;
   }
 
   /** Starts every node that has no process, and returns those nodes without waiting for them. */
@@ -230,8 +273,8 @@ public final class LocalCluster implements AutoCloseable {
     arguments.add(node.role().getLabel());
     arguments.add("--name=" + node.name());
     arguments.add("--port=" + node.port());
-    arguments.add("--cluster-id=" + getClusterId());
-    arguments.add("--secret-file=" + directory.resolve(SECRET_FILE));
+
+    arguments.add("--credentials-dir=" + getCredentialsDirectory());
     arguments.add("--stores=" + formatStoreAddresses());
     for (LocalNode store : getStores()) {
       String address =
@@ -240,10 +283,15 @@ public final class LocalCluster implements AutoCloseable {
         arguments.add("--connect-via=" + store.formatAddress() + "=" + address);
       }
     }
-    arguments.add("--shards=" + getShardCount());
+
     if (node.role() == NodeRole.WORKER) {
       arguments.add("--admin-token-file=" + getAdminTokenFile());
+      if (hasGame()) {
+        arguments.add("--game-dir=" + layout.gameDirectory());
+      }
     } else {
+      arguments.add("--cluster-id=" + getClusterId());
+      arguments.add("--shards=" + getShardCount());
       arguments.add("--data-dir=" + getDataDirectory(node.name()));
       arguments.add("--http-port=" + node.httpPort());
       if (Files.exists(directory.resolve(BOOTSTRAP_FILE))) {

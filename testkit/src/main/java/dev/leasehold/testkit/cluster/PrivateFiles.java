@@ -6,8 +6,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.SecureRandom;
-import java.util.HexFormat;
 
 /** Reads and writes one-line or small text files that only their owner can read. */
 public final class PrivateFiles {
@@ -27,13 +25,6 @@ public final class PrivateFiles {
     } finally {
       Files.deleteIfExists(temporary);
     }
-  }
-
-  /** Writes 256 random bits, in hexadecimal, to {@code file}. */
-  public static void writeRandomSecret(Path file) throws IOException {
-    byte[] secret = new byte[32];
-    new SecureRandom().nextBytes(secret);
-    write(file, HexFormat.of().formatHex(secret));
   }
 
   /** Creates {@code directory} and any missing ancestor with mode 0700. */

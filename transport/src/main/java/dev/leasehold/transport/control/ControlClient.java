@@ -45,6 +45,7 @@ public final class ControlClient implements AutoCloseable {
   private final List<Consumer<ClusterConfiguration>> listeners = new ArrayList<>();
   private final Map<Integer, CompletableFuture<Release>> releases = new ConcurrentHashMap<>();
   private volatile ClusterConfiguration configuration = ClusterConfiguration.INITIAL;
+  private volatile int shardCount;
   private volatile boolean isClosed;
   private @Nullable NodeAgent agent;
 
@@ -63,6 +64,11 @@ public final class ControlClient implements AutoCloseable {
   /** Returns the router, for requests to shards. */
   public ClusterRouter getRouter() {
     return router;
+  }
+
+  /** Returns the number of shards. It is known once a configuration has arrived. */
+  public int getShardCount() {
+    return shardCount;
   }
 
   /** Returns the latest configuration received, or {@link ClusterConfiguration#INITIAL}. */
@@ -210,6 +216,7 @@ public final class ControlClient implements AutoCloseable {
   private final class LeaderListener implements Link.Listener {
     @Override
     public void onLinkOpened(int groupId, Link link) {
+      shardCount = requireNonNull(router.getCluster()).shardCount();
       sendHeartbeat();
     }
 

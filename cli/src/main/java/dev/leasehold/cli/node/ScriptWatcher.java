@@ -1,0 +1,89 @@
+package dev.leasehold.cli.node;
+
+import dev.leasehold.gateway.ApiException;
+import dev.leasehold.gateway.admin.Deployer;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.testkit.cluster.WorldFiles;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.SortedMap;
+
+/**
+ * Deploys a world whenever its scripts change. It compares contents ten times a second, which works
+ * with every editor and file system, including those that report no changes.
+ */
+final class ScriptWatcher {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  private final Path worldDirectory;
+  private final Deployer deployer;
+  private final PrintWriter output;
+  private Map<String, String> activeSources;
+  private Map<String, String> attemptedSources;
+  private String readError = "";
+
+  ScriptWatcher(Path worldDirectory, Deployer deployer, PrintWriter output) {
+    this.worldDirectory = worldDirectory;
+    this.deployer = deployer;
+    this.output = output;
+    activeSources = deployer.fetchActiveSources();
+    attemptedSources = activeSources;
+  }
+
+  /** Returns only by interruption. */
+  void watchScripts() throws InterruptedException {
+    Map<String, String> previousSources = attemptedSources;
+    while (true) {
+      Thread.sleep(POLL_INTERVAL);
+      try {
+        SortedMap<String, String> sources = WorldFiles.readScripts(worldDirectory);
+        // Two equal readings mean that the editor has finished writing.
+        if (sources.equals(previousSources)) {
+          deployIfChanged(sources);
+        }
+        previousSources = sources;
+        readError = "";
+      } catch (IOException | UncheckedIOException e) {
+        if (!e.toString().equals(readError)) {
+          output.println("Cannot read the scripts: " + e.getMessage());
+        }
+        readError = e.toString();
+      }
+    }
+  }
+
+  void deployIfChanged(SortedMap<String, String> sources) {
+    if (sources.equals(attemptedSources)) {
+      return;
+    }
+    attemptedSources = sources;
+    if (sources.equals(activeSources)) {
+      output.println("The scripts match the running release again.");
+      return;
+    }
+    long startNanos = System.nanoTime();
+    try {
+      Deployer.Deployment deployment =
+          deployer.deploySources(sources, "dev", /* isDryRun= */ false);
+      activeSources = sources;
+      output.println(
+          "Release %d is active (%d ms)."
+              .formatted(deployment.release(), (System.nanoTime() - startNanos) / 1_000_000));
+    } catch (ApiException e) {
+      output.println(e.getMessage());
+      if (e.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+        activeSources = Map.of();
+        attemptedSources = Map.of();
+      } else {
+        output.println(
+            activeSources.isEmpty()
+                ? "Nothing is deployed yet. Correct the script and save it."
+                : "The previous release keeps running.");
+      }
+    }
+  }
+}
