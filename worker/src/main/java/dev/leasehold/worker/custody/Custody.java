@@ -86,8 +86,8 @@ public final class Custody implements CustodyView {
   }
 
   /** Sets the holder of an object that is being created or imported. */
-  public void setInitialHolder(String initialHolder) {
-    recordChange(new SetHolder(initialHolder, 0), new SetHolder(holder, moveCount));
+  public void setInitialHolder(String initialHolder, long initialMoveCount) {
+    recordChange(new SetHolder(initialHolder, initialMoveCount), new SetHolder(holder, moveCount));
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.leasehold.worker.exchange;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.worker.custody.Custody;
@@ -7,6 +9,7 @@ import dev.leasehold.worker.exchange.ExchangeChange.AddHook;
 import dev.leasehold.worker.exchange.ExchangeChange.AddWaiter;
 import dev.leasehold.worker.exchange.ExchangeChange.RemoveFirstHook;
 import dev.leasehold.worker.exchange.ExchangeChange.RemoveFirstReadyWaiter;
+import dev.leasehold.worker.exchange.ExchangeChange.SetImportPending;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,8 +71,7 @@ public final class ExchangeAgent {
   }
 
   /**
-   * Aborts the undecided exchanges of a handler that can no longer run. Their promises are not
-   * settled.
+   * Aborts the undecided exchanges of a failed or cancelled handler, and rejects their promises.
    */
   public void abortExchanges(ExchangeHost host, long handlerId) {
     if (state != null) {
@@ -87,6 +89,11 @@ public final class ExchangeAgent {
       case Step.Release release -> createParticipant(host).endReservations(release.id());
       case Step.Settle settlement -> createParticipant(host).handleSettle(settlement);
       case Step.Create request -> createParticipant(host).handleCreate(request);
+      case Step.AddImportedItem(long moveCount) -> {
+        if (host.objectExists() && !custody.holdsItem(sender)) {
+          custody.addItem(sender, moveCount);
+        }
+      }
       case Step.Vote vote -> createInitiator(host).handleVote(sender, vote);
       case Step.Settled acknowledgement -> createInitiator(host).handleSettled(acknowledgement);
       case Step.CreateResult result -> createInitiator(host).handleCreateResult(result);
@@ -99,7 +106,9 @@ public final class ExchangeAgent {
    */
   public boolean hasPendingTurn(ExchangeHost host) {
     return state != null
-        && (state.peekReadyWaiter() != null || (state.peekHook() != null && host.canRunScript()));
+        && (state.isImportPending()
+            || state.peekReadyWaiter() != null
+            || (state.peekHook() != null && host.canRunScript()));
   }
 
   /**
@@ -108,6 +117,13 @@ public final class ExchangeAgent {
    */
   public void runPendingTurn(ExchangeHost host) {
     ExchangeState current = getOrCreateState();
+    if (current.isImportPending()) {
+      current.recordChange(new SetImportPending(false));
+      host.sendStep(
+          requireNonNull(custody.getHolder()),
+          Step.CODEC.encode(new Step.AddImportedItem(custody.getMoveCount())));
+      return;
+    }
     AddHook hook = current.peekHook();
     if (hook != null && host.canRunScript()) {
       current.recordChange(new RemoveFirstHook());
@@ -181,6 +197,18 @@ public final class ExchangeAgent {
    */
   public boolean continueSnapshot(int maxBytes) {
     return custody.continueSnapshot(maxBytes);
+  }
+
+  /**
+   * Makes an item that is being imported add itself to its holder's inventory when it is activated.
+   * An object is imported only once, so this happens only once, however often the import runs.
+   */
+  public void scheduleHolderNotification() {
+    getOrCreateState().recordChange(new SetImportPending(true));
+  }
+
+  @Nullable ExchangeState getState() {
+    return state;
   }
 
   private void discardIdleState() {

@@ -41,8 +41,8 @@ sealed interface ExchangeChange {
   record AddReservation(Step.Reserve request) implements ExchangeChange {}
 
   /**
-   * Removes the exchange's reservations and queued requests, and makes the waiters that it blocked
-   * ready.
+   * Removes the exchange's reservations, queued requests and deferred settlement, and makes the
+   * waiters that it blocked ready.
    */
   @Tag(8)
   record EndReservations(ExchangeId id) implements ExchangeChange {}
@@ -67,4 +67,12 @@ sealed interface ExchangeChange {
 
   @Tag(12)
   record RemoveFirstHook() implements ExchangeChange {}
+
+  /** Whether {@link Step.AddImportedItem} must still be sent. */
+  @Tag(13)
+  record SetImportPending(boolean isPending) implements ExchangeChange {}
+
+  /** See {@link Participant#handleSettle}. */
+  @Tag(14)
+  record DeferSettlement(Step.Settle settlement) implements ExchangeChange {}
 }

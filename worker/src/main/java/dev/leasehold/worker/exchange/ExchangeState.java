@@ -12,12 +12,14 @@ import dev.leasehold.worker.exchange.ExchangeChange.AddReservation;
 import dev.leasehold.worker.exchange.ExchangeChange.AddVote;
 import dev.leasehold.worker.exchange.ExchangeChange.AddWaiter;
 import dev.leasehold.worker.exchange.ExchangeChange.BeginAttempt;
+import dev.leasehold.worker.exchange.ExchangeChange.DeferSettlement;
 import dev.leasehold.worker.exchange.ExchangeChange.EndExchange;
 import dev.leasehold.worker.exchange.ExchangeChange.EndReservations;
 import dev.leasehold.worker.exchange.ExchangeChange.RemoveFirstHook;
 import dev.leasehold.worker.exchange.ExchangeChange.RemoveFirstReadyWaiter;
 import dev.leasehold.worker.exchange.ExchangeChange.Reset;
 import dev.leasehold.worker.exchange.ExchangeChange.SetDecidedMoves;
+import dev.leasehold.worker.exchange.ExchangeChange.SetImportPending;
 import dev.leasehold.worker.exchange.ExchangeChange.SetPhase;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -48,9 +50,11 @@ final class ExchangeState {
   /** Oldest exchange first. */
   private final List<AddWaiter> readyWaiters = new ArrayList<>();
 
+  private final Map<ExchangeId, DeferSettlement> deferredSettlements = new LinkedHashMap<>(2);
   private final Deque<AddHook> pendingHooks = new ArrayDeque<>(0);
   private final List<ExchangeChange> unwrittenChanges = new ArrayList<>();
   private long lastSequence;
+  private boolean isImportPending;
 
   ExchangeState(String objectId, Custody custody, long lastSequence) {
     this.objectId = objectId;
@@ -114,6 +118,10 @@ final class ExchangeState {
     return readyWaiters.isEmpty() ? null : readyWaiters.getFirst();
   }
 
+  Collection<DeferSettlement> getDeferredSettlements() {
+    return deferredSettlements.values();
+  }
+
   @Nullable AddHook peekHook() {
     return pendingHooks.peekFirst();
   }
@@ -122,8 +130,15 @@ final class ExchangeState {
     return !reservations.isEmpty() || !blockedWaiters.isEmpty() || !readyWaiters.isEmpty();
   }
 
+  boolean isImportPending() {
+    return isImportPending;
+  }
+
   boolean hasOpenWork() {
-    return !exchanges.isEmpty() || hasReservationsOrWaiters() || !pendingHooks.isEmpty();
+    return isImportPending
+        || !exchanges.isEmpty()
+        || hasReservationsOrWaiters()
+        || !pendingHooks.isEmpty();
   }
 
   /** Applies {@code change} and adds it to the current turn record. */
@@ -168,7 +183,11 @@ final class ExchangeState {
         .forEach(requests -> requests.forEach(request -> changes.add(new AddReservation(request))));
     changes.addAll(blockedWaiters);
     changes.addAll(readyWaiters);
+    changes.addAll(deferredSettlements.values());
     changes.addAll(pendingHooks);
+    if (isImportPending) {
+      changes.add(new SetImportPending(true));
+    }
   }
 
   void applyChange(ExchangeChange change) {
@@ -209,12 +228,16 @@ final class ExchangeState {
       case AddWaiter waiter ->
           (waiter.blocker() == null ? readyWaiters : blockedWaiters).add(waiter);
       case RemoveFirstReadyWaiter _ -> readyWaiters.removeFirst();
+      case SetImportPending(boolean isPending) -> isImportPending = isPending;
+      case DeferSettlement deferred ->
+          deferredSettlements.put(deferred.settlement().id(), deferred);
       case AddHook hook -> pendingHooks.addLast(hook);
       case RemoveFirstHook _ -> pendingHooks.removeFirst();
     }
   }
 
   private void endReservations(ExchangeId id) {
+    deferredSettlements.remove(id);
     List<Step.Reserve> requests = reservations.remove(id);
     if (requests != null) {
       for (Step.Reserve request : requests) {

@@ -81,7 +81,13 @@ final class Initiator {
   void abortExchanges(long handlerId) {
     for (Exchange exchange : List.copyOf(state.getExchanges())) {
       if (exchange.request.operation().handlerId() == handlerId && !exchange.isDecided()) {
-        abortExchange(exchange);
+        rejectExchange(
+            exchange,
+            new Failure(
+                ErrorCode.SCRIPT_ERROR,
+                null,
+                "The exchange was aborted because its handler failed or was cancelled",
+                null));
       }
     }
   }
@@ -358,7 +364,7 @@ final class Initiator {
     Step.Settle ownSettlement = settlements.remove(objectId);
     int savepoint = custody.getSavepoint();
     if (ownSettlement != null) {
-      participant.applyLegs(ownSettlement);
+      Participant.applyLegs(objectId, custody, ownSettlement);
     }
     if (exchange.request.kind() == Kind.PLAN && !host.runCommit(exchange.request.operation())) {
       custody.rollBack(savepoint);

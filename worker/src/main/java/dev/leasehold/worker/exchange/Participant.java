@@ -10,6 +10,7 @@ import dev.leasehold.worker.custody.Custody;
 import dev.leasehold.worker.exchange.ExchangeChange.AddHook;
 import dev.leasehold.worker.exchange.ExchangeChange.AddReservation;
 import dev.leasehold.worker.exchange.ExchangeChange.AddWaiter;
+import dev.leasehold.worker.exchange.ExchangeChange.DeferSettlement;
 import dev.leasehold.worker.exchange.ExchangeChange.EndReservations;
 import dev.leasehold.worker.exchange.ReservationChecker.Available;
 import dev.leasehold.worker.exchange.ReservationChecker.Blocked;
@@ -60,12 +61,51 @@ final class Participant {
     sendReply(request.id(), new Step.Retry(request.id().sequence(), request.attempt()));
   }
 
+  /**
+   * Applies {@code settlement}, or defers it while it returns an item whose departure is still
+   * unsettled here:
+   *
+   * <ol>
+   *   <li>Initiator I decides to move the item from this object to B. B settles, and the Settle to
+   *       this object is delayed.
+   *   <li>Initiator J decides to move the item from B back to this object, and its Settle arrives
+   *       first.
+   * </ol>
+   */
   void handleSettle(Step.Settle settlement) {
+    if (returnsReservedItem(settlement)) {
+      state.recordChange(new DeferSettlement(settlement));
+      return;
+    }
+    for (Step.Settle next = settlement; next != null; next = findReadySettlement()) {
+      applySettlement(next);
+    }
+  }
+
+  private boolean returnsReservedItem(Step.Settle settlement) {
+    for (DecidedMove decided : settlement.moves()) {
+      if (objectId.equals(decided.move().to()) && custody.isReserved(decided.move().item())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Step.@Nullable Settle findReadySettlement() {
+    for (DeferSettlement deferred : state.getDeferredSettlements()) {
+      if (!returnsReservedItem(deferred.settlement())) {
+        return deferred.settlement();
+      }
+    }
+    return null;
+  }
+
+  private void applySettlement(Step.Settle settlement) {
     endReservations(settlement.id());
     // Only an item can have been destroyed: its new holder may learn of a move before the item
     // does.
     if (host.objectExists()) {
-      applyLegs(settlement);
+      applyLegs(objectId, custody, settlement);
       recordSettlement(settlement);
     }
     sendReply(settlement.id(), new Step.Settled(settlement.id().sequence()));
@@ -123,11 +163,15 @@ final class Participant {
    * Changes the inventory and balances. {@link Custody#rollBack} can undo this part of a
    * settlement.
    */
-  void applyLegs(Step.Settle settlement) {
+  static void applyLegs(String objectId, Custody custody, Step.Settle settlement) {
     for (DecidedMove decided : settlement.moves()) {
       Move move = decided.move();
       if (objectId.equals(move.from())) {
-        custody.removeItem(move.item());
+        // CutSettlement applies exchanges in any order, so the item may have returned by a later
+        // move.
+        if (custody.getItemMoveCount(move.item()) < decided.moveCount()) {
+          custody.removeItem(move.item());
+        }
       } else if (objectId.equals(move.to())) {
         custody.addItem(move.item(), decided.moveCount());
       }
@@ -179,7 +223,7 @@ final class Participant {
     int savepoint = custody.getSavepoint();
     String holder = request.holder();
     if (holder != null) {
-      custody.setInitialHolder(holder);
+      custody.setInitialHolder(holder, 0);
     }
     Failure failure = host.initObject(request.id().initiator(), request.initRequest());
     if (failure != null) {

@@ -65,6 +65,10 @@ final class ReservationChecker {
     int itemCount = custody.getItemCount();
     for (Move move : legs.moves()) {
       if (objectId.equals(move.to())) {
+        if (custody.isReserved(move.item())) {
+          // The item is returning, and its departure must settle first.
+          noteBlockers(other -> Plans.movesItem(other.legs(), move.item()));
+        }
         if (++itemCount > Custody.MAX_ITEM_COUNT) {
           return new Impossible(Refusals.inventoryFull(objectId));
         }

@@ -84,4 +84,11 @@ sealed interface Step {
 
   @Tag(9)
   record CreateResult(long sequence, @Nullable Failure failure) implements Step {}
+
+  /**
+   * From an imported item to its holder, which existed before the import. It has no answer and runs
+   * no hook.
+   */
+  @Tag(10)
+  record AddImportedItem(long moveCount) implements Step {}
 }

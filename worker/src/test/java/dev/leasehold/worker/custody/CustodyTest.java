@@ -1,0 +1,66 @@
+package dev.leasehold.worker.custody;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.protocol.codec.ByteReader;
+import dev.leasehold.protocol.codec.ByteWriter;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class CustodyTest {
+  private final Custody custody = new Custody();
+
+  @Test
+  void listsOldestFirstByTypeAndCursorWithoutReservedItems() {
+    List.of("sword/9", "potion/5", "sword/1", "sword/4").forEach(item -> custody.addItem(item, 0));
+    custody.setReserved("sword/1", true);
+
+    assertThat(custody.getItemCount()).isEqualTo(3);
+    assertThat(custody.listItems(null, null, 2)).containsExactly("sword/9", "potion/5");
+    assertThat(custody.listItems("sword", "potion/5", 9)).containsExactly("sword/4");
+    assertThat(custody.listItems("ring", null, 9)).isEmpty();
+
+    custody.setReserved("sword/1", false);
+    custody.removeItem("sword/9");
+    assertThat(custody.listItems("sword", "sword/9", 9)).containsExactly("sword/1", "sword/4");
+  }
+
+  @Test
+  void largeInventoryHasSmallDeltasAndSnapshotChunks() {
+    for (int index = 0; index < 200_000; index++) {
+      custody.addItem("sword/" + index, 0);
+    }
+    writeChanges();
+    custody.removeItem("sword/0");
+    assertThat(writeChanges()).hasSizeLessThan(16);
+
+    Custody loaded = new Custody();
+    custody.beginSnapshot();
+    boolean isComplete = false;
+    for (int turn = 1; !isComplete; turn++) {
+      custody.removeItem("sword/" + turn);
+      custody.removeItem("sword/" + (200_000 - turn));
+      custody.addItem("ring/" + turn, 0);
+      isComplete = custody.continueSnapshot(65_536);
+      byte[] section = writeChanges();
+      assertThat(section).hasSizeLessThan(65_536);
+      loaded.loadChanges(new ByteReader(section));
+    }
+    assertThat(loaded.listItems(null, null, Integer.MAX_VALUE))
+        .isEqualTo(custody.listItems(null, null, Integer.MAX_VALUE));
+  }
+
+  @Test
+  void mintLeavesRoomForAgreedTransfers() {
+    custody.adjustReservedBalance("gold", 0, 5);
+
+    assertThat(custody.mint("gold", Custody.MAX_BALANCE - 4)).isFalse();
+    assertThat(custody.mint("gold", Custody.MAX_BALANCE - 5)).isTrue();
+  }
+
+  private byte[] writeChanges() {
+    ByteWriter output = new ByteWriter();
+    custody.writeChanges(output);
+    return output.toByteArray();
+  }
+}
