@@ -17,6 +17,10 @@ import dev.leasehold.cli.admin.TicksCommand;
 import dev.leasehold.cli.admin.TopCommand;
 import dev.leasehold.cli.admin.WaitIdleCommand;
 import dev.leasehold.cli.cluster.ClusterCommand;
+import dev.leasehold.cli.data.AuditCommand;
+import dev.leasehold.cli.data.ExportCommand;
+import dev.leasehold.cli.data.HistoryCommand;
+import dev.leasehold.cli.data.ImportCommand;
 import dev.leasehold.cli.node.WorkerCommand;
 import picocli.AutoComplete;
 import picocli.CommandLine;
@@ -52,6 +56,10 @@ import picocli.CommandLine.ScopeType;
       DeadLettersCommand.class,
       HandlersCommand.class,
       NodeCommands.class,
+      ImportCommand.class,
+      ExportCommand.class,
+      AuditCommand.class,
+      HistoryCommand.class,
       ChaosCommand.class,
       SimulateCommand.class,
       CheckCommand.class,

@@ -3,6 +3,7 @@ package dev.leasehold.cli.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.leasehold.cli.data.DataRoutes;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.GatewayConfig;
 import dev.leasehold.gateway.GatewayServer;
@@ -121,6 +122,7 @@ final class WorkerProcess implements NodeAgent, AutoCloseable {
     deployer = new Deployer(cluster, WorkerProcess::compileRelease);
     ProbeRoutes.register(routes, this::isReady, metrics.getRegistry());
     AdminRoutes.register(routes, cluster, deployer, gateway::callObject);
+    DataRoutes.register(routes, cluster, gateway::callObject);
     if (options.gameDirectory != null) {
       GameRoutes.register(
           routes,

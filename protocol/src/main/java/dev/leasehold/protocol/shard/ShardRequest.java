@@ -95,4 +95,8 @@ public sealed interface ShardRequest {
   /** Frees the cut, as 5 minutes without a read also do. */
   @Tag(13)
   record ReleaseCut(long cutId) implements ShardRequest {}
+
+  /** Answered with a {@link ShardResponse.ObjectPage} of those that exist or were destroyed. */
+  @Tag(14)
+  record FindObjects(List<String> objectIds) implements ShardRequest {}
 }

@@ -3,7 +3,9 @@ package dev.leasehold.store.shard;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -50,12 +52,24 @@ final class ObjectLister {
       }
     }
     return new ShardResponse.ObjectPage(
-        page.values().stream()
-            .map(
-                object ->
-                    new ShardResponse.ObjectSummary(
-                        object.toHeader(), object.owner == null ? null : object.owner.workerName))
-            .toList());
+        page.values().stream().map(ObjectLister::createSummary).toList());
+  }
+
+  static ShardResponse findObjects(ObjectTable objects, List<String> objectIds) {
+    List<ShardResponse.ObjectSummary> found = new ArrayList<>();
+    for (String objectId : objectIds) {
+      StoredObject object = objects.load(objectId);
+      if (object.hasAnyFlag(ObjectFlags.EXISTS | ObjectFlags.DESTROYED)) {
+        found.add(createSummary(object));
+      }
+      objects.evictIfUnused(object);
+    }
+    return new ShardResponse.ObjectPage(found);
+  }
+
+  private static ShardResponse.ObjectSummary createSummary(StoredObject object) {
+    return new ShardResponse.ObjectSummary(
+        object.toHeader(), object.owner == null ? null : object.owner.workerName);
   }
 
   private static boolean isSelected(StoredObject object, ShardRequest.ListObjects request) {

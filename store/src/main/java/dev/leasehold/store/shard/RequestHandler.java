@@ -35,6 +35,8 @@ final class RequestHandler {
       case ShardRequest.GetStatus _ -> readState(this::getStatus, callback);
       case ShardRequest.ListObjects list ->
           readState(() -> ObjectLister.listObjects(state.objects, list), callback);
+      case ShardRequest.FindObjects find ->
+          readState(() -> ObjectLister.findObjects(state.objects, find.objectIds()), callback);
       case ShardRequest.ListDeadLetters list ->
           readState(
               () -> new ShardResponse.DeadLetterPage(state.deadLetters.listPage(list)), callback);

@@ -83,6 +83,16 @@ public final class AdminClient {
         .formatted(encode(objectId.substring(0, slash)), encode(objectId.substring(slash + 1)));
   }
 
+  /**
+   * Returns a client that shares this one's connections and tries the worker at {@code index}
+   * first.
+   */
+  public AdminClient withPreferredWorker(int index) {
+    AdminClient copy = new AdminClient(http, urls, token);
+    copy.preferredIndex = index;
+    return copy;
+  }
+
   public List<URI> getUrls() {
     return urls;
   }

@@ -179,7 +179,9 @@ public final class CustodyAudit {
     Map<String, String> firstVisitors = new HashMap<>();
     for (String start : itemPositions.keySet()) {
       String node = start;
-      while (itemPositions.get(node) instanceof Position position) {
+      for (Position position = itemPositions.get(node);
+          position != null;
+          position = itemPositions.get(node)) {
         String firstVisitor = firstVisitors.putIfAbsent(node, start);
         if (firstVisitor != null) {
           if (firstVisitor.equals(start)) {

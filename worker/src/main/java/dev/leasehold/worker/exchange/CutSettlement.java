@@ -68,10 +68,9 @@ public final class CutSettlement {
         .forEach(
             (target, settlement) -> {
               ExchangeAgent agent = agents.get(target);
+              ExchangeState state = agent == null ? null : agent.getState();
               // A giver or receiver has its reservation exactly until it applies the settlement.
-              if (agent != null
-                  && agent.getState() instanceof ExchangeState state
-                  && state.getReservingExchanges().contains(id)) {
+              if (agent != null && state != null && state.getReservingExchanges().contains(id)) {
                 state.applyChange(new EndReservations(id));
                 Participant.applyLegs(target, agent.getCustody(), settlement);
               }

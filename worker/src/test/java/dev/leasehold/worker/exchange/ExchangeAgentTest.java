@@ -123,6 +123,7 @@ final class ExchangeAgentTest {
     world.deliverStep(seller, buyer.id);
     world.deliverStep(returner, buyer.id);
     world.deliverStep(buyer.id, returner);
+    world.deliverStep(shop.id, returner);
     world.deliverStep(returner, shop.id);
     world.runUntilIdle();
 

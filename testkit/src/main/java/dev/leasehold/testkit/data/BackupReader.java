@@ -1,0 +1,72 @@
+package dev.leasehold.testkit.data;
+
+import dev.leasehold.protocol.shard.ShardResponse;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** A backup whose files have all been verified against its manifest. */
+public final class BackupReader {
+
+  private final Path directory;
+  private final BackupManifest manifest;
+
+  /** Reads the whole backup once, and throws if any part is missing or damaged. */
+  public BackupReader(Path directory) throws IOException {
+    this.directory = directory;
+    this.manifest = BackupManifest.readFrom(directory);
+    for (int groupId : manifest.listGroupIds()) {
+      verifyFile(BackupManifest.getFileName(groupId));
+    }
+  }
+
+  public BackupManifest getManifest() {
+    return manifest;
+  }
+
+  /** Passes the keys and values of one group to {@code consumer}, in key order. */
+  public void readEntries(int groupId, BiConsumer<byte[], byte[]> consumer) throws IOException {
+    try (DataInputStream input =
+        new DataInputStream(
+            Files.newInputStream(directory.resolve(BackupManifest.getFileName(groupId))))) {
+      List<ShardResponse.StorageEntry> entries;
+      do {
+        entries =
+            DataRoute.READ_ENTRIES
+                .responseCodec()
+                .decode(input.readNBytes(input.readInt()))
+                .entries();
+        entries.forEach(entry -> consumer.accept(entry.key(), entry.value()));
+      } while (!entries.isEmpty());
+    }
+  }
+
+  private void verifyFile(String name) throws IOException {
+    Path file = directory.resolve(name);
+    BackupManifest.FileSummary expected = manifest.files().get(name);
+    if (expected == null || !Files.exists(file)) {
+      throw new IOException(directory + " is not a complete backup: " + name + " is missing");
+    }
+    if (Files.size(file) != expected.byteCount()) {
+      throw new IOException(
+          "%s is damaged: it has %d bytes; expected %d"
+              .formatted(file, Files.size(file), expected.byteCount()));
+    }
+    MessageDigest digest = BackupManifest.createDigest();
+    try (InputStream input = new DigestInputStream(Files.newInputStream(file), digest)) {
+      input.transferTo(OutputStream.nullOutputStream());
+    }
+    if (!HexFormat.of().formatHex(digest.digest()).equals(expected.sha256())) {
+      throw new IOException(
+          file + " is damaged: its SHA-256 differs from the one in " + BackupManifest.FILE_NAME);
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package dev.leasehold.testkit.data;
+
+import dev.leasehold.protocol.shard.Frame;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.testkit.cluster.AdminClient;
+import dev.leasehold.testkit.cluster.PrivateFiles;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Copies a consistent cut of a live cluster to a directory. The files are private, because they
+ * hold the token keys.
+ */
+public final class BackupWriter {
+  /** Messages between objects were held for at most {@code holdMillis}. */
+  public record Result(String time, int shardCount, long byteCount, long holdMillis) {}
+
+  private BackupWriter() {}
+
+  /** Returns when the backup is on disk. {@code directory} must be absent or empty. */
+  public static Result writeBackup(
+      AdminClient client, Path directory, Consumer<String> progressListener)
+      throws IOException, InterruptedException {
+    requireEmptyDirectory(directory);
+    Progress progress = new Progress(progressListener, "Wrote", "bytes");
+    Map<String, BackupManifest.FileSummary> files = new ConcurrentSkipListMap<>();
+    try (WorldCut cut = new WorldCut(client)) {
+      String time = Instant.now().toString();
+      PrivateFiles.createDirectories(directory);
+      WorldCut.ShardTask copyGroup =
+          groupId ->
+              files.put(
+                  BackupManifest.getFileName(groupId),
+                  writeGroup(cut, groupId, directory, progress));
+      cut.runOnAllShards(copyGroup);
+      // The control group is read after the cut, so it has every release that an object names.
+      copyGroup.runOnShard(Frame.CONTROL_GROUP_ID);
+      new BackupManifest(BackupManifest.FORMAT_VERSION, time, cut.getShardCount(), files)
+          .writeTo(directory);
+      syncDirectory(directory);
+      syncDirectory(directory.resolve(".."));
+      return new Result(
+          time,
+          cut.getShardCount(),
+          files.values().stream().mapToLong(BackupManifest.FileSummary::byteCount).sum(),
+          cut.getHoldMillis());
+    }
+  }
+
+  /** Throws unless {@code directory} is absent or empty. */
+  public static void requireEmptyDirectory(Path directory) throws IOException {
+    if (!Files.exists(directory)) {
+      return;
+    }
+    if (!Files.isDirectory(directory)) {
+      throw new IOException(directory + " exists and is not a directory");
+    }
+    try (Stream<Path> children = Files.list(directory)) {
+      if (children.findAny().isPresent()) {
+        throw new IOException(directory + " is not empty; existing data is never overwritten");
+      }
+    }
+  }
+
+  private static BackupManifest.FileSummary writeGroup(
+      WorldCut cut, int groupId, Path directory, Progress progress)
+      throws IOException, InterruptedException {
+    MessageDigest digest = BackupManifest.createDigest();
+    try (FileChannel file =
+            FileChannel.open(
+                directory.resolve(BackupManifest.getFileName(groupId)),
+                Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
+                PosixFilePermissions.asFileAttribute(
+                    PosixFilePermissions.fromString("rw-------")));
+        DataOutputStream output =
+            new DataOutputStream(new DigestOutputStream(Channels.newOutputStream(file), digest))) {
+      byte[] afterKey = new byte[0];
+      while (true) {
+        ShardResponse.EntryPage page = cut.readEntries(groupId, afterKey);
+        byte[] encoded = DataRoute.READ_ENTRIES.responseCodec().encode(page);
+        output.writeInt(encoded.length);
+        output.write(encoded);
+        progress.addCount(encoded.length);
+        if (page.entries().isEmpty()) {
+          file.force(true);
+          return new BackupManifest.FileSummary(
+              file.size(), HexFormat.of().formatHex(digest.digest()));
+        }
+        afterKey = page.entries().getLast().key();
+      }
+    }
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+}
