@@ -36,4 +36,16 @@
       <artifactId>micrometer-registry-prometheus</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <!-- Served at /client/, for the console and for pages without a bundler. -->
+      <resource>
+        <directory>../clients/typescript/src</directory>
+        <targetPath>dev/leasehold/gateway/assets/client</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

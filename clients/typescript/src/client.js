@@ -30,6 +30,7 @@ export class LeaseholdClient {
   #isAuthenticated = false;
   #isClosed = false;
   #urlIndex = 0;
+  #tokenRefusalCount = 0;
   /** Connections abandoned since a worker last served a request; sets the reconnect backoff. */
   #failureCount = 0;
   #lastFailure = "no response";
@@ -157,10 +158,12 @@ export class LeaseholdClient {
   #handleAuthentication({ result, error }) {
     if (error) {
       this.#replaceConnection(error.detail);
-      if (!isRetryable(error)) this.#failEverything(error);
+      // One refusal is not final: that worker may not have received a new key yet.
+      if (!isRetryable(error) && ++this.#tokenRefusalCount > 1) this.#failEverything(error);
       return;
     }
     this.#isAuthenticated = true;
+    this.#tokenRefusalCount = 0;
     this.#serverClockOffsetMs = result.serverTime - performance.now();
     this.#subscriptions.forEach((subscription) => this.#sendSubscription(subscription));
     this.#calls.forEach((call) => this.#sendCall(call));

@@ -1,6 +1,16 @@
 export type ErrorCode =
-  | "refused" | "script_error" | "unavailable" | "overloaded" | "outcome_unknown" | "call_id_conflict"
-  | "call_id_expired" | "invalid_request" | "unauthenticated" | "forbidden" | "not_found" | "too_large";
+  | "refused"
+  | "script_error"
+  | "unavailable"
+  | "overloaded"
+  | "outcome_unknown"
+  | "call_id_conflict"
+  | "call_id_expired"
+  | "invalid_request"
+  | "unauthenticated"
+  | "forbidden"
+  | "not_found"
+  | "too_large";
 
 /** An RFC 9457 problem document. */
 export interface Problem {
@@ -79,7 +89,12 @@ export class LeaseholdClient {
   constructor(options: ClientOptions);
 
   /** Runs a method or query at most once. Rejects with a {@link LeaseholdError}. */
-  call<Result = unknown>(objectId: string, method: string, args?: unknown, options?: CallOptions): Promise<CallResult<Result>>;
+  call<Result = unknown>(
+    objectId: string,
+    method: string,
+    args?: unknown,
+    options?: CallOptions,
+  ): Promise<CallResult<Result>>;
 
   /**
    * Subscribes to an object's events; a client can have one subscription per object. Every event

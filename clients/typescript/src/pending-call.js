@@ -41,10 +41,16 @@ export class PendingCall {
       throw createError({ code: "too_large", detail: `args exceed ${MAX_ARGUMENT_LENGTH} bytes` });
     }
     if (isDeeperThan(this.#request.args, MAX_ARGUMENT_DEPTH)) {
-      throw createError({ code: "invalid_request", detail: `args are nested deeper than ${MAX_ARGUMENT_DEPTH} levels` });
+      throw createError({
+        code: "invalid_request",
+        detail: `args are nested deeper than ${MAX_ARGUMENT_DEPTH} levels`,
+      });
     }
     if ([object, method, callId, caller].some((name) => String(name).length > MAX_NAME_LENGTH)) {
-      throw createError({ code: "invalid_request", detail: `objectId, method, callId or caller exceeds ${MAX_NAME_LENGTH} characters` });
+      throw createError({
+        code: "invalid_request",
+        detail: `objectId, method, callId or caller exceeds ${MAX_NAME_LENGTH} characters`,
+      });
     }
   }
 

@@ -14,6 +14,7 @@ import dev.leasehold.cli.admin.QuarantineCommand;
 import dev.leasehold.cli.admin.ReleasesCommand;
 import dev.leasehold.cli.admin.RollbackCommand;
 import dev.leasehold.cli.admin.TicksCommand;
+import dev.leasehold.cli.admin.TokenCommand;
 import dev.leasehold.cli.admin.TopCommand;
 import dev.leasehold.cli.admin.WaitIdleCommand;
 import dev.leasehold.cli.cluster.ClusterCommand;
@@ -55,6 +56,7 @@ import picocli.CommandLine.ScopeType;
       QuarantineCommand.class,
       DeadLettersCommand.class,
       HandlersCommand.class,
+      TokenCommand.class,
       NodeCommands.class,
       ImportCommand.class,
       ExportCommand.class,

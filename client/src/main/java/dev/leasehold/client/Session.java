@@ -42,6 +42,7 @@ final class Session implements Connection.Listener {
   private boolean authenticated;
   private boolean closed;
   private int gatewayIndex;
+  private int tokenRefusalCount;
 
   /** Connections abandoned since a gateway last served a request; sets the reconnect backoff. */
   private int failureCount;
@@ -184,12 +185,14 @@ final class Session implements Connection.Listener {
       String message = LeaseholdException.describeProblem(response.path("error"));
       ErrorCode code = ErrorCode.parse(response.at("/error/code").asText());
       onFailure(message);
-      if (!code.isRetryable()) {
+      // One refusal is not final: that gateway may not have received a new key yet.
+      if (!code.isRetryable() && ++tokenRefusalCount > 1) {
         failEverything(code, message);
       }
       return;
     }
     authenticated = true;
+    tokenRefusalCount = 0;
     serverClockOffsetMillis = response.at("/result/serverTime").asLong() - getMonotonicMillis();
     subscriptions.values().forEach(this::sendSubscription);
     calls.forEach(call -> sendCall(call, 0));

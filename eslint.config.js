@@ -1,0 +1,28 @@
+import js from "@eslint/js";
+import globals from "globals";
+
+export default [
+  { ignores: ["**/target/", "**/dist/", "**/.leasehold/", "experiments/"] },
+  js.configs.recommended,
+  {
+    // The globals that object scripts have beyond the language's own.
+    languageOptions: { globals: { console: "readonly", structuredClone: "readonly" } },
+    rules: {
+      eqeqeq: ["error", "smart"],
+      "no-unused-vars": ["error", { argsIgnorePattern: "^_" }],
+      "prefer-const": "error",
+      "no-restricted-properties": [
+        "error",
+        ...["innerHTML", "outerHTML", "insertAdjacentHTML"].map((property) => ({
+          property,
+          message: "Use text nodes, so that markup in data stays text.",
+        })),
+      ],
+    },
+  },
+  { files: ["clients/**", "gateway/**", "examples/*/public/**"], languageOptions: { globals: globals.browser } },
+  {
+    files: ["clients/*/test/**", "cli/src/test/js/**"],
+    languageOptions: { globals: { ...globals.node, ...globals.browser } },
+  },
+];

@@ -1,0 +1,125 @@
+/** @import { Page } from "./page.js" */
+import { createElement, createPageLink, renderDescriptionList, renderTable, updateChildren } from "./dom.js";
+import { PLOT_WINDOW_MS, renderPlot } from "./plot.js";
+
+const MAX_LISTED_RELEASES = 10;
+
+/** @type {{ timeMillis: number }[]} Outside the page, so that the plots survive navigation. */
+let samples = [];
+
+/** @param {Page} page */
+export function showOverview(page) {
+  page.pollJson("/v1/admin/status", 2000, (status) => renderStatus(page, status));
+  page.pollJson("/v1/admin/statistics", 1000, (latest) => {
+    samples = [...samples.filter((sample) => sample.timeMillis > latest.timeMillis - PLOT_WINDOW_MS), latest];
+    renderPlot(page.findElement("#rate-plot"), samples, {
+      calls: (sample) => sample.ratesPerSecond.calls,
+      ticks: (sample) => sample.ratesPerSecond.ticks,
+      messages: (sample) => sample.ratesPerSecond.messages,
+      errors: (sample) => sample.ratesPerSecond.scriptErrors,
+    });
+    renderPlot(page.findElement("#latency-plot"), samples, createQuantileSeries("callLatency"));
+    renderPlot(page.findElement("#lateness-plot"), samples, createQuantileSeries("tickLateness"));
+  });
+  page.pollJson("/v1/admin/top", 3000, ({ objects, methods }) => {
+    /** @type {Record<string, (cost: any) => number>} */
+    const costColumns = { "Turns/s": (cost) => cost.turnsPerSecond, "CPU ms/s": (cost) => cost.cpuMillisPerSecond };
+    renderTable(page.findElement("#costly-objects"), objects, {
+      Object: (cost) => createPageLink("object", cost.id),
+      Worker: (cost) => cost.worker,
+      ...costColumns,
+    });
+    renderTable(page.findElement("#costly-methods"), methods, { Method: (cost) => cost.name, ...costColumns });
+  });
+}
+
+/** @param {Page} page */
+export function showScripts(page) {
+  page.pollJson("/v1/admin/releases", 2000, ({ releases }) => {
+    renderTable(page.findElement("#releases"), releases.slice(-MAX_LISTED_RELEASES).reverse(), {
+      Release: (release) => release.number,
+      Status: (release) => release.status,
+      Created: (release) => new Date(release.createdAt).toLocaleString(),
+      Description: (release) => release.description,
+    });
+  });
+  page.pollJson("/v1/admin/logs?errors=true", 2000, ({ entries }) => {
+    renderTable(page.findElement("#script-errors"), entries.reverse(), {
+      Time: (entry) => new Date(entry.timeMillis).toLocaleString(),
+      Object: (entry) => createPageLink("object", entry.object),
+      Method: (entry) => entry.method,
+      Release: (entry) => entry.release,
+      Error: (entry) => createElement("pre", [entry.message], "failure"),
+    });
+  });
+}
+
+/**
+ * @param {Page} page
+ * @param {string} cursor
+ */
+export function showObjects(page, cursor) {
+  page.pollJson(`/v1/admin/objects?limit=100&after=${encodeURIComponent(cursor)}`, 5000, ({ objects, next }) => {
+    renderTable(page.findElement("#object-list"), objects, {
+      Object: (object) => createPageLink("object", object.id),
+      Worker: (object) => object.worker,
+      Epoch: (object) => object.epoch,
+      Version: (object) => object.version,
+      Tick: (object) => object.tickNumber,
+    });
+    updateChildren(page.findElement("#next-page"), next ? [createPageLink("objects", next, "Next page")] : []);
+  });
+}
+
+/** @param {string} histogram */
+function createQuantileSeries(histogram) {
+  /** @type {(field: string) => (sample: any) => number | undefined} */
+  const createGetter = (field) => (sample) =>
+    sample[histogram]?.sampleCount > 0 ? sample[histogram][field] : undefined;
+  return { p50: createGetter("p50Millis"), p99: createGetter("p99Millis"), "p99.9": createGetter("p999Millis") };
+}
+
+/**
+ * @param {Page} page
+ * @param {{ nodes: any[], shards: any[], activeRelease: number, ticksPaused: boolean, disabledMethods: string[], error?: string }} status
+ */
+function renderStatus(page, { nodes, shards, activeRelease, ticksPaused, disabledMethods, error }) {
+  page.setError("control group", error);
+  renderDescriptionList(page.findElement("#summary"), {
+    "Nodes up": `${nodes.filter((node) => node.up).length} of ${nodes.length}`,
+    "Stored objects": shards.every((shard) => "objectCount" in shard)
+      ? shards.reduce((sum, shard) => sum + shard.objectCount, 0)
+      : undefined,
+    "Active objects": nodes.reduce((sum, node) => sum + node.activeObjectCount, 0),
+    Release: activeRelease,
+    Ticks: ticksPaused ? createWarning("paused") : "running",
+    "Disabled methods": disabledMethods.length > 0 ? createWarning(disabledMethods.join(", ")) : "none",
+  });
+  renderTable(page.findElement("#nodes"), nodes, {
+    Name: (node) => node.name,
+    Role: (node) => node.role,
+    Status: describeNodeStatus,
+    Objects: (node) => (node.role === "worker" ? node.activeObjectCount : undefined),
+    "CPU cores": (node) => node.cpuCores,
+    "Heap MiB": (node) => node.heapBytes && Math.round(node.heapBytes / 2 ** 20),
+  });
+  renderTable(page.findElement("#shards"), shards, {
+    Shard: (shard) => shard.id,
+    Leader: (shard) => shard.leader ?? createWarning("none"),
+    Replicas: (shard) => shard.replicas.join(", "),
+    Objects: (shard) => shard.objectCount,
+    Queued: (shard) => shard.queuedInputCount,
+  });
+}
+
+/** @param {{ up: boolean, ready?: boolean, draining?: boolean }} node */
+function describeNodeStatus(node) {
+  if (!node.up) return createWarning("down");
+  if (node.draining) return "draining";
+  return node.ready ? "up" : createWarning("not ready");
+}
+
+/** @param {string} text */
+function createWarning(text) {
+  return createElement("strong", [text], "failure");
+}

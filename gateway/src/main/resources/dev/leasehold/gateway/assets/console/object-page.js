@@ -1,0 +1,116 @@
+/** @import { Page } from "./page.js" */
+import { LeaseholdClient, RefusedError } from "/client/index.js";
+import {
+  addSubmitListener,
+  createElement,
+  createPageLink,
+  renderDescriptionList,
+  renderTable,
+  updateChildren,
+} from "./dom.js";
+
+const MAX_ROW_COUNT = 200;
+const MAX_TEXT_LENGTH = 200_000;
+const EVENT_RENDER_DELAY_MS = 200;
+
+/**
+ * @param {Page} page
+ * @param {string} objectId
+ */
+export function showObject(page, objectId) {
+  const client = new LeaseholdClient({ urls: [location.origin], token: page.token });
+  page.signal.addEventListener("abort", () => client.close());
+  page.findElement("#object-id").textContent = objectId;
+  page.pollJson(`/v1/objects/${objectId.split("/").map(encodeURIComponent).join("/")}`, 1000, (object) =>
+    renderObject(page, object),
+  );
+  showEvents(page, client, objectId);
+
+  addSubmitListener(page.findElement("#call"), async ({ method, args, caller }) => {
+    const output = page.findElement("#call-result");
+    const button = page.findElement("#call button");
+    button.toggleAttribute("disabled", true);
+    output.replaceChildren();
+    try {
+      output.append(
+        formatJson(await client.call(objectId, method, JSON.parse(args || "{}"), { caller: caller || undefined })),
+      );
+    } catch (error) {
+      const refusal =
+        error instanceof RefusedError ? `\n${formatJson({ reason: error.reason, details: error.details })}` : "";
+      output.append(createElement("span", [`${error}${refusal}`], "failure"));
+    }
+    button.toggleAttribute("disabled", false);
+  });
+}
+
+/**
+ * @param {Page} page
+ * @param {any} object
+ */
+function renderObject(page, object) {
+  const items = [...object.reserved, ...object.inventory];
+  renderDescriptionList(page.findElement("#lease"), {
+    Owner: object.worker,
+    Epoch: object.epoch,
+    Version: object.version,
+    Release: object.release,
+    Tick: object.tickNumber,
+    Holder: object.holder && createPageLink("object", object.holder),
+    Items: items.length > MAX_ROW_COUNT ? `${items.length} (${MAX_ROW_COUNT} listed)` : items.length,
+  });
+  updateChildren(page.findElement("#state"), [new Text(formatJson(object.state))]);
+  const reservedBalances = Object.entries(object.reservedBalances).map(([currency, amount]) => [
+    `${currency} (reserved)`,
+    amount,
+  ]);
+  renderDescriptionList(page.findElement("#balances"), { ...object.balances, ...Object.fromEntries(reservedBalances) });
+  renderTable(page.findElement("#inventory"), items.slice(0, MAX_ROW_COUNT), {
+    Item: (item) => createPageLink("object", item),
+    Status: (item) => (object.reserved.includes(item) ? "reserved" : "held"),
+  });
+}
+
+/**
+ * @param {Page} page
+ * @param {LeaseholdClient} client
+ * @param {string} objectId
+ */
+function showEvents(page, client, objectId) {
+  /** @type {object[]} Newest first. */
+  const rows = [];
+  let isRenderScheduled = false;
+  const renderRows = () => {
+    isRenderScheduled = false;
+    renderTable(page.findElement("#events"), rows, {
+      ID: (row) => row.eventId,
+      Event: (row) => row.name,
+      Data: (row) => createElement("pre", [formatJson(row.data, 0)]),
+    });
+  };
+  /** @param {object} row */
+  const addRow = (row) => {
+    if (rows.unshift(row) > MAX_ROW_COUNT) rows.pop();
+    if (!isRenderScheduled) setTimeout(renderRows, EVENT_RENDER_DELAY_MS);
+    isRenderScheduled = true;
+  };
+  /** @param {unknown} error */
+  const onError = (error) => page.setError("events", error);
+  renderRows();
+  client
+    .subscribe(objectId, {
+      after: 0,
+      onEvent: addRow,
+      onGap: (data) => addRow({ name: "(not retained)", data }),
+      onError,
+    })
+    .catch(onError);
+}
+
+/** @param {unknown} value */
+function formatJson(value, indent = 2) {
+  const text = JSON.stringify(value ?? null, null, indent);
+  return text.length > MAX_TEXT_LENGTH
+    ? `${text.slice(0, MAX_TEXT_LENGTH)}\n… ${text.length - MAX_TEXT_LENGTH} more characters`
+    : text;
+}
