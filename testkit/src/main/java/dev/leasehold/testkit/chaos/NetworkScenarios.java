@@ -141,7 +141,7 @@ final class NetworkScenarios {
             RecordingClient.ATTEMPT_TIMEOUT)) {
       return new String(metrics.readAllBytes(), StandardCharsets.UTF_8)
           .lines()
-          .filter(line -> line.startsWith("leasehold_worker_turns_total"))
+          .filter(line -> line.startsWith("leasehold_turns_total"))
           .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
           .sum();
     }

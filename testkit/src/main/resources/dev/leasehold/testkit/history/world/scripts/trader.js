@@ -20,9 +20,7 @@ async function runTrade(ctx, token, terms) {
   const { item, from, to, payer, payee, price } = terms;
   const { result: committed, moves } = await ctx.exchange(() => ({
     moves: [{ item, from, to, data: { token: `${token}/item` } }],
-    transfers: [
-      { currency: "gold", amount: price, from: payer, to: payee, data: { token: `${token}/gold` } },
-    ],
+    transfers: [{ currency: "gold", amount: price, from: payer, to: payee, data: { token: `${token}/gold` } }],
     commit: () => appendEntry(ctx, `${token}/commit`, { ...terms }),
   }));
   return [committed, appendEntry(ctx, `${token}/settled`, { moveCount: moves[0].moveCount })];

@@ -51,9 +51,7 @@ export const counterDefinition = {
     },
     async fanOut(ctx, { token, targets }) {
       const entered = appendEntry(ctx, token);
-      const nested = await Promise.all(
-        targets.map((target) => ctx.call(target, "append", { token: `${token}/call` })),
-      );
+      const nested = await Promise.all(targets.map((target) => ctx.call(target, "append", { token: `${token}/call` })));
       return [entered, ...nested.flat(), appendEntry(ctx, `${token}/end`)];
     },
   },
