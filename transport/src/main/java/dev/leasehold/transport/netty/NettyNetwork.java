@@ -13,6 +13,7 @@ import io.netty.channel.ChannelOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -40,6 +41,7 @@ public final class NettyNetwork implements Network {
 
   private final NodeCredentials credentials;
   private final boolean allowPlaintext;
+  private final Map<String, String> proxyAddresses;
   private final Set<String> refusedAddresses = ConcurrentHashMap.newKeySet();
 
   /** One of the protocols that share a port, with the loop that runs its connections. */
@@ -49,11 +51,16 @@ public final class NettyNetwork implements Network {
    * Creates a network with a random secret: only users of this instance can connect to each other.
    */
   public NettyNetwork() {
-    this(NodeCredentials.createEphemeral(), false);
+    this(NodeCredentials.createEphemeral(), false, Map.of());
   }
 
-  /** Creates a network that, unless {@code allowPlaintext} is set, requires TLS off loopback. */
-  public NettyNetwork(NodeCredentials credentials, boolean allowPlaintext) {
+  /**
+   * Creates a network that, unless {@code allowPlaintext} is set, requires TLS off loopback. A
+   * connection to a key of {@code proxyAddresses} is made to its value instead.
+   */
+  public NettyNetwork(
+      NodeCredentials credentials, boolean allowPlaintext, Map<String, String> proxyAddresses) {
+    this.proxyAddresses = Map.copyOf(proxyAddresses);
     this.credentials = credentials;
     this.allowPlaintext = allowPlaintext;
   }
@@ -83,7 +90,8 @@ public final class NettyNetwork implements Network {
     RESOLVER.execute(
         () -> {
           try {
-            InetSocketAddress remoteAddress = resolveAddress(address);
+            InetSocketAddress remoteAddress =
+                resolveAddress(proxyAddresses.getOrDefault(address, address));
             loop.execute(() -> openChannel(remoteAddress, serviceId, loop, listener));
           } catch (IllegalArgumentException error) {
             if (refusedAddresses.add(address)) {

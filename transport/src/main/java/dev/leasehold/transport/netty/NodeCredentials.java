@@ -1,5 +1,6 @@
 package dev.leasehold.transport.netty;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.ssl.ClientAuth;
@@ -11,7 +12,6 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
-import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -46,24 +46,23 @@ public final class NodeCredentials {
   }
 
   /**
-   * Reads a directory written by {@link CredentialFiles}. TLS is enabled if it has any TLS file.
+   * Reads the secret and any TLS certificates that {@link CredentialFiles} wrote to {@code
+   * directory}.
    */
   public static NodeCredentials load(Path directory) throws IOException {
-    String secret =
-        Files.readString(requireFile(directory, SECRET_FILE)).replace("\uFEFF", "").strip();
+Path secretFile = directory.resolve(SECRET_FILE);
+    String secret = Files.readString(requireFile(secretFile)).replace("\uFEFF", "").strip();
     if (secret.length() < MIN_SECRET_LENGTH) {
       throw new IOException(
           "%s has %d characters; at least %d are required"
-              .formatted(directory.resolve(SECRET_FILE), secret.length(), MIN_SECRET_LENGTH));
+              .formatted(secretFile, secret.length(), MIN_SECRET_LENGTH));
     }
-    if (Stream.of(AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE)
-        .map(directory::resolve)
-        .noneMatch(Files::exists)) {
+    if (Stream.of(AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE).map(directory::resolve).noneMatch(Files::exists)) {
       return new NodeCredentials(secret, null);
     }
-    var authority = requireFile(directory, AUTHORITY_FILE).toFile();
-    var certificate = requireFile(directory, CERTIFICATE_FILE).toFile();
-    var key = requireFile(directory, KEY_FILE).toFile();
+    var authority = requireFile(directory.resolve(AUTHORITY_FILE)).toFile();
+    var certificate = requireFile(directory.resolve(CERTIFICATE_FILE)).toFile();
+    var key = requireFile(directory.resolve(KEY_FILE)).toFile();
     // The authority signs only this cluster's nodes, which are equally trusted. A host name check
     // would add nothing and would require new certificates whenever a node is added.
     SslContext client =
@@ -113,8 +112,7 @@ public final class NodeCredentials {
     }
   }
 
-  private static Path requireFile(Path directory, String name) throws IOException {
-    Path file = directory.resolve(name);
+  private static Path requireFile(Path file) throws IOException {
     if (!Files.isReadable(file)) {
       throw new IOException("Credentials file " + file + " is missing or unreadable");
     }

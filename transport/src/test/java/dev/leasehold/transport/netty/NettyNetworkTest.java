@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -77,7 +78,11 @@ class NettyNetworkTest {
       CredentialFiles.createCertificates(
           directory.resolve(name), List.of("localhost", "127.0.0.1"), 1);
     }
-    return new NettyNetwork(NodeCredentials.load(directory.resolve(name)), false);
+    return new NettyNetwork(
+        NodeCredentials.load(
+            directory.resolve(name)),
+        false,
+        Map.of());
   }
 
   @ParameterizedTest

@@ -1,0 +1,168 @@
+package dev.leasehold.store;
+
+import dev.leasehold.store.node.MaintenanceRequest;
+import dev.leasehold.store.peer.PeerMessage.NodeStatus;
+import dev.leasehold.store.peer.ReplicaStatus;
+import dev.leasehold.transport.Connection;
+import dev.leasehold.transport.netty.NettyEventLoop;
+import dev.leasehold.transport.netty.NettyNetwork;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Rebuilds and removes store nodes of a running cluster. An interrupted operation is safe to
+ * repeat.
+ */
+public final class StoreMaintenance implements AutoCloseable {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final int REQUEST_TIMEOUT_SECONDS = 5;
+
+  private final NettyEventLoop loop = new NettyEventLoop("store-maintenance");
+  private final NettyNetwork network;
+  private final List<String> seedAddresses;
+  private final Duration stepTimeout;
+  private final Consumer<String> progressListener;
+
+  private interface Condition {
+    boolean isMet() throws IOException, InterruptedException;
+  }
+
+  public StoreMaintenance(
+      NettyNetwork network,
+      List<String> seedAddresses,
+      Duration stepTimeout,
+      Consumer<String> progressListener) {
+    this.network = network;
+    this.seedAddresses = new ArrayList<>(seedAddresses);
+    this.stepTimeout = stepTimeout;
+    this.progressListener = progressListener;
+  }
+
+  /** Replaces each replica on the running node {@code name} with a fresh copy, one at a time. */
+  public void rebuildNode(String name) throws IOException, InterruptedException {
+    NodeStatus node =
+        listNodes().stream()
+            .filter(status -> status.name().equals(name))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        "No running store node is named "
+                            + name
+                            + "; to replace a lost one, start it with the same name and an empty data directory"));
+    for (ReplicaStatus replica : node.replicas()) {
+      int groupId = replica.groupId();
+      waitUntil(
+          "two other replicas of group " + groupId + " are up to date",
+          () ->
+              sendRequest(node.address(), new MaintenanceRequest.RebuildReplica(groupId))
+                  .isAccepted());
+      waitUntil(
+          name + " has copied group " + groupId,
+          () ->
+              sendRequest(node.address(), new MaintenanceRequest.GetStatus())
+                  .status()
+                  .hasCurrentReplica(groupId));
+      progressListener.accept("Rebuilt group " + groupId + " on " + name);
+    }
+  }
+
+  /** Permanently removes {@code name}, running or not, and waits until its replicas have moved. */
+  public void removeNode(String name) throws IOException, InterruptedException {
+    List<NodeStatus> nodes = listNodes();
+    NodeStatus contact =
+        nodes.stream()
+            .filter(node -> !node.name().equals(name))
+            .findFirst()
+            .orElse(nodes.getFirst());
+    sendRequest(contact.address(), new MaintenanceRequest.RemoveMember(name));
+    seedAddresses.addFirst(contact.address());
+    for (int groupId : StoreNodeConfig.listGroupIds(contact.shardCount())) {
+      waitUntil(
+          "group " + groupId + " has moved off " + name,
+          () -> {
+            ReplicaStatus leader = ReplicaStatus.findLeader(listNodes(), groupId);
+            return leader != null && !leader.voters().isEmpty() && !leader.voters().contains(name);
+          });
+      progressListener.accept("Group " + groupId + " no longer uses " + name);
+    }
+  }
+
+  private List<NodeStatus> listNodes() throws IOException, InterruptedException {
+    IOException failure =
+        new IOException(
+            "No store node answers at " + seedAddresses + "; check the addresses and the secret");
+    for (int attempt = 0; attempt < seedAddresses.size(); attempt++) {
+      try {
+        MaintenanceRequest.Result result =
+            sendRequest(seedAddresses.getFirst(), new MaintenanceRequest.GetStatus());
+        return Stream.concat(Stream.of(result.status()), result.peers().stream()).toList();
+      } catch (IOException error) {
+        failure.addSuppressed(error);
+        Collections.rotate(seedAddresses, -1);
+      }
+    }
+    throw failure;
+  }
+
+  private void waitUntil(String description, Condition condition)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + stepTimeout.toNanos();
+    while (!condition.isMet()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException(
+            "Timed out after " + stepTimeout.toSeconds() + " s waiting until " + description);
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private MaintenanceRequest.Result sendRequest(String address, MaintenanceRequest request)
+      throws IOException, InterruptedException {
+    CompletableFuture<byte[]> response =
+        new CompletableFuture<byte[]>().orTimeout(REQUEST_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    network.connect(
+        address,
+        MaintenanceRequest.SERVICE_ID,
+        loop,
+        new Connection.Listener() {
+          @Override
+          public void onOpened(Connection connection) {
+            connection.send(MaintenanceRequest.CODEC.encode(request));
+            response.whenComplete((_, _) -> connection.close());
+          }
+
+          @Override
+          public void onFrame(byte[] frame) {
+            response.complete(frame);
+          }
+
+          @Override
+          public void onClosed() {
+            response.completeExceptionally(new IOException("The connection closed"));
+          }
+        });
+    try {
+      MaintenanceRequest.Result result = MaintenanceRequest.Result.CODEC.decode(response.get());
+      if (result.error() != null) {
+        throw new IOException(result.error());
+      }
+      return result;
+    } catch (ExecutionException error) {
+      throw new IOException("The store node at " + address + " did not answer", error);
+    }
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+}

@@ -1,0 +1,197 @@
+package dev.leasehold.store;
+
+import dev.leasehold.protocol.shard.Frame;
+import dev.leasehold.store.control.ControlStateMachine;
+import dev.leasehold.store.group.GroupHost;
+import dev.leasehold.store.group.StateMachine;
+import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.group.StoreServer;
+import dev.leasehold.store.node.DataDirectory;
+import dev.leasehold.store.node.MaintenanceListener;
+import dev.leasehold.store.node.MaintenanceRequest;
+import dev.leasehold.store.node.NodeCoordinator;
+import dev.leasehold.store.node.NodeResources;
+import dev.leasehold.store.peer.PeerMessage;
+import dev.leasehold.store.peer.ReplicaStatus;
+import dev.leasehold.store.shard.Shard;
+import dev.leasehold.store.shard.ShardContext;
+import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.netty.NettyEventLoop;
+import dev.leasehold.transport.netty.NettyNetwork;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A running store node: replicas of the shards and the control group, served on one port.
+ * Thread-safe.
+ */
+public final class StoreNode implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoreNode.class);
+  private static final long DRAIN_POLL_NANOS = 20_000_000L;
+  private static final long DRAIN_TIMEOUT_SECONDS = 10;
+
+  private final DataDirectory directory;
+  private final NodeResources resources;
+  private final StoreServer server;
+  private final NodeCoordinator coordinator;
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+
+  /** Creates a group's state machine. {@code context.shardId()} is the group ID. */
+  interface StateMachineFactory {
+    StateMachine createStateMachine(ShardContext context, StorageView view);
+  }
+
+  private StoreNode(
+      StoreNodeConfig config, NettyNetwork network, Consumer<Throwable> fatalErrorHandler)
+      throws IOException {
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    Consumer<Throwable> errorHandler =
+        error -> {
+          if (!isClosed.get() && hasFailed.compareAndSet(false, true)) {
+            fatalErrorHandler.accept(error);
+          }
+        };
+    directory = DataDirectory.open(config);
+    resources = new NodeResources(config.shardCount(), errorHandler);
+    server =
+        new StoreServer(
+            resources.getClientLoop(),
+            config.clusterId(),
+            config.shardCount(),
+            List.copyOf(config.storeAddresses().values()));
+    coordinator = new NodeCoordinator(config, directory, resources, network, server, errorHandler);
+  }
+
+  /**
+   * Locks the data directory, binds the port and returns. Replicas start in the background.
+   *
+   * @param fatalErrorHandler gets the first error that the node cannot recover from, and should end
+   *     the process
+   */
+  public static StoreNode start(
+      StoreNodeConfig config,
+      NettyNetwork network,
+      MeterRegistry meterRegistry,
+      Consumer<Throwable> fatalErrorHandler)
+      throws IOException {
+    return start(
+        config,
+        network,
+        meterRegistry,
+        fatalErrorHandler,
+        (context, view) ->
+            context.shardId() == Frame.CONTROL_GROUP_ID
+                ? new ControlStateMachine(context.shardCount(), context.routerFactory(), view)
+                : new Shard(context, view));
+  }
+
+  static StoreNode start(
+      StoreNodeConfig config,
+      NettyNetwork network,
+      MeterRegistry meterRegistry,
+      Consumer<Throwable> fatalErrorHandler,
+      StateMachineFactory factory)
+      throws IOException {
+    StoreNode node = new StoreNode(config, network, fatalErrorHandler);
+    try {
+      node.startGroups(config, network, meterRegistry, factory);
+      return node;
+    } catch (RuntimeException error) {
+      node.close();
+      if (error instanceof UncheckedIOException unchecked) {
+        throw unchecked.getCause();
+      }
+      throw error;
+    }
+  }
+
+  private void startGroups(
+      StoreNodeConfig config,
+      NettyNetwork network,
+      MeterRegistry meterRegistry,
+      StateMachineFactory factory) {
+    List<GroupHost> hosts = new ArrayList<>();
+    for (int groupId : config.listGroupIds()) {
+      NettyEventLoop loop = resources.getGroupLoop(groupId);
+      ShardContext context =
+          new ShardContext(
+              groupId,
+              config.shardCount(),
+              loop,
+              resources.getReadExecutor(),
+              () -> new ClusterRouter(loop, network, List.of(config.getAddress())),
+              meterRegistry);
+      hosts.add(new GroupHost(groupId, loop, view -> factory.createStateMachine(context, view)));
+    }
+    hosts.forEach(server::addGroup);
+    coordinator.addGroups(hosts, meterRegistry);
+    Map<Integer, NettyNetwork.Service> services =
+        Map.of(
+            NettyNetwork.DEFAULT_SERVICE_ID,
+                new NettyNetwork.Service(resources.getClientLoop(), server::createListener),
+            PeerMessage.SERVICE_ID,
+                new NettyNetwork.Service(resources.getPeerLoop(), coordinator::createPeerListener),
+            MaintenanceRequest.SERVICE_ID,
+                new NettyNetwork.Service(
+                    resources.getPeerLoop(), () -> new MaintenanceListener(coordinator)));
+    // Closing the loop closes the listener.
+    network.listenForServices(config.listenAddress(), resources.getPeerLoop(), services::get);
+    coordinator.start();
+  }
+
+  /** Returns whether each of this node's replicas leads its group or is an up-to-date follower. */
+  public boolean isReady() {
+    return coordinator.isReady();
+  }
+
+  /** Returns the IDs of the groups of which this node has a replica. */
+  public List<Integer> getGroupIds() {
+    return listReplicas().stream().map(ReplicaStatus::groupId).toList();
+  }
+
+  public List<ReplicaStatus> listReplicas() {
+    return coordinator.listReplicas();
+  }
+
+  /**
+   * Hands over every leadership that another node can take, and accepts none until a restart. The
+   * result completes when that is done, or fails with a {@link TimeoutException} after 10 s.
+   */
+  public CompletableFuture<Void> drain() {
+    coordinator.startDraining();
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    pollDrain(result);
+    return result.orTimeout(DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private void pollDrain(CompletableFuture<Void> result) {
+    if (coordinator.isDrained()) {
+      result.complete(null);
+    } else if (!result.isDone()) {
+      resources.getPeerLoop().schedule(DRAIN_POLL_NANOS, () -> pollDrain(result));
+    }
+  }
+
+  /** Stops the node without handing over leaderships; call {@link #drain} first for that. */
+  @Override
+  public void close() {
+    if (isClosed.compareAndSet(false, true)) {
+      try (directory;
+          resources) {
+        coordinator.stop();
+      } catch (IOException error) {
+        LOGGER.warn("Cannot close the data directory", error);
+      }
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package dev.leasehold.store;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.shard.Frame;
+import dev.leasehold.transport.netty.NettyNetwork;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of one store node.
+ *
+ * @param storeAddresses the {@code host:port} of store nodes by name. It includes this node; other
+ *     members are learned from the listed ones
+ * @param listenAddress the address to bind, which may differ from the one that peers use
+ * @param bootstrap allows creating the cluster once all of {@code storeAddresses} have reported an
+ *     empty data directory
+ * @param checkpointLogBytes the log growth, over all shards, between checkpoints. The log occupies
+ *     up to about twice this size, and a restart replays up to this much
+ */
+public record StoreNodeConfig(
+    String name,
+    Path dataDirectory,
+    String clusterId,
+    int shardCount,
+    Map<String, String> storeAddresses,
+    String listenAddress,
+    @Nullable String zone,
+    boolean bootstrap,
+    long checkpointLogBytes) {
+  public static final long DEFAULT_CHECKPOINT_LOG_BYTES = 1L << 30;
+
+  public StoreNodeConfig {
+    storeAddresses = Collections.unmodifiableMap(new TreeMap<>(storeAddresses));
+    dataDirectory = dataDirectory.toAbsolutePath();
+    storeAddresses.forEach(
+        (storeName, address) -> {
+          if (!storeName.matches("[A-Za-z][A-Za-z0-9._-]{0,62}")) {
+            throw new IllegalArgumentException(
+                "store name '"
+                    + storeName
+                    + "' must be a letter followed by at most 62 letters, digits, '.', '_' or '-'");
+          }
+          NettyNetwork.parseAddress(address);
+        });
+    if (!storeAddresses.containsKey(name)) {
+      throw new IllegalArgumentException(
+          "name '%s' must be one of the store nodes %s".formatted(name, storeAddresses.keySet()));
+    }
+    if (shardCount < 1 || shardCount > Frame.MAX_SHARD_COUNT) {
+      throw new IllegalArgumentException(
+          "shardCount (%d) must be from 1 to %d".formatted(shardCount, Frame.MAX_SHARD_COUNT));
+    }
+    if (checkpointLogBytes < 1) {
+      throw new IllegalArgumentException(
+          "checkpointLogBytes (%d) must be positive".formatted(checkpointLogBytes));
+    }
+  }
+
+  public StoreNodeConfig(
+      String name,
+      Path dataDirectory,
+      String clusterId,
+      int shardCount,
+      Map<String, String> storeAddresses,
+      String listenAddress,
+      @Nullable String zone,
+      boolean bootstrap) {
+    this(
+        name,
+        dataDirectory,
+        clusterId,
+        shardCount,
+        storeAddresses,
+        listenAddress,
+        zone,
+        bootstrap,
+        DEFAULT_CHECKPOINT_LOG_BYTES);
+  }
+
+  /** Returns the address at which peers reach this node. */
+  public String getAddress() {
+    return requireNonNull(storeAddresses.get(name));
+  }
+
+  /** Returns the IDs of all shards and of the control group. */
+  public List<Integer> listGroupIds() {
+    return listGroupIds(shardCount);
+  }
+
+  static List<Integer> listGroupIds(int shardCount) {
+    return IntStream.concat(IntStream.range(0, shardCount), IntStream.of(Frame.CONTROL_GROUP_ID))
+        .boxed()
+        .toList();
+  }
+}

@@ -1,0 +1,196 @@
+package dev.leasehold.store.log;
+
+import dev.leasehold.store.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A durable log with one write and one {@code fdatasync} per batch. One thread modifies it while
+ * any thread reads.
+ *
+ * <p>Segments have consecutive sequence numbers, and a segment supersedes the records of earlier
+ * ones from its first index on. Truncating a suffix, and the first append after opening, start a
+ * new segment. No record position is thus written twice under one salt, so a discarded or torn
+ * record cannot reappear. Recovery drops everything before a gap in sequence numbers or indexes;
+ * the caller checks that its snapshot reaches the first index that remains.
+ */
+public final class SegmentLog implements AutoCloseable {
+  private static final int WRITE_BUFFER_BYTES = 512 << 10;
+
+  private final SegmentFilePool filePool;
+  private final ByteBuffer writeBuffer = ByteBuffer.allocateDirect(WRITE_BUFFER_BYTES);
+  private final List<Segment> segments = new ArrayList<>();
+  private final TreeSet<Long> recoveredConfigurationIndexes = new TreeSet<>();
+  private volatile long firstIndex = 1;
+  private volatile long lastIndex;
+
+  /** The size up to which the last segment is filled; 0 for a recovered segment. */
+  private long segmentCapacity;
+
+  private SegmentLog(SegmentFilePool filePool) {
+    this.filePool = filePool;
+  }
+
+  /**
+   * Opens or creates a log. Discards a torn tail, and throws {@link CorruptDataException} for other
+   * damage.
+   */
+  public static SegmentLog open(Path directory, Executor backgroundExecutor) throws IOException {
+    DurableFiles.createDirectories(directory);
+    SegmentLog log = new SegmentLog(new SegmentFilePool(directory, backgroundExecutor));
+    try {
+      log.recoverSegments(directory);
+      return log;
+    } catch (IOException error) {
+      log.close();
+      throw error;
+    }
+  }
+
+  private void recoverSegments(Path directory) throws IOException {
+    for (Path file : DurableFiles.listDirectory(directory)) {
+      Segment segment = Segment.open(file);
+      if (segment == null) {
+        Files.delete(file);
+      } else {
+        segments.add(segment);
+      }
+    }
+    segments.sort(Comparator.comparingLong(segment -> segment.sequenceNumber));
+    int obsoleteCount = 0;
+    for (int position = 0; position < segments.size(); position++) {
+      Segment segment = segments.get(position);
+      if (position == 0
+          || segment.sequenceNumber != segments.get(position - 1).sequenceNumber + 1
+          || segment.firstIndex > lastIndex + 1
+          || segment.firstIndex <= firstIndex) {
+        obsoleteCount = position;
+        firstIndex = segment.firstIndex;
+        recoveredConfigurationIndexes.clear();
+      }
+      recoveredConfigurationIndexes.tailSet(segment.firstIndex).clear();
+      segment.recoverRecords(recoveredConfigurationIndexes);
+      lastIndex = segment.getNextIndex() - 1;
+    }
+    releaseSegments(obsoleteCount);
+  }
+
+  /** Returns the indexes of the configuration records that the log had when it was opened. */
+  public List<Long> getRecoveredConfigurationIndexes() {
+    return List.copyOf(recoveredConfigurationIndexes);
+  }
+
+  public long getFirstIndex() {
+    return firstIndex;
+  }
+
+  /** Returns the last index, which is {@code getFirstIndex() - 1} in an empty log. */
+  public long getLastIndex() {
+    return lastIndex;
+  }
+
+  public synchronized @Nullable LogRecord readRecord(long index) throws IOException {
+    if (index < firstIndex || index > lastIndex) {
+      return null;
+    }
+    return segments.get(findSegmentPosition(index)).readRecord(index);
+  }
+
+  public synchronized @Nullable LogRecord readLastRecord() throws IOException {
+    return readRecord(lastIndex);
+  }
+
+  private int findSegmentPosition(long index) {
+    int position = segments.size() - 1;
+    while (segments.get(position).firstIndex > index) {
+      position--;
+    }
+    return position;
+  }
+
+  /** Appends and syncs {@code records}, whose indexes must continue the log. */
+  public void appendRecords(List<LogRecord> records) throws IOException {
+    int byteCount = 0;
+    long expectedIndex = lastIndex + 1;
+    for (LogRecord record : records) {
+      if (record.index() != expectedIndex) {
+        throw new IllegalArgumentException(
+            "record index is " + record.index() + "; expected " + expectedIndex);
+      }
+      expectedIndex++;
+      byteCount = Math.addExact(byteCount, record.getStoredBytes());
+    }
+    if (segmentCapacity == 0
+        || segments.getLast().getEndOffset() + (long) byteCount > segmentCapacity) {
+      startSegment(lastIndex + 1, 1);
+    }
+    segments
+        .getLast()
+        .appendRecords(
+            records,
+            byteCount <= WRITE_BUFFER_BYTES ? writeBuffer.clear() : ByteBuffer.allocate(byteCount));
+    lastIndex = expectedIndex - 1;
+  }
+
+  /** Drops the records before {@code firstIndexKept}. Some of them may reappear after a restart. */
+  public void truncatePrefix(long firstIndexKept) throws IOException {
+    if (firstIndexKept > lastIndex + 1) {
+      resetLog(firstIndexKept);
+    } else if (firstIndexKept > firstIndex) {
+      firstIndex = firstIndexKept;
+      releaseSegments(findSegmentPosition(firstIndexKept));
+    }
+  }
+
+  /** Durably drops the records after {@code lastIndexKept}. */
+  public void truncateSuffix(long lastIndexKept) throws IOException {
+    if (lastIndexKept < lastIndex) {
+      startSegment(lastIndexKept + 1, 1);
+    }
+  }
+
+  /** Durably drops all records and continues at {@code nextIndex}. */
+  public synchronized void resetLog(long nextIndex) throws IOException {
+    startSegment(nextIndex, 2);
+    firstIndex = nextIndex;
+    releaseSegments(segments.size() - 1);
+  }
+
+  private void startSegment(long nextIndex, int sequenceIncrement) throws IOException {
+    long sequenceNumber =
+        (segments.isEmpty() ? 0 : segments.getLast().sequenceNumber) + sequenceIncrement;
+    Path file = filePool.takeFile();
+    segmentCapacity = Files.size(file) == 0 ? filePool.getFileBytes() : Files.size(file);
+    Segment segment = Segment.create(file, sequenceNumber, nextIndex);
+    synchronized (this) {
+      segments.add(segment);
+      lastIndex = nextIndex - 1;
+    }
+  }
+
+  private synchronized void releaseSegments(int count) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Segment segment : segments.subList(0, count)) {
+      segment.close();
+      files.add(segment.path);
+    }
+    segments.subList(0, count).clear();
+    filePool.releaseFiles(files);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    filePool.awaitPreparation();
+    for (Segment segment : segments) {
+      segment.close();
+    }
+  }
+}

@@ -1,0 +1,251 @@
+package dev.leasehold.store.node;
+
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.shard.Frame;
+import dev.leasehold.store.StoreNodeConfig;
+import dev.leasehold.store.group.StorageWriter;
+import dev.leasehold.store.peer.StoreMember;
+import dev.leasehold.store.replication.ReplicaFiles;
+import dev.leasehold.store.storage.CorruptDataException;
+import dev.leasehold.store.storage.DatabaseOptions;
+import dev.leasehold.store.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A store node's locked data directory: its identity, its list of members and its replicas'
+ * directories.
+ */
+public final class DataDirectory implements AutoCloseable {
+  private static final String IDENTITY_FILE = "identity";
+  private static final String LOST_NODES_FILE = "lost-nodes";
+  private static final String GROUPS_DIRECTORY = "groups";
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
+  private static final Codec<Identity> IDENTITY_CODEC = Codec.of(Identity.class);
+  private static final Codec<LostNodes> LOST_NODES_CODEC = Codec.of(LostNodes.class);
+
+  private final StoreNodeConfig config;
+  private final Path root;
+  private final FileChannel lock;
+  private final List<StoreMember> savedMembers;
+  private final Set<String> lostNames;
+
+  record Identity(String clusterId, int shardCount, String nodeName, List<StoreMember> members) {}
+
+  record LostNodes(List<String> names) {}
+
+  private DataDirectory(StoreNodeConfig config, FileChannel lock) throws IOException {
+    this.config = config;
+    this.root = config.dataDirectory();
+    this.lock = lock;
+    Identity identity = readIdentity(root);
+    if (identity != null
+        && !(identity.clusterId().equals(config.clusterId())
+            && identity.shardCount() == config.shardCount()
+            && identity.nodeName().equals(config.name()))) {
+      throw new IOException(
+          "%s belongs to node %s of cluster %s with %d shards, not to node %s of cluster %s with %d shards"
+              .formatted(
+                  root,
+                  identity.nodeName(),
+                  identity.clusterId(),
+                  identity.shardCount(),
+                  config.name(),
+                  config.clusterId(),
+                  config.shardCount()));
+    }
+    if (identity == null && Files.exists(root.resolve(GROUPS_DIRECTORY))) {
+      if (config.storeAddresses().size() == 1) {
+        throw new CorruptDataException(
+            root + " has replicas but no valid identity file; restore a backup");
+      }
+      LOGGER.error(
+          "{} has no valid identity file; its replicas were moved to {} and are rebuilt from the other store nodes",
+          root,
+          quarantineDirectory(root.resolve(GROUPS_DIRECTORY)));
+    }
+    savedMembers = identity == null ? List.of() : identity.members();
+    byte[] lostNodes = DurableFiles.readChecked(root.resolve(LOST_NODES_FILE));
+    lostNames =
+        lostNodes == null ? Set.of() : Set.copyOf(LOST_NODES_CODEC.decode(lostNodes).names());
+    DurableFiles.deleteRecursively(getTemporaryDirectory());
+  }
+
+  /**
+   * Locks the directory, and refuses one that is in use, has a newer format or belongs to another
+   * node or cluster.
+   */
+  public static DataDirectory open(StoreNodeConfig config) throws IOException {
+    if (Files.notExists(config.dataDirectory())) {
+      DurableFiles.createDirectories(config.dataDirectory());
+    }
+    FileChannel lock = lockDirectory(config.dataDirectory());
+    try {
+      return new DataDirectory(config, lock);
+    } catch (IOException | RuntimeException error) {
+      lock.close();
+      throw error;
+    }
+  }
+
+  /** Makes the stopped node in {@code root} proceed without {@code lostNames} at its next start. */
+  public static void declareNodesLost(Path root, List<String> lostNames) throws IOException {
+    Identity identity = readIdentity(root);
+    if (identity == null) {
+      throw new IOException(root + " is not the data directory of a store node");
+    }
+    List<String> peerNames =
+        identity.members().stream()
+            .map(StoreMember::name)
+            .filter(name -> !name.equals(identity.nodeName()))
+            .toList();
+    if (!peerNames.containsAll(lostNames)) {
+      throw new IllegalArgumentException(
+          "lost nodes %s must be among the peers %s".formatted(lostNames, peerNames));
+    }
+    try (FileChannel _ = lockDirectory(root)) {
+      DurableFiles.writeChecked(
+          root.resolve(LOST_NODES_FILE), LOST_NODES_CODEC.encode(new LostNodes(lostNames)));
+    }
+  }
+
+  private static @Nullable Identity readIdentity(Path root) throws IOException {
+    try {
+      byte[] content =
+          DurableFiles.readChecked(root.resolve(GROUPS_DIRECTORY).resolve(IDENTITY_FILE));
+      return content == null ? null : IDENTITY_CODEC.decode(content);
+    } catch (CorruptDataException error) {
+      LOGGER.error("{}", error.getMessage());
+      return null;
+    }
+  }
+
+  private static FileChannel lockDirectory(Path root) throws IOException {
+    FileChannel channel =
+        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      if (channel.tryLock() != null) {
+        return channel;
+      }
+    } catch (OverlappingFileLockException error) {
+      LOGGER.debug("{} is locked by this process", root, error);
+    }
+    channel.close();
+    throw new IOException(root + " is in use by another store node");
+  }
+
+  /** Returns the members saved before this start; none if the node has never joined its cluster. */
+  List<StoreMember> getSavedMembers() {
+    return savedMembers;
+  }
+
+  Set<String> getLostNames() {
+    return lostNames;
+  }
+
+  /** Ends the effect of {@link #declareNodesLost} for later starts. */
+  void deleteLostNames() throws IOException {
+    Files.deleteIfExists(root.resolve(LOST_NODES_FILE));
+  }
+
+  synchronized void saveMembers(List<StoreMember> members) throws IOException {
+    if (Files.exists(root.resolve(GROUPS_DIRECTORY))) {
+      writeIdentity(root.resolve(GROUPS_DIRECTORY), members);
+    } else {
+      publishGroups(createTemporaryDirectory(), members);
+    }
+  }
+
+  /** Atomically creates the first replica of every group, each with this node among its voters. */
+  public synchronized void createCluster(
+      List<StoreMember> members,
+      DatabaseOptions options,
+      BiConsumer<Integer, StorageWriter> initialState)
+      throws IOException {
+    if (Files.exists(root.resolve(GROUPS_DIRECTORY))) {
+      throw new IOException(root + " already holds a cluster's data");
+    }
+    Path staging = createTemporaryDirectory();
+    Placement placement = new Placement(config.listGroupIds(), members);
+    for (int groupId : config.listGroupIds()) {
+      List<String> voters = new ArrayList<>(placement.getReplicaNames(groupId));
+      if (!voters.contains(config.name())) {
+        voters.set(voters.size() - 1, config.name());
+      }
+      ReplicaFiles.seedReplica(
+          staging.resolve(formatGroupName(groupId)),
+          voters,
+          options,
+          writer -> initialState.accept(groupId, writer));
+    }
+    publishGroups(staging, members);
+  }
+
+  private void publishGroups(Path staging, List<StoreMember> members) throws IOException {
+    writeIdentity(staging, members);
+    DurableFiles.moveAtomically(staging, root.resolve(GROUPS_DIRECTORY));
+  }
+
+  private void writeIdentity(Path directory, List<StoreMember> members) throws IOException {
+    DurableFiles.writeChecked(
+        directory.resolve(IDENTITY_FILE),
+        IDENTITY_CODEC.encode(
+            new Identity(config.clusterId(), config.shardCount(), config.name(), members)));
+  }
+
+  static String formatGroupName(int groupId) {
+    return groupId == Frame.CONTROL_GROUP_ID ? "control" : "shard-" + groupId;
+  }
+
+  Path getReplicaDirectory(int groupId) {
+    return root.resolve(GROUPS_DIRECTORY).resolve(formatGroupName(groupId));
+  }
+
+  /** Deletes a closed replica, leaving all of it or none after a crash. */
+  void deleteReplica(int groupId) throws IOException {
+    if (Files.exists(getReplicaDirectory(groupId))) {
+      Path trash = createTemporaryDirectory();
+      DurableFiles.moveAtomically(getReplicaDirectory(groupId), trash.resolve("replica"));
+      DurableFiles.deleteRecursively(trash);
+    }
+  }
+
+  /**
+   * Moves damaged data aside and returns its new path. It may be the last copy, so only an operator
+   * deletes it.
+   */
+  Path quarantineDirectory(Path directory) throws IOException {
+    Path parent = Files.createTempDirectory(Files.createDirectories(root.resolve("corrupt")), "");
+    Path target = parent.resolve(directory.getFileName());
+    DurableFiles.moveAtomically(directory, target);
+    return target;
+  }
+
+  private Path getTemporaryDirectory() {
+    return root.resolve("staging");
+  }
+
+  /**
+   * The result is accessible only to its owner, which protects the token keys in the control
+   * group's files.
+   */
+  private Path createTemporaryDirectory() throws IOException {
+    return Files.createTempDirectory(Files.createDirectories(getTemporaryDirectory()), "");
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+}

@@ -1,0 +1,89 @@
+package dev.leasehold.store.node;
+
+import dev.leasehold.store.StoreNodeConfig;
+import dev.leasehold.store.peer.StoreMember;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * The store nodes that this node knows, merged from its peers' status messages. A node adds itself
+ * by starting. Removal is permanent, so a removed node that restarts gets no replicas.
+ */
+final class Membership {
+  private static final Comparator<StoreMember> PRECEDENCE =
+      Comparator.comparing(StoreMember::isRemoved)
+          .thenComparingLong(StoreMember::version)
+          .thenComparing(StoreMember::toString);
+
+  private final StoreNodeConfig config;
+  private final Map<String, StoreMember> members = new TreeMap<>();
+
+  /** Addresses from the command line or from the node itself, which override saved ones. */
+  private final Map<String, String> currentAddresses;
+
+  Membership(StoreNodeConfig config, List<StoreMember> savedMembers) {
+    this.config = config;
+    this.currentAddresses = new TreeMap<>(config.storeAddresses());
+    mergeMembers(savedMembers);
+  }
+
+  void mergeMembers(List<StoreMember> others) {
+    for (StoreMember other : others) {
+      members.merge(
+          other.name(),
+          other,
+          (known, added) ->
+              known.equals(added) || PRECEDENCE.compare(known, added) > 0 ? known : added);
+    }
+    StoreMember self = members.get(config.name());
+    if (self == null
+        || !self.address().equals(config.getAddress())
+        || !Objects.equals(self.zone(), config.zone())) {
+      members.put(
+          config.name(),
+          new StoreMember(
+              config.name(),
+              config.getAddress(),
+              config.zone(),
+              self != null && self.isRemoved(),
+              self == null ? 1 : self.version() + 1));
+    }
+  }
+
+  void setAddress(String name, String address) {
+    currentAddresses.put(name, address);
+  }
+
+  void removeMember(String name) {
+    members.computeIfPresent(
+        name, (_, member) -> member.isRemoved() ? member : member.markRemoved());
+  }
+
+  boolean isRemoved(String name) {
+    StoreMember member = members.get(name);
+    return member != null && member.isRemoved();
+  }
+
+  List<StoreMember> listMembers() {
+    return List.copyOf(members.values());
+  }
+
+  /**
+   * Returns the addresses of the other nodes. A removed node may still vote, so it is included
+   * while it is connected.
+   */
+  Map<String, String> getPeerAddresses(Predicate<String> isConnected) {
+    Map<String, String> addresses = new TreeMap<>();
+    members.values().forEach(member -> addresses.put(member.name(), member.address()));
+    addresses.putAll(currentAddresses);
+    addresses
+        .keySet()
+        .removeIf(
+            name -> name.equals(config.name()) || (isRemoved(name) && !isConnected.test(name)));
+    return addresses;
+  }
+}

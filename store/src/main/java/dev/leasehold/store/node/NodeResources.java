@@ -1,0 +1,108 @@
+package dev.leasehold.store.node;
+
+import dev.leasehold.store.storage.DatabaseOptions;
+import dev.leasehold.transport.netty.NettyEventLoop;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The threads and caches that a store node's replicas share. */
+public final class NodeResources implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeResources.class);
+
+  private final DatabaseOptions databaseOptions = new DatabaseOptions();
+  private final NettyEventLoop peerLoop;
+  private final NettyEventLoop clientLoop;
+  private final List<NettyEventLoop> groupLoops = new ArrayList<>();
+  private final ThreadPoolExecutor blockingExecutor;
+  private final ThreadPoolExecutor readExecutor;
+
+  public NodeResources(int shardCount, Consumer<Throwable> fatalErrorHandler) {
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    Consumer<Throwable> errorHandler =
+        error -> {
+          if (error instanceof UncheckedIOException) {
+            // The storage view has reported the error to its replica, which restarts.
+            LOGGER.warn("A storage read failed: {}", error.getMessage());
+          } else {
+            fatalErrorHandler.accept(error);
+          }
+        };
+    peerLoop = new NettyEventLoop("store-peers", fatalErrorHandler);
+    for (int index = 0; index < Math.clamp(processorCount / 2, 1, shardCount); index++) {
+      groupLoops.add(new NettyEventLoop("store-group-" + index, errorHandler));
+    }
+    // With one group loop, a separate client loop would only add a thread hand-off to every frame.
+    clientLoop =
+        groupLoops.size() == 1
+            ? groupLoops.getFirst()
+            : new NettyEventLoop("store-clients", fatalErrorHandler);
+    blockingExecutor =
+        new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            30,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().name("store-blocking-", 0).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    int readerCount = Math.clamp(processorCount / 2, 2, 8);
+    readExecutor =
+        new ThreadPoolExecutor(
+            readerCount,
+            readerCount,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform()
+                .name("store-reader-", 0)
+                .daemon()
+                .uncaughtExceptionHandler((_, error) -> errorHandler.accept(error))
+                .factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+  }
+
+  DatabaseOptions getDatabaseOptions() {
+    return databaseOptions;
+  }
+
+  Executor getBlockingExecutor() {
+    return blockingExecutor;
+  }
+
+  /** Returns the loop for Raft traffic, which no state machine can delay. */
+  public NettyEventLoop getPeerLoop() {
+    return peerLoop;
+  }
+
+  public NettyEventLoop getClientLoop() {
+    return clientLoop;
+  }
+
+  public NettyEventLoop getGroupLoop(int groupId) {
+    return groupLoops.get(groupId % groupLoops.size());
+  }
+
+  /** Returns the executor for the state machines' bulk reads. */
+  public Executor getReadExecutor() {
+    return readExecutor;
+  }
+
+  @Override
+  public void close() {
+    clientLoop.close();
+    peerLoop.close();
+    groupLoops.forEach(NettyEventLoop::close);
+    readExecutor.close();
+    blockingExecutor.shutdown();
+    databaseOptions.close();
+  }
+}

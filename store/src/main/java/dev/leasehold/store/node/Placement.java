@@ -1,0 +1,63 @@
+package dev.leasehold.store.node;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.store.peer.StoreMember;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The nodes that should hold and lead each group. Every node computes the same placement from the
+ * same members: distinct zones first, then even replica counts, then rendezvous hashing.
+ */
+final class Placement {
+  static final int REPLICA_COUNT = 3;
+
+  private final Map<Integer, List<String>> replicaNames = new HashMap<>();
+
+  Placement(List<Integer> groupIds, Collection<StoreMember> members) {
+    Map<String, Integer> replicaCounts = new HashMap<>();
+    Map<String, Integer> leaderCounts = new HashMap<>();
+    for (int groupId : groupIds) {
+      List<StoreMember> candidates =
+          new ArrayList<>(members.stream().filter(member -> !member.isRemoved()).toList());
+      List<String> names = new ArrayList<>();
+      List<String> zones = new ArrayList<>();
+      while (names.size() < REPLICA_COUNT && !candidates.isEmpty()) {
+        StoreMember chosen =
+            Collections.min(
+                candidates,
+                Comparator.<StoreMember>comparingInt(
+                        member -> Collections.frequency(zones, member.zone()))
+                    .thenComparingInt(member -> replicaCounts.getOrDefault(member.name(), 0))
+                    .thenComparingInt(
+                        member -> HashCommon.murmurHash3(member.name().hashCode() * 8191 + groupId))
+                    .thenComparing(StoreMember::name));
+        candidates.remove(chosen);
+        names.add(chosen.name());
+        replicaCounts.merge(chosen.name(), 1, Integer::sum);
+        if (chosen.zone() != null) {
+          zones.add(chosen.zone());
+        }
+      }
+      names.sort(
+          Comparator.<String>comparingInt(name -> leaderCounts.getOrDefault(name, 0))
+              .thenComparing(Comparator.naturalOrder()));
+      if (!names.isEmpty()) {
+        leaderCounts.merge(names.getFirst(), 1, Integer::sum);
+      }
+      replicaNames.put(groupId, List.copyOf(names));
+    }
+  }
+
+  /** Returns the group's nodes, the preferred leader first. */
+  List<String> getReplicaNames(int groupId) {
+    return requireNonNull(replicaNames.get(groupId));
+  }
+}

@@ -1,0 +1,60 @@
+package dev.leasehold.store.peer;
+
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.codec.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The frames that store nodes exchange. A connection starts with a {@link NodeStatus} from each
+ * side.
+ */
+public sealed interface PeerMessage {
+  /** The transport service that carries these messages. */
+  int SERVICE_ID = 1;
+
+  Codec<PeerMessage> CODEC = Codec.of(PeerMessage.class);
+
+  /**
+   * The sender's identity and state, repeated several times a second.
+   *
+   * @param hasJoined whether the sender's data directory belongs to an existing cluster
+   * @param canBootstrap whether the operator allowed the sender to create the cluster
+   * @param acceptsLeadership false while the sender is draining or its disk is slow
+   */
+  @Tag(0)
+  record NodeStatus(
+      String clusterId,
+      int shardCount,
+      String name,
+      String address,
+      boolean hasJoined,
+      boolean canBootstrap,
+      boolean acceptsLeadership,
+      long timeMillis,
+      List<StoreMember> members,
+      List<ReplicaStatus> replicas)
+      implements PeerMessage {
+    public @Nullable ReplicaStatus findReplica(int groupId) {
+      for (ReplicaStatus replica : replicas) {
+        if (replica.groupId() == groupId) {
+          return replica;
+        }
+      }
+      return null;
+    }
+
+    public boolean hasCurrentReplica(int groupId) {
+      ReplicaStatus replica = findReplica(groupId);
+      return replica != null && replica.isCurrent();
+    }
+  }
+
+  /** A request to a replica. Its body fills the rest of the frame. */
+  @Tag(1)
+  record Request(long requestId, int groupId, int bodyType) implements PeerMessage {}
+
+  /** The answer to a {@link Request}. Its body fills the rest of the frame. */
+  @Tag(2)
+  record Response(long requestId, int bodyType) implements PeerMessage {}
+}

@@ -1,0 +1,236 @@
+package dev.leasehold.store.peer;
+
+import static java.util.Objects.requireNonNull;
+
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.google.protobuf.Message;
+import dev.leasehold.protocol.codec.ByteReader;
+import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.store.peer.PeerMessage.NodeStatus;
+import dev.leasehold.transport.Connection;
+import dev.leasehold.transport.netty.NettyEventLoop;
+import dev.leasehold.transport.netty.NettyNetwork;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Requests and status messages between store nodes. A node sends its requests, for all groups, over
+ * one outbound connection per peer. Methods and callbacks run on the loop unless stated otherwise.
+ */
+public final class PeerTransport {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerTransport.class);
+  private static final long STATUS_LIFETIME_NANOS = 2_000_000_000L;
+  private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long SNAPSHOT_TIMEOUT_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  private final NettyEventLoop loop;
+  private final NettyNetwork network;
+  private final Handler handler;
+  private final Map<String, PeerConnection> outboundConnections = new HashMap<>();
+  private final Map<String, ReceivedStatus> statuses = new ConcurrentHashMap<>();
+  private final AtomicLong lastRequestId = new AtomicLong();
+
+  /** The local node. */
+  public interface Handler {
+    NodeStatus getLocalStatus();
+
+    /**
+     * Returns whether the sender belongs to this cluster. Only then are requests exchanged with it.
+     */
+    boolean acceptStatus(NodeStatus status);
+
+    /** Handles a request. {@code responder} is callable from any thread. */
+    void handleRequest(int groupId, Message request, Consumer<Message> responder);
+  }
+
+  private record ReceivedStatus(NodeStatus status, long receiveNanos, PeerConnection source) {}
+
+  private record PendingRequest(Consumer<Message> callback, long deadlineNanos) {}
+
+  public PeerTransport(NettyEventLoop loop, NettyNetwork network, Handler handler) {
+    this.loop = loop;
+    this.network = network;
+    this.handler = handler;
+  }
+
+  public static ErrorResponse createError(RaftError code, String message) {
+    return ErrorResponse.newBuilder().setErrorCode(code.getNumber()).setErrorMsg(message).build();
+  }
+
+  public NettyEventLoop getLoop() {
+    return loop;
+  }
+
+  public Connection.Listener createInboundListener() {
+    return new PeerConnection(null);
+  }
+
+  /**
+   * Returns the peer's status, or null if it is disconnected or has been silent for 2 s.
+   * Thread-safe.
+   */
+  public @Nullable NodeStatus findStatus(String peerName) {
+    ReceivedStatus received = statuses.get(peerName);
+    return received == null || loop.getNanoTime() - received.receiveNanos() > STATUS_LIFETIME_NANOS
+        ? null
+        : received.status();
+  }
+
+  /** Returns the statuses of all running peers. Thread-safe. */
+  public List<NodeStatus> listStatuses() {
+    return statuses.keySet().stream().map(this::findStatus).filter(Objects::nonNull).toList();
+  }
+
+  /**
+   * Returns the replica of the peer that leads the group in the highest term, if any does.
+   * Thread-safe.
+   */
+  public @Nullable ReplicaStatus findLeader(int groupId) {
+    return ReplicaStatus.findLeader(listStatuses(), groupId);
+  }
+
+  /** Returns whether the connection that carries the peer's requests is open. Thread-safe. */
+  public boolean isConnected(String peerName) {
+    return statuses.containsKey(peerName);
+  }
+
+  /**
+   * Connects to the peers in {@code addressesByName}, sends them the local status, and expires
+   * requests.
+   */
+  public void maintainConnections(Map<String, String> addressesByName) {
+    addressesByName.forEach(
+        (name, address) -> {
+          if (!outboundConnections.containsKey(name)) {
+            PeerConnection peer = new PeerConnection(name);
+            outboundConnections.put(name, peer);
+            network.connect(address, PeerMessage.SERVICE_ID, loop, peer);
+          }
+        });
+    byte[] status = PeerMessage.CODEC.encode(handler.getLocalStatus());
+    long nowNanos = loop.getNanoTime();
+    for (PeerConnection peer : outboundConnections.values()) {
+      if (peer.connection != null) {
+        peer.connection.send(status);
+      }
+      peer.failRequests(request -> nowNanos - request.deadlineNanos() > 0, RaftError.ETIMEDOUT);
+    }
+  }
+
+  /**
+   * Sends {@code request}. {@code callback} gets the response or an {@link ErrorResponse}, never
+   * from within this call. Thread-safe; requests arrive in the order of the calls.
+   */
+  public void sendRequest(
+      String peerName, int groupId, Message request, Consumer<Message> callback) {
+    long requestId = lastRequestId.incrementAndGet();
+    byte[] frame =
+        PeerFrames.encodeFrame(
+            new PeerMessage.Request(requestId, groupId, PeerFrames.getBodyType(request)), request);
+    long timeoutNanos =
+        request instanceof InstallSnapshotRequest ? SNAPSHOT_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS;
+    loop.execute(
+        () -> {
+          PeerConnection peer = outboundConnections.get(peerName);
+          if (peer == null || peer.acceptedName == null) {
+            callback.accept(createError(RaftError.EHOSTDOWN, "Not connected to " + peerName));
+          } else {
+            peer.requests.put(
+                requestId, new PendingRequest(callback, loop.getNanoTime() + timeoutNanos));
+            requireNonNull(peer.connection).send(frame);
+          }
+        });
+  }
+
+  private final class PeerConnection implements Connection.Listener {
+    /** The peer that this node dialed, or null for an inbound connection. */
+    private final @Nullable String expectedName;
+
+    private final Map<Long, PendingRequest> requests = new LinkedHashMap<>();
+    private @Nullable Connection connection;
+    private @Nullable String acceptedName;
+
+    PeerConnection(@Nullable String expectedName) {
+      this.expectedName = expectedName;
+    }
+
+    @Override
+    public void onOpened(Connection connection) {
+      this.connection = connection;
+      connection.send(PeerMessage.CODEC.encode(handler.getLocalStatus()));
+    }
+
+    @Override
+    public void onFrame(byte[] frame) {
+      Connection source = requireNonNull(connection);
+      try {
+        ByteReader input = new ByteReader(frame);
+        switch (PeerMessage.CODEC.read(input)) {
+          case NodeStatus status -> receiveStatus(status);
+          case PeerMessage.Request _ when acceptedName == null -> source.close();
+          case PeerMessage.Request request ->
+              handler.handleRequest(
+                  request.groupId(),
+                  PeerFrames.decodeBody(request.bodyType(), frame, input.getPosition()),
+                  body ->
+                      source.send(
+                          PeerFrames.encodeFrame(
+                              new PeerMessage.Response(
+                                  request.requestId(), PeerFrames.getBodyType(body)),
+                              body)));
+          case PeerMessage.Response response -> {
+            Message body = PeerFrames.decodeBody(response.bodyType(), frame, input.getPosition());
+            PendingRequest request = requests.remove(response.requestId());
+            if (request != null) {
+              request.callback().accept(body);
+            }
+          }
+        }
+      } catch (DecodingException error) {
+        LOGGER.warn(
+            "Closing the connection with store node {}: {}", acceptedName, error.getMessage());
+        source.close();
+      }
+    }
+
+    private void receiveStatus(NodeStatus status) {
+      if (!handler.acceptStatus(status)
+          || (expectedName != null && !expectedName.equals(status.name()))) {
+        requireNonNull(connection).close();
+        return;
+      }
+      acceptedName = status.name();
+      if (expectedName == null) {
+        statuses.put(status.name(), new ReceivedStatus(status, loop.getNanoTime(), this));
+      }
+    }
+
+    @Override
+    public void onClosed() {
+      outboundConnections.values().remove(this);
+      statuses.values().removeIf(received -> received.source().equals(this));
+      failRequests(_ -> true, RaftError.EHOSTDOWN);
+    }
+
+    private void failRequests(Predicate<PendingRequest> filter, RaftError code) {
+      List<PendingRequest> failed = requests.values().stream().filter(filter).toList();
+      requests.values().removeIf(filter);
+      failed.forEach(
+          request ->
+              request.callback().accept(createError(code, "No response from " + expectedName)));
+    }
+  }
+}

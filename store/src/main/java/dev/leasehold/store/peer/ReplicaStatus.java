@@ -1,0 +1,35 @@
+package dev.leasehold.store.peer;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's state as of a node's last status message.
+ *
+ * @param isCurrent whether it leads, or follows a leader and stores the entries that were committed
+ *     about a second ago
+ * @param voters the names of the group's voters; only a leader with no configuration change in
+ *     progress reports them
+ */
+public record ReplicaStatus(
+    int groupId,
+    long term,
+    boolean isLeader,
+    boolean isCurrent,
+    long lastIndex,
+    List<String> voters) {
+  /**
+   * Returns the replica among {@code nodes} that leads the group in the highest term, if any does.
+   */
+  public static @Nullable ReplicaStatus findLeader(
+      List<PeerMessage.NodeStatus> nodes, int groupId) {
+    return nodes.stream()
+        .map(node -> node.findReplica(groupId))
+        .filter(Objects::nonNull)
+        .filter(ReplicaStatus::isLeader)
+        .max(Comparator.comparingLong(ReplicaStatus::term))
+        .orElse(null);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.leasehold.store.replication;
+
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when a replica writes a checkpoint, and whether it also becomes a snapshot that truncates
+ * the log.
+ */
+final class CheckpointSchedule {
+  private static final long BUSY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
+  private static final long BUSY_LOG_BYTES = 256 << 10;
+  private static final long IDLE_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+  /**
+   * Bounds the log that is kept for a peer that is receiving a snapshot, in multiples of the usual
+   * growth.
+   */
+  private static final int MAX_RETENTION_FACTOR = 16;
+
+  private final long checkpointLogBytes;
+  private long checkpointBytes;
+  private long snapshotBytes;
+  private long checkpointNanos;
+
+  /** Shortens each interval at random, so that replicas do not all write at the same time. */
+  private double intervalFraction = 1;
+
+  enum Action {
+    NONE,
+    CHECKPOINT,
+    SNAPSHOT
+  }
+
+  CheckpointSchedule(long checkpointLogBytes, long nowNanos) {
+    this.checkpointLogBytes = checkpointLogBytes;
+    startInterval(0, nowNanos);
+  }
+
+  private void startInterval(long appliedBytes, long nowNanos) {
+    checkpointBytes = appliedBytes;
+    checkpointNanos = nowNanos;
+    intervalFraction = ThreadLocalRandom.current().nextDouble(0.6, 1);
+  }
+
+  /** Returns the action that is due, and assumes that the caller takes it. */
+  Action takeDueAction(long appliedBytes, long nowNanos, boolean isSendingSnapshot) {
+    long newBytes = appliedBytes - checkpointBytes;
+    long intervalNanos = newBytes >= BUSY_LOG_BYTES ? BUSY_INTERVAL_NANOS : IDLE_INTERVAL_NANOS;
+    if (newBytes == 0
+        || (newBytes < checkpointLogBytes * intervalFraction
+            && nowNanos - checkpointNanos < intervalNanos * intervalFraction)) {
+      return Action.NONE;
+    }
+    startInterval(appliedBytes, nowNanos);
+    if (isSendingSnapshot
+        && appliedBytes - snapshotBytes < MAX_RETENTION_FACTOR * checkpointLogBytes) {
+      // Truncating now could leave the peer in need of another snapshot as soon as it has this one.
+      return Action.CHECKPOINT;
+    }
+    snapshotBytes = appliedBytes;
+    return Action.SNAPSHOT;
+  }
+}

@@ -1,0 +1,123 @@
+package dev.leasehold.store.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.store.group.Checkpoint;
+import dev.leasehold.store.group.GroupHost;
+import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.storage.GroupDatabase;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a group's checkpoints to its database, in capture order and off the group's loop. Its
+ * methods run on that loop.
+ */
+final class Checkpointer {
+  private final GroupHost host;
+  private final Executor groupExecutor;
+  private final Executor blockingExecutor;
+  private final Consumer<Throwable> errorHandler;
+  private final SerialExecutor writerExecutor;
+  private @Nullable GroupDatabase database;
+  private CompletableFuture<?> verification = CompletableFuture.completedFuture(null);
+
+  /** Set after a failed write, because later checkpoints contain only the changes made since. */
+  private volatile boolean hasFailed;
+
+  /** Work that needs the database to hold exactly one checkpoint. */
+  interface DatabaseTask {
+    void run(GroupDatabase database) throws IOException;
+  }
+
+  Checkpointer(
+      GroupHost host,
+      Executor groupExecutor,
+      Executor blockingExecutor,
+      Consumer<Throwable> errorHandler) {
+    this.host = host;
+    this.groupExecutor = groupExecutor;
+    this.blockingExecutor = blockingExecutor;
+    this.errorHandler = errorHandler;
+    this.writerExecutor = new SerialExecutor(blockingExecutor, errorHandler);
+  }
+
+  /** Replaces the state machine with one on {@code newDatabase}. */
+  void restoreState(GroupDatabase newDatabase) {
+    releaseDatabase();
+    database = newDatabase;
+    host.restoreState(newDatabase.createView(errorHandler::accept));
+  }
+
+  /** Closes the state machine. The result completes when pending writes have ended. */
+  CompletableFuture<?> releaseDatabase() {
+    host.close();
+    GroupDatabase previous = database;
+    database = null;
+    return CompletableFuture.allOf(
+        verification,
+        CompletableFuture.runAsync(
+            () -> {
+              if (previous != null) {
+                previous.close();
+              }
+            },
+            writerExecutor));
+  }
+
+  /**
+   * Captures and writes a checkpoint, passes a view of it to {@code viewConsumer} on the loop, and
+   * runs {@code afterWrite} on the writer's thread. The result tells whether all of that succeeded.
+   */
+  CompletableFuture<Boolean> writeCheckpoint(
+      Consumer<StorageView> viewConsumer, DatabaseTask afterWrite) {
+    GroupDatabase target = requireNonNull(database);
+    Checkpoint checkpoint = host.captureCheckpoint();
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (hasFailed) {
+            return false;
+          }
+          try {
+            target.writeChanges(checkpoint::writeTo);
+            StorageView view = target.createView(errorHandler::accept);
+            groupExecutor.execute(
+                () -> {
+                  if (target.equals(database)) {
+                    checkpoint.complete(view.retain());
+                    viewConsumer.accept(view.retain());
+                  }
+                });
+            host.getLoop().execute(view::close);
+            afterWrite.run(target);
+            return true;
+          } catch (Throwable error) {
+            hasFailed = true;
+            errorHandler.accept(error);
+            return false;
+          }
+        },
+        writerExecutor);
+  }
+
+  /** Starts verifying the checksums of the whole database, unless that is in progress. */
+  void startVerification() {
+    if (database == null || !verification.isDone()) {
+      return;
+    }
+    GroupDatabase target = database.retain();
+    verification =
+        CompletableFuture.runAsync(
+            () -> {
+              try (target) {
+                target.verifyChecksums();
+              } catch (IOException error) {
+                errorHandler.accept(error);
+              }
+            },
+            blockingExecutor);
+  }
+}

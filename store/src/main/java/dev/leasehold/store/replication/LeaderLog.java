@@ -1,0 +1,160 @@
+package dev.leasehold.store.replication;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
+import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
+import dev.leasehold.store.group.ReplicatedLog;
+import dev.leasehold.store.group.StorageView;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/** One period of leadership. Its methods run on the group's loop. */
+final class LeaderLog implements ReplicatedLog {
+  /**
+   * Followers can commit entries that the leader has not synced. JRaft would reject one proposal,
+   * and accept the next, if its disk queue of 1,024 batches filled up; proposals wait here instead.
+   */
+  private static final int MAX_UNSYNCED_ENTRIES = 512;
+
+  private static final long SLOW_DISK_NANOS = 2_000_000_000L;
+
+  private final Replica replica;
+  private final NodeImpl node;
+  private final long term;
+  private final Queue<Task> waitingProposals = new ArrayDeque<>();
+  private final Queue<Runnable> confirmationCallbacks = new ArrayDeque<>();
+  private long lastProposedIndex;
+  private long confirmedCount;
+  private boolean isConfirming;
+  private boolean isActive = true;
+
+  /**
+   * An index that was in the log at {@link #diskProbeNanos}, by which the disk's delay is measured.
+   */
+  private long diskProbeIndex;
+
+  private long diskProbeNanos;
+
+  LeaderLog(Replica replica, NodeImpl node, long term) {
+    this.replica = replica;
+    this.node = node;
+    this.term = term;
+    this.lastProposedIndex = node.getLastLogIndex();
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  void deactivate() {
+    isActive = false;
+    confirmationCallbacks.clear();
+    waitingProposals.clear();
+  }
+
+  @Override
+  public void propose(byte[] entry) {
+    if (entry.length == 0) {
+      throw new IllegalArgumentException("entry must not be empty");
+    }
+    if (isActive) {
+      waitingProposals.add(new Task(ByteBuffer.wrap(entry), null, term));
+      submitProposals();
+    }
+  }
+
+  private void submitProposals() {
+    while (!waitingProposals.isEmpty()
+        && lastProposedIndex - replica.getSyncedIndex() < MAX_UNSYNCED_ENTRIES) {
+      lastProposedIndex++;
+      node.apply(waitingProposals.remove());
+    }
+  }
+
+  @Override
+  public void confirmLeadership(Runnable callback) {
+    confirmationCallbacks.add(callback);
+    if (!isConfirming) {
+      isConfirming = true;
+      replica.executeOnGroupLoop(this::startConfirmation);
+    }
+  }
+
+  /**
+   * Starts one ReadIndex round for all waiting callbacks. {@link #retryPendingWork} repeats a
+   * failed round.
+   */
+  private void startConfirmation() {
+    isConfirming = isActive && !confirmationCallbacks.isEmpty();
+    if (!isConfirming) {
+      return;
+    }
+    long coveredCount = confirmedCount + confirmationCallbacks.size();
+    ReadIndexRequest request =
+        ReadIndexRequest.newBuilder()
+            .setGroupId(node.getGroupId())
+            .setServerId(node.getServerId().toString())
+            .build();
+    node.handleReadIndexRequest(
+        request,
+        new RpcResponseClosureAdapter<ReadIndexResponse>() {
+          @Override
+          public void run(Status status) {
+            // JRaft confirms whichever term it leads now, which may be a later one.
+            if (status.isOk() && getResponse().getSuccess() && replica.getTerm() == term) {
+              replica.executeOnGroupLoop(() -> completeConfirmation(coveredCount));
+            }
+          }
+        });
+  }
+
+  private void completeConfirmation(long coveredCount) {
+    if (confirmedCount >= coveredCount) {
+      return;
+    }
+    while (isActive && confirmedCount < coveredCount) {
+      confirmedCount++;
+      confirmationCallbacks.remove().run();
+    }
+    startConfirmation();
+  }
+
+  void retryPendingWork() {
+    submitProposals();
+    startConfirmation();
+  }
+
+  /**
+   * Returns whether the followers have committed an entry that the local disk has not synced for 2
+   * s.
+   */
+  boolean isDiskSlow(long nowNanos) {
+    if (replica.getSyncedIndex() >= diskProbeIndex) {
+      diskProbeIndex = node.getLastCommittedIndex();
+      diskProbeNanos = nowNanos;
+    }
+    return nowNanos - diskProbeNanos > SLOW_DISK_NANOS;
+  }
+
+  @Override
+  public long getMajorityTimeMillis() {
+    return replica.getMajorityTimeMillis();
+  }
+
+  @Override
+  public void transferLeadership() {
+    if (isActive) {
+      replica.transferLeadership(null);
+    }
+  }
+
+  @Override
+  public void forceCheckpoint(Consumer<StorageView> callback) {
+    replica.getCheckpointer().writeCheckpoint(callback, _ -> {});
+  }
+}

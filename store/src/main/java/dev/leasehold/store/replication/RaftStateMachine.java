@@ -1,0 +1,146 @@
+package dev.leasehold.store.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.error.RaftException;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import dev.leasehold.store.group.GroupHost;
+import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.storage.GroupDatabase;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * Forwards JRaft's state machine callbacks, in order, from its apply thread to the group's loop.
+ */
+final class RaftStateMachine extends StateMachineAdapter {
+  private static final int MAX_BACKLOG_BYTES = 32 << 20;
+  private static final int ENTRY_OVERHEAD_BYTES = 128;
+
+  private final Replica replica;
+  private final GroupHost host;
+  private final ReplicaFiles files;
+  private final Checkpointer checkpointer;
+  private final Semaphore backlogCapacity = new Semaphore(MAX_BACKLOG_BYTES);
+  private final AtomicLong appliedBytes = new AtomicLong();
+
+  RaftStateMachine(Replica replica, GroupHost host, ReplicaFiles files, Checkpointer checkpointer) {
+    this.replica = replica;
+    this.host = host;
+    this.files = files;
+    this.checkpointer = checkpointer;
+  }
+
+  /** Returns the total size of the entries passed to the loop. */
+  long getAppliedBytes() {
+    return appliedBytes.get();
+  }
+
+  /** Returns whether committed entries are waiting because the loop is behind. */
+  boolean isBacklogFull() {
+    return backlogCapacity.hasQueuedThreads();
+  }
+
+  @Override
+  public void onApply(Iterator entries) {
+    while (entries.hasNext()) {
+      Closure done = entries.done();
+      byte[] entry = RaftLogStorage.toByteArray(entries.next());
+      if (entry.length == 0) {
+        // The barrier of a leadership transfer, which has a closure on the replica that proposed
+        // it.
+        if (done != null) {
+          done.run(Status.OK());
+        }
+        continue;
+      }
+      appliedBytes.addAndGet(entry.length);
+      int permitCount = Math.min(entry.length + ENTRY_OVERHEAD_BYTES, MAX_BACKLOG_BYTES);
+      backlogCapacity.acquireUninterruptibly(permitCount);
+      host.getLoop()
+          .execute(
+              () -> {
+                backlogCapacity.release(permitCount);
+                replica.runUnlessStopped(() -> host.apply(entry));
+              });
+    }
+  }
+
+  @Override
+  public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+    SnapshotMeta metadata = writer.getCurrentMeta();
+    AtomicReference<CompletableFuture<Boolean>> result =
+        new AtomicReference<>(CompletableFuture.completedFuture(false));
+    replica.executeOnGroupLoop(
+        () ->
+            result.set(
+                checkpointer.writeCheckpoint(
+                    StorageView::close,
+                    database -> {
+                      Snapshots.saveSnapshot(database, metadata, writer);
+                      files.setSnapshot(metadata);
+                    })));
+    // JRaft cannot shut down until done has run, so this step also runs on a stopped replica.
+    host.getLoop()
+        .execute(
+            () ->
+                requireNonNull(result.get())
+                    .thenAccept(
+                        isSaved ->
+                            done.run(
+                                isSaved
+                                    ? Status.OK()
+                                    : new Status(RaftError.ECANCELED, "The replica has stopped"))));
+  }
+
+  @Override
+  public boolean onSnapshotLoad(SnapshotReader reader) {
+    try (GroupDatabase database = files.openDatabase(reader)) {
+      boolean isReceived = !reader.load().equals(files.getSnapshot());
+      if (isReceived) {
+        database.verifyChecksums();
+        files.setSnapshot(reader.load());
+// JRaft never closes the reader of a received snapshot, which would keep its files on disk.
+reader.close();
+      }
+      GroupDatabase reference = database.retain();
+      replica.executeOnGroupLoop(
+          () -> {
+            checkpointer.restoreState(reference.retain());
+            if (!isReceived) {
+              checkpointer.startVerification();
+            }
+          });
+      host.getLoop().execute(reference::close);
+      return true;
+    } catch (IOException error) {
+      replica.reportFailure(error);
+      return false;
+    }
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    replica.executeOnGroupLoop(() -> replica.startLeading(term));
+  }
+
+  @Override
+  public void onLeaderStop(Status status) {
+    replica.executeOnGroupLoop(replica::stopLeading);
+  }
+
+  @Override
+  public void onError(RaftException error) {
+    replica.reportFailure(new IOException("Raft error: " + error.getStatus(), error));
+  }
+}

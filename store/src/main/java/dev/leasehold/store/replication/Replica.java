@@ -1,0 +1,459 @@
+package dev.leasehold.store.replication;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.Empty;
+import com.google.protobuf.Message;
+import dev.leasehold.store.group.GroupHost;
+import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.peer.PeerMessage;
+import dev.leasehold.store.peer.PeerTransport;
+import dev.leasehold.store.peer.ReplicaStatus;
+import dev.leasehold.store.storage.CorruptDataException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica of a group, from opening its files until its first failure or {@link #close}. It
+ * answers only recovery queries until its {@link RecoveryGate} opens, and then runs a JRaft node.
+ * Public methods are thread-safe unless stated otherwise.
+ */
+public final class Replica implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+  private static final long WAIT_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final int groupId;
+  private final ReplicaContext context;
+  private final GroupHost host;
+  private final Set<String> lostNames;
+  private final ReplicaFiles files;
+  private final Checkpointer checkpointer;
+  private final RaftStateMachine stateMachine;
+  private final NodeImpl node;
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private volatile boolean isStopped;
+
+  /** Set once the JRaft node runs. */
+  private volatile @Nullable RaftEndpoint endpoint;
+
+  private volatile boolean isSavingSnapshot;
+  private volatile boolean isChangingVoters;
+
+  // Written on the transport's loop.
+  private final RecoveryGate gate;
+  private long waitLogNanos = System.nanoTime();
+  private boolean isGateOpen;
+
+  // Written on the group's loop.
+  private final CheckpointSchedule checkpointSchedule;
+  private volatile @Nullable LeaderLog leaderLog;
+  private volatile boolean isDiskSlow;
+
+  /**
+   * Opens the files in {@code directory}, which may take seconds.
+   *
+   * @param lostNames the nodes that an operator declared lost, accepting the loss of data
+   */
+  public Replica(ReplicaContext context, GroupHost host, Path directory, Set<String> lostNames)
+      throws IOException {
+    this.groupId = host.getGroupId();
+    this.context = context;
+    this.host = host;
+    this.lostNames = lostNames;
+    files =
+        new ReplicaFiles(
+            directory, context.databaseOptions(), context.blockingExecutor(), this::reportFailure);
+    gate = new RecoveryGate(context.nodeName(), files.createReport(), lostNames);
+    checkpointer =
+        new Checkpointer(
+            host, this::executeOnGroupLoop, context.blockingExecutor(), this::reportFailure);
+    checkpointSchedule = new CheckpointSchedule(context.checkpointLogBytes(), System.nanoTime());
+    stateMachine = new RaftStateMachine(this, host, files, checkpointer);
+    // JRaft's registry is global, and one JVM may run nodes of several clusters.
+    node =
+        new NodeImpl(
+            "g" + groupId + "-" + Integer.toHexString(context.clusterId().hashCode()),
+            PeerIds.toPeerId(context.nodeName()));
+  }
+
+  public static boolean isRecoveryQuery(Message request) {
+    return request instanceof Empty;
+  }
+
+  /** Returns the answer to a recovery query for a group of which the node stores nothing. */
+  public static Message createEmptyReport() {
+    return encodeReport(RecoveryReport.EMPTY);
+  }
+
+  private static Message encodeReport(RecoveryReport report) {
+    return BytesValue.of(ByteString.copyFrom(RecoveryReport.CODEC.encode(report)));
+  }
+
+  /**
+   * Does periodic work. Runs on the transport's loop. {@code peerNames} are all other store nodes.
+   */
+  public void runMaintenance(Collection<String> peerNames) {
+    if (isGateOpen) {
+      executeOnGroupLoop(this::maintainGroup);
+      return;
+    }
+    if (System.nanoTime() - waitLogNanos > WAIT_LOG_INTERVAL_NANOS) {
+      waitLogNanos = System.nanoTime();
+      LOGGER.warn("Group {} cannot start: {}", groupId, gate.describeWait(peerNames));
+    }
+    checkGate(peerNames);
+    for (String peerName : peerNames) {
+      context
+          .transport()
+          .sendRequest(
+              peerName,
+              groupId,
+              Empty.getDefaultInstance(),
+              response -> {
+                if (response instanceof BytesValue report) {
+                  gate.addReport(
+                      peerName, RecoveryReport.CODEC.decode(report.getValue().toByteArray()));
+                  checkGate(peerNames);
+                }
+              });
+    }
+  }
+
+  private void checkGate(Collection<String> peerNames) {
+    if (!isGateOpen && gate.isOpen(peerNames)) {
+      isGateOpen = true;
+      RecoveryReport merged = gate.mergeReports();
+      context
+          .blockingExecutor()
+          .execute(
+              () -> {
+                synchronized (this) {
+                  runUnlessStopped(() -> startRaft(merged));
+                }
+              });
+    }
+  }
+
+  private void startRaft(RecoveryReport merged) {
+    // A vote for itself keeps the replica from voting again in a term that it may have voted in.
+    if (!files.votes.setTermAndVotedFor(merged.term(), node.getServerId())) {
+      return;
+    }
+    RecoveryReport local = gate.getLocalReport();
+    List<String> survivors =
+        merged.voters().stream().filter(name -> !lostNames.contains(name)).toList();
+    List<String> onlyThisNode = List.of(context.nodeName());
+    boolean isBehind = local.lastPosition().compareTo(merged.lastPosition()) < 0;
+    if (isBehind && (local.voters().equals(onlyThisNode) || merged.voters().equals(onlyThisNode))) {
+      // A sole voter elects itself without a message that RaftEndpoint could refuse.
+      reportFailure(
+          new CorruptDataException(
+              "The replica is its group's only voter, but a peer has a more complete log"));
+      return;
+    }
+    RaftEndpoint newEndpoint =
+        new RaftEndpoint(
+            groupId,
+            context,
+            node,
+            files,
+            stateMachine,
+            merged.lastPosition(),
+            () -> executeOnGroupLoop(checkpointer::startVerification));
+    if (!new RaftNodeOptions(context, files, stateMachine, newEndpoint, merged.voters())
+        .initializeNode(node)) {
+      reportFailure(new IOException("JRaft failed to start"));
+      return;
+    }
+    if (!survivors.isEmpty()
+        && (hasLostMajority(merged.voters()) || hasLostMajority(merged.oldVoters()))) {
+      LOGGER.warn(
+          "Group {} lost its majority and continues with {}; acknowledged writes may be lost",
+          groupId,
+          survivors);
+      node.resetPeers(PeerIds.toConfiguration(survivors));
+    }
+    endpoint = newEndpoint;
+  }
+
+  private boolean hasLostMajority(List<String> voters) {
+    return !voters.isEmpty()
+        && 2 * voters.stream().filter(lostNames::contains).count() >= voters.size();
+  }
+
+  /** Handles a peer's request. Runs on the transport's loop. */
+  public void handleRequest(Message request, Consumer<Message> responder) {
+    RaftEndpoint current = endpoint;
+    if (!isStopped && isRecoveryQuery(request)) {
+      context
+          .blockingExecutor()
+          .execute(() -> runUnlessStopped(() -> responder.accept(encodeReport(createReport()))));
+    } else if (!isStopped && current != null) {
+      current.handleRequest(request, responder);
+    } else {
+      responder.accept(PeerTransport.createError(RaftError.EAGAIN, "The replica is recovering"));
+    }
+  }
+
+  private RecoveryReport createReport() {
+    // A leader may hold the peer's acknowledgement of entries that it has not synced itself, and
+    // commits them when it has. Its report must cover those too.
+    long term;
+    LogPosition leaderPosition;
+    do {
+      term = getTerm();
+      State state = node.getNodeState();
+      boolean isLeader = state == State.STATE_LEADER || state == State.STATE_TRANSFERRING;
+      leaderPosition = isLeader ? new LogPosition(term, node.getLastLogIndex()) : LogPosition.NONE;
+    } while (term != getTerm());
+    try {
+      RecoveryReport stored = files.createReport();
+      return new RecoveryReport(
+          stored.term(),
+          Collections.max(List.of(stored.lastPosition(), leaderPosition)),
+          stored.voters(),
+          stored.oldVoters());
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  private void maintainGroup() {
+    RaftEndpoint current = endpoint;
+    LeaderLog log = leaderLog;
+    long nowNanos = System.nanoTime();
+    isDiskSlow = log != null && log.isDiskSlow(nowNanos);
+    if (log != null) {
+      log.retryPendingWork();
+    }
+    if (current == null || isSavingSnapshot) {
+      return;
+    }
+    switch (checkpointSchedule.takeDueAction(
+        stateMachine.getAppliedBytes(), nowNanos, current.isSendingSnapshot())) {
+      case NONE -> {}
+      case CHECKPOINT -> {
+        isSavingSnapshot = true;
+        checkpointer.writeCheckpoint(StorageView::close, _ -> isSavingSnapshot = false);
+      }
+      case SNAPSHOT -> {
+        isSavingSnapshot = true;
+        context.blockingExecutor().execute(() -> node.snapshot(_ -> isSavingSnapshot = false));
+      }
+    }
+  }
+
+  void startLeading(long term) {
+    stopLeading();
+    LeaderLog log = new LeaderLog(this, node, term);
+    leaderLog = log;
+    LOGGER.info("Leading group {} in term {}", groupId, term);
+    host.startLeading(term, log);
+  }
+
+  void stopLeading() {
+    LeaderLog log = leaderLog;
+    if (log != null) {
+      leaderLog = null;
+      log.deactivate();
+      LOGGER.info("Stopped leading group {} in term {}", groupId, log.getTerm());
+      host.stopLeading();
+    }
+  }
+
+  /**
+   * Hands leadership to {@code preferredName}, or to any voter if that is null, provided that it
+   * can lead.
+   */
+  public void transferLeadership(@Nullable String preferredName) {
+    executeOnGroupLoop(
+        () -> {
+          LeaderLog log = leaderLog;
+          if (log == null || isChangingVoters) {
+            return;
+          }
+          List<String> successors =
+              findSuccessors().stream()
+                  .filter(name -> preferredName == null || name.equals(preferredName))
+                  .toList();
+          if (successors.isEmpty()) {
+            return;
+          }
+          PeerId successor = PeerIds.toPeerId(successors.get(groupId % successors.size()));
+          stopLeading();
+          // JRaft rejects proposals during a transfer and resumes the same term if it fails. The
+          // barrier
+          // commits all proposals of this period first, so none is skipped or applied in the next.
+          node.apply(
+              new Task(
+                  ByteBuffer.allocate(0),
+                  status -> {
+                    if (status.isOk()
+                        && !node.transferLeadershipTo(successor).isOk()
+                        && node.isLeader()
+                        && getTerm() == log.getTerm()) {
+                      stateMachine.onLeaderStart(log.getTerm());
+                    }
+                  },
+                  log.getTerm()));
+        });
+  }
+
+  /**
+   * Returns the other voters that are up to date and accept leadership. Call it on a leader only.
+   */
+  public List<String> findSuccessors() {
+    return getVoters().stream()
+        .filter(
+            name -> {
+              PeerMessage.NodeStatus status = context.transport().findStatus(name);
+              return status != null
+                  && status.acceptsLeadership()
+                  && status.hasCurrentReplica(groupId);
+            })
+        .toList();
+  }
+
+  /**
+   * Starts a configuration change on a leader. A new voter first catches up. Failures leave the
+   * voters unchanged.
+   */
+  public void changeVoters(List<String> voters) {
+    isChangingVoters = true;
+    context
+        .blockingExecutor()
+        .execute(
+            () ->
+                node.changePeers(
+                    PeerIds.toConfiguration(voters),
+                    status -> {
+                      LOGGER.info(
+                          "Changing the voters of group {} to {}: {}", groupId, voters, status);
+                      isChangingVoters = false;
+                    }));
+  }
+
+  private List<String> getVoters() {
+    return PeerIds.toNames(node.getCurrentConf().getPeers());
+  }
+
+  long getMajorityTimeMillis() {
+    List<PeerId> voters = node.getCurrentConf().getPeers();
+    long[] times = new long[voters.size()];
+    for (int index = 0; index < times.length; index++) {
+      String name = voters.get(index).getIp();
+      PeerMessage.NodeStatus status = context.transport().findStatus(name);
+      if (name.equals(context.nodeName())) {
+        times[index] = host.getLoop().getTimeMillis();
+      } else if (status != null) {
+        times[index] = status.timeMillis();
+      }
+    }
+    Arrays.sort(times);
+    return times[(times.length - 1) / 2];
+  }
+
+  public ReplicaStatus getStatus() {
+    RaftEndpoint current = endpoint;
+    LeaderLog log = leaderLog;
+    boolean isLeader = !isStopped && log != null && log.getTerm() == getTerm();
+    boolean isCurrent =
+        !isStopped && current != null && (node.isLeader(false) || current.isCurrentFollower());
+    return new ReplicaStatus(
+        groupId,
+        getTerm(),
+        isLeader,
+        isCurrent,
+        getSyncedIndex(),
+        isLeader && !isChangingVoters ? getVoters() : List.of());
+  }
+
+  /** Returns whether this replica leads while its disk is far behind those of its followers. */
+  public boolean isDiskSlow() {
+    return isDiskSlow;
+  }
+
+  /** Returns the error that stopped this replica, if any. */
+  public @Nullable Throwable getFailure() {
+    return failure.get();
+  }
+
+  long getTerm() {
+    return files.votes.getTerm();
+  }
+
+  long getSyncedIndex() {
+    return files.log.getLastIndex();
+  }
+
+  Checkpointer getCheckpointer() {
+    return checkpointer;
+  }
+
+  void executeOnGroupLoop(Runnable task) {
+    host.getLoop().execute(() -> runUnlessStopped(task));
+  }
+
+  /**
+   * Runs {@code task}. An exception stops the replica, so nothing builds on a partly applied entry.
+   */
+  void runUnlessStopped(Runnable task) {
+    try {
+      if (!isStopped) {
+        task.run();
+      }
+    } catch (Throwable error) {
+      reportFailure(error);
+    }
+  }
+
+  void reportFailure(Throwable error) {
+    if (!isStopped) {
+      failure.compareAndSet(
+          null, error instanceof UncheckedIOException unchecked ? unchecked.getCause() : error);
+      isStopped = true;
+      host.getLoop().execute(this::stopLeading);
+    }
+  }
+
+  /** Stops the replica and waits for its threads. Must not run on a loop. */
+  @Override
+  public synchronized void close() throws IOException {
+    isStopped = true;
+    CompletableFuture<?> release =
+        CompletableFuture.supplyAsync(
+                () -> {
+                  stopLeading();
+                  return checkpointer.releaseDatabase();
+                },
+                host.getLoop())
+            .join();
+    node.shutdown();
+    try {
+      node.join();
+    } catch (InterruptedException error) {
+      Thread.currentThread().interrupt();
+    }
+    release.join();
+    files.close();
+  }
+}

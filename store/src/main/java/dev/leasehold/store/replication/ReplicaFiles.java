@@ -1,0 +1,164 @@
+package dev.leasehold.store.replication;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
+import dev.leasehold.store.group.StorageWriter;
+import dev.leasehold.store.log.LogRecord;
+import dev.leasehold.store.log.SegmentLog;
+import dev.leasehold.store.storage.CorruptDataException;
+import dev.leasehold.store.storage.DatabaseOptions;
+import dev.leasehold.store.storage.DurableFiles;
+import dev.leasehold.store.storage.GroupDatabase;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log, vote and snapshot in one replica's directory, checked against each other when opened.
+ */
+public final class ReplicaFiles implements AutoCloseable {
+  private static final String SNAPSHOT_DIRECTORY = "snapshots";
+  private static final String WORKING_DIRECTORY = "working";
+
+  private final Path directory;
+  private final DatabaseOptions databaseOptions;
+  final VoteStorage votes;
+  final SegmentLog log;
+  final RaftLogStorage logStorage;
+  private volatile @Nullable SnapshotMeta snapshot;
+
+  ReplicaFiles(
+      Path directory,
+      DatabaseOptions databaseOptions,
+      Executor backgroundExecutor,
+      Consumer<IOException> errorHandler)
+      throws IOException {
+    this.directory = directory;
+    this.databaseOptions = databaseOptions;
+    DurableFiles.deleteRecursively(directory.resolve(WORKING_DIRECTORY));
+    votes = new VoteStorage(directory.resolve("vote"), errorHandler);
+    LocalSnapshotStorage snapshots = Snapshots.openStorage(getSnapshotDirectory());
+    try (SnapshotReader reader = snapshots.open()) {
+      if (reader != null) {
+        openDatabase(reader).close();
+        snapshot = reader.load();
+      } else if (snapshots.getLastSnapshotIndex() != 0) {
+        throw new CorruptDataException(getSnapshotDirectory() + " has unreadable metadata");
+      }
+    }
+    log = SegmentLog.open(directory.resolve("log"), backgroundExecutor);
+    if (log.getFirstIndex() > snapshots.getLastSnapshotIndex() + 1) {
+      log.close();
+      throw new CorruptDataException(
+          "%s has a gap: the snapshot ends at index %d and the log starts at %d"
+              .formatted(directory, snapshots.getLastSnapshotIndex(), log.getFirstIndex()));
+    }
+    logStorage = new RaftLogStorage(log, errorHandler);
+  }
+
+  /**
+   * Creates a new group's first replica: a snapshot of {@code initialState} at term 1 and index 1.
+   */
+  public static void seedReplica(
+      Path directory,
+      List<String> voters,
+      DatabaseOptions options,
+      Consumer<StorageWriter> initialState)
+      throws IOException {
+    SnapshotMeta metadata =
+        SnapshotMeta.newBuilder()
+            .setLastIncludedTerm(1)
+            .setLastIncludedIndex(1)
+            .addAllPeers(voters.stream().map(name -> PeerIds.toPeerId(name).toString()).toList())
+            .build();
+    SnapshotWriter writer = Snapshots.openStorage(directory.resolve(SNAPSHOT_DIRECTORY)).create();
+    if (writer == null) {
+      throw new IOException("Cannot create a snapshot in " + directory);
+    }
+    try (GroupDatabase database =
+        GroupDatabase.open(createWorkingDirectory(directory), null, options)) {
+      database.writeChanges(initialState);
+      Snapshots.saveSnapshot(database, metadata, writer);
+    }
+    writer.saveMeta(metadata);
+    writer.close();
+  }
+
+  private static Path createWorkingDirectory(Path directory) throws IOException {
+    return Files.createTempDirectory(
+        Files.createDirectories(directory.resolve(WORKING_DIRECTORY)), "");
+  }
+
+  Path getSnapshotDirectory() {
+    return directory.resolve(SNAPSHOT_DIRECTORY);
+  }
+
+  /** Creates a working copy of the snapshot. */
+  GroupDatabase openDatabase(SnapshotReader reader) throws IOException {
+    GroupDatabase database =
+        GroupDatabase.open(
+            createWorkingDirectory(directory), Path.of(reader.getPath()), databaseOptions);
+    try {
+      Snapshots.verifyMetadata(database, reader);
+      return database;
+    } catch (IOException error) {
+      database.close();
+      throw error;
+    }
+  }
+
+  @Nullable SnapshotMeta getSnapshot() {
+    return snapshot;
+  }
+
+  void setSnapshot(SnapshotMeta snapshot) {
+    this.snapshot = snapshot;
+  }
+
+  /** Describes the stored state. Thread-safe. */
+  RecoveryReport createReport() throws IOException {
+    // The log is read first because entries leave it only after a snapshot has covered them.
+    LogRecord lastRecord = log.readLastRecord();
+    LogEntry configuration = logStorage.findLastConfiguration();
+    SnapshotMeta metadata = Objects.requireNonNullElse(snapshot, SnapshotMeta.getDefaultInstance());
+    LogPosition position =
+        new LogPosition(metadata.getLastIncludedTerm(), metadata.getLastIncludedIndex());
+    boolean usesLogVoters =
+        configuration != null
+            && new LogPosition(configuration.getId().getTerm(), configuration.getId().getIndex())
+                    .compareTo(position)
+                > 0;
+    if (lastRecord != null) {
+      position =
+          Collections.max(
+              List.of(position, new LogPosition(lastRecord.term(), lastRecord.index())));
+    }
+    long term = Math.max(votes.getTerm(), position.term());
+    if (configuration != null && usesLogVoters) {
+      return new RecoveryReport(
+          term,
+          position,
+          PeerIds.toNames(configuration.getPeers()),
+          PeerIds.toNames(configuration.getOldPeers()));
+    }
+    return new RecoveryReport(
+        term,
+        position,
+        metadata.getPeersList().stream().map(PeerIds::parseName).toList(),
+        metadata.getOldPeersList().stream().map(PeerIds::parseName).toList());
+  }
+
+  @Override
+  public void close() throws IOException {
+    log.close();
+  }
+}

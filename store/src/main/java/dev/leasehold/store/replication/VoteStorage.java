@@ -1,0 +1,71 @@
+package dev.leasehold.store.replication;
+
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.store.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The current term and vote, synced before each change takes effect. Thread-safe. */
+final class VoteStorage implements RaftMetaStorage {
+  private static final Codec<Vote> CODEC = Codec.of(Vote.class);
+
+  private final Path file;
+  private final Consumer<IOException> errorHandler;
+  private volatile Vote vote;
+
+  record Vote(long term, @Nullable String candidateName) {}
+
+  VoteStorage(Path file, Consumer<IOException> errorHandler) throws IOException {
+    this.file = file;
+    this.errorHandler = errorHandler;
+    byte[] content = DurableFiles.readChecked(file);
+    vote = content == null ? new Vote(0, null) : CODEC.decode(content);
+  }
+
+  @Override
+  public synchronized boolean setTermAndVotedFor(long term, PeerId candidate) {
+    Vote newVote = new Vote(term, candidate.isEmpty() ? null : candidate.getIp());
+    try {
+      DurableFiles.writeChecked(file, CODEC.encode(newVote));
+      vote = newVote;
+      return true;
+    } catch (IOException error) {
+      errorHandler.accept(error);
+      return false;
+    }
+  }
+
+  @Override
+  public boolean setTerm(long term) {
+    return setTermAndVotedFor(term, getVotedFor());
+  }
+
+  @Override
+  public boolean setVotedFor(PeerId candidate) {
+    return setTermAndVotedFor(getTerm(), candidate);
+  }
+
+  @Override
+  public long getTerm() {
+    return vote.term();
+  }
+
+  @Override
+  public PeerId getVotedFor() {
+    String name = vote.candidateName();
+    return name == null ? PeerId.emptyPeer() : PeerIds.toPeerId(name);
+  }
+
+  @Override
+  public boolean init(RaftMetaStorageOptions options) {
+    return true;
+  }
+
+  @Override
+  public void shutdown() {}
+}

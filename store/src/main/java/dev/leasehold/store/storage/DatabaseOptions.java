@@ -1,0 +1,51 @@
+package dev.leasehold.store.storage;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+
+/** The RocksDB settings and the block cache that all databases of a node share. */
+public final class DatabaseOptions implements AutoCloseable {
+  private static final long BLOCK_CACHE_BYTES = 256L << 20;
+
+  private final LRUCache cache;
+  private final BloomFilter filter;
+
+  public DatabaseOptions() {
+    RocksDB.loadLibrary();
+    cache = new LRUCache(BLOCK_CACHE_BYTES, 3);
+    filter = new BloomFilter(10);
+  }
+
+  Options createOptions() {
+    BlockBasedTableConfig table =
+        new BlockBasedTableConfig()
+            .setBlockCache(cache)
+            .setFilterPolicy(filter)
+            .setBlockSize(8 << 10)
+            .setCacheIndexAndFilterBlocks(true)
+            .setPinL0FilterAndIndexBlocksInCache(true);
+    return new Options()
+        .setTableFormatConfig(table)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8))
+        .setMaxOpenFiles(512)
+        // Preallocation would reserve megabytes per group in a small cluster.
+        .setAllowFAllocate(false)
+        // Every snapshot copies the manifest.
+        .setMaxManifestFileSize(1 << 20)
+        .setAvoidFlushDuringShutdown(true)
+        .setStatsDumpPeriodSec(0)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL);
+  }
+
+  @Override
+  public void close() {
+    filter.close();
+    cache.close();
+  }
+}

@@ -1,0 +1,158 @@
+package dev.leasehold.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.store.peer.ReplicaStatus;
+import dev.leasehold.store.storage.DurableFiles;
+import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.netty.NettyEventLoop;
+import dev.leasehold.transport.netty.NettyNetwork;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+
+/**
+ * Store nodes in this JVM, with real sockets and files, whose groups are {@link ListStateMachine}s.
+ */
+final class StoreFixture implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  final NettyNetwork network = new NettyNetwork();
+  final Map<String, String> addresses = new TreeMap<>();
+  final Map<String, StoreNode> nodes = new TreeMap<>();
+  final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
+  final ClusterRouter router;
+  long checkpointLogBytes = 20_000;
+  int appendCount;
+
+  private final Path directory;
+  private final int shardCount;
+  private final NettyEventLoop loop = new NettyEventLoop("client");
+
+  StoreFixture(Path directory, int shardCount, String... names) throws IOException {
+    this.directory = directory;
+    this.shardCount = shardCount;
+    for (String name : names) {
+      assignAddress(name);
+    }
+    router = new ClusterRouter(loop, network, List.copyOf(addresses.values()));
+    router.start();
+  }
+
+  /**
+   * Uses ports below the ephemeral range, which no outbound connection takes while a node is down.
+   */
+  void assignAddress(String name) {
+    while (!addresses.containsKey(name)) {
+      int port = ThreadLocalRandom.current().nextInt(12_000, 20_000);
+      try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        if (!addresses.containsValue("127.0.0.1:" + port)) {
+          addresses.put(name, "127.0.0.1:" + port);
+        }
+      } catch (IOException expected) {
+        // The port is in use; try another.
+      }
+    }
+  }
+
+  StoreNodeConfig createConfig(String name, String clusterId, boolean bootstrap) {
+    return new StoreNodeConfig(
+        name,
+        directory.resolve(name),
+        clusterId,
+        shardCount,
+        addresses,
+        addresses.get(name),
+        null,
+        bootstrap,
+        checkpointLogBytes);
+  }
+
+  void startNode(StoreNodeConfig config) throws IOException {
+    nodes.put(
+        config.name(),
+        StoreNode.start(
+            config,
+            network,
+            new SimpleMeterRegistry(),
+            fatalErrors::add,
+            (_, view) -> new ListStateMachine(view)));
+  }
+
+  /** Always passes the bootstrap flag, which must be harmless once the cluster exists. */
+  void startNodes(String... names) throws IOException {
+    for (String name : names) {
+      startNode(createConfig(name, "test", true));
+    }
+  }
+
+  void stopNodes(String... names) {
+    for (String name : names) {
+      nodes.remove(name).close();
+    }
+  }
+
+  void waitUntilReady() throws Exception {
+    waitUntil(() -> nodes.values().stream().allMatch(StoreNode::isReady));
+  }
+
+  void waitUntil(Callable<Boolean> condition) throws Exception {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.call()) {
+      if (!fatalErrors.isEmpty() || System.nanoTime() - deadlineNanos > 0) {
+        throw new AssertionError(
+            "Condition not met: " + nodes.values().stream().map(StoreNode::listReplicas).toList(),
+            fatalErrors.peek());
+      }
+      Thread.sleep(20);
+    }
+  }
+
+  long countLeaderships(String name) {
+    return nodes.get(name).listReplicas().stream().filter(ReplicaStatus::isLeader).count();
+  }
+
+  /** Appends to shard 0, and checks each time that it has every element acknowledged before. */
+  void appendElements(int count) throws Exception {
+    for (int index = 0; index < count; index++) {
+      byte[] body = ByteBuffer.allocate(1000).putLong(++appendCount).array();
+      assertThat(ByteBuffer.wrap(router.sendRequest(0, body, TIMEOUT).get()).getInt())
+          .isEqualTo(appendCount);
+    }
+  }
+
+  ByteBuffer readShard(Duration timeout) throws Exception {
+    return ByteBuffer.wrap(router.sendRequest(0, new byte[0], timeout).get());
+  }
+
+  void copyDirectory(String sourceName, String targetName) throws IOException {
+    Path source = directory.resolve(sourceName);
+    DurableFiles.deleteRecursively(directory.resolve(targetName));
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, directory.resolve(targetName).resolve(source.relativize(file)));
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    router.close();
+    nodes.values().forEach(StoreNode::close);
+    loop.close();
+    assertThat(fatalErrors).isEmpty();
+  }
+}

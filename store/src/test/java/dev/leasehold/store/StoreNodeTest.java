@@ -1,0 +1,233 @@
+package dev.leasehold.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.store.node.DataDirectory;
+import dev.leasehold.store.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StoreNodeTest {
+  /** Longer than the time after which reachable replicas would elect a leader. */
+  private static final Duration ELECTION_WINDOW = Duration.ofMillis(1_800);
+
+  @TempDir Path directory;
+  private StoreFixture cluster;
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  private void startCluster(int shardCount, String... names) throws Exception {
+    cluster = new StoreFixture(directory, shardCount, names);
+    cluster.startNodes(names);
+    cluster.appendElements(5);
+    cluster.waitUntilReady();
+  }
+
+  private void assertUnavailable() {
+    assertThatThrownBy(() -> cluster.readShard(ELECTION_WINDOW))
+        .hasCauseInstanceOf(TimeoutException.class);
+  }
+
+  private Path findSnapshot(String name) throws IOException {
+    return DurableFiles.listDirectory(directory.resolve(name + "/groups/shard-0/snapshots"))
+        .getFirst();
+  }
+
+  private void corruptTable(String name) throws IOException {
+    Path file =
+        DurableFiles.listDirectory(findSnapshot(name)).stream()
+            .filter(path -> path.toString().endsWith(".sst"))
+            .findFirst()
+            .orElseThrow();
+    byte[] content = Files.readAllBytes(file);
+    content[10] ^= 1;
+    Files.write(file, content);
+  }
+
+  @Test
+  void keepsWritesAcrossFailoverDrainAndFullRestart() throws Exception {
+    startCluster(2, "a", "b", "c");
+    cluster.waitUntil(
+        () -> Stream.of("a", "b", "c").allMatch(name -> cluster.countLeaderships(name) == 1));
+    cluster.appendElements(30);
+    cluster.stopNodes("a");
+    cluster.appendElements(30);
+    cluster.stopNodes("b", "c");
+    long restartMillis = System.currentTimeMillis();
+    cluster.startNodes("a", "b", "c");
+    cluster.appendElements(1);
+    assertThat(cluster.readShard(StoreFixture.TIMEOUT).getLong(4))
+        .isBetween(restartMillis, System.currentTimeMillis());
+    cluster.waitUntil(
+        () -> Stream.of("a", "b", "c").allMatch(name -> cluster.countLeaderships(name) == 1));
+    cluster.nodes.get("a").drain().get();
+    cluster.waitUntil(() -> cluster.countLeaderships("a") == 0);
+    cluster.appendElements(1);
+  }
+
+  @Test
+  void rolledBackAndLaggingReplicasElectNoLeader() throws Exception {
+    startCluster(1, "a", "b", "c");
+    cluster.stopNodes("b");
+    cluster.copyDirectory("b", "old-b");
+    cluster.startNodes("b");
+    cluster.waitUntilReady();
+    cluster.stopNodes("c");
+    cluster.appendElements(5);
+    cluster.stopNodes("a", "b");
+    cluster.copyDirectory("old-b", "b");
+    cluster.startNodes("b", "c");
+    assertUnavailable();
+    cluster.startNodes("a");
+    cluster.appendElements(1);
+  }
+
+  @Test
+  void rebuildsEmptyAndCorruptReplicasFromSnapshot() throws Exception {
+    startCluster(1, "a", "b", "c");
+    for (int round = 0; round < 2; round++) {
+      Path previousSnapshot = findSnapshot("c");
+      cluster.appendElements(25);
+      cluster.waitUntil(() -> !findSnapshot("c").equals(previousSnapshot));
+    }
+    cluster.stopNodes("b");
+    cluster.appendElements(1);
+    cluster.stopNodes("a");
+    DurableFiles.deleteRecursively(directory.resolve("a"));
+    corruptTable("b");
+    cluster.startNodes("a", "b");
+    cluster.appendElements(1);
+    cluster.waitUntil(() -> Files.exists(directory.resolve("b/corrupt")));
+    cluster.waitUntilReady();
+    cluster.stopNodes("c");
+    cluster.appendElements(1);
+  }
+
+  @Test
+  void survivesWriteErrorsOnLeaderDisk() throws Exception {
+    startCluster(1, "a", "b", "c");
+    Path snapshots = findSnapshot("a").getParent();
+    Files.move(snapshots, directory.resolve("saved"));
+    Files.createFile(snapshots);
+    cluster.appendElements(30);
+    cluster.waitUntil(() -> !cluster.nodes.get("a").getGroupIds().contains(0));
+    cluster.appendElements(5);
+    Files.delete(snapshots);
+    Files.move(directory.resolve("saved"), snapshots);
+    cluster.waitUntil(() -> cluster.nodes.get("a").getGroupIds().contains(0));
+    cluster.waitUntilReady();
+    cluster.stopNodes("b");
+    cluster.appendElements(1);
+  }
+
+  @Test
+  void movesReplicasToAddedNodeAndRebuildsNodeUnderLoad() throws Exception {
+    startCluster(1, "a", "b", "c");
+    try (StoreMaintenance maintenance =
+            new StoreMaintenance(
+                cluster.network,
+                List.copyOf(cluster.addresses.values()),
+                StoreFixture.TIMEOUT,
+                _ -> {});
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      assertThatThrownBy(() -> maintenance.removeNode("a")).hasMessageContaining("add one first");
+      cluster.assignAddress("d");
+      cluster.startNodes("d");
+      cluster.waitUntilReady();
+      Future<?> operations =
+          executor.submit(
+              () -> {
+                maintenance.removeNode("a");
+                maintenance.rebuildNode("b");
+                return null;
+              });
+      while (!operations.isDone()) {
+        cluster.appendElements(1);
+      }
+      operations.get();
+    }
+    cluster.waitUntil(() -> cluster.nodes.get("a").getGroupIds().isEmpty());
+    cluster.stopNodes("a", "c");
+    cluster.appendElements(1);
+  }
+
+  @Test
+  void continuesWithoutNodesDeclaredLost() throws Exception {
+    startCluster(1, "a", "b", "c");
+    cluster.stopNodes("b");
+    cluster.appendElements(1);
+    cluster.stopNodes("a", "c");
+    DataDirectory.declareNodesLost(directory.resolve("c"), List.of("a", "b"));
+    cluster.startNodes("c");
+    cluster.appendElements(1);
+    cluster.waitUntil(() -> Files.notExists(directory.resolve("c/lost-nodes")));
+    cluster.stopNodes("c");
+    cluster.startNodes("c");
+    cluster.appendElements(1);
+  }
+
+  @Test
+  void emptyNodesWaitForSeededNode() throws Exception {
+    cluster = new StoreFixture(directory, 1, "a", "b", "c");
+    for (String name : List.of("a", "b", "c")) {
+      cluster.startNode(cluster.createConfig(name, "test", false));
+    }
+    assertUnavailable();
+    cluster.stopNodes("c");
+    StoreNodeConfig config = cluster.createConfig("c", "test", false);
+    StoreSeeder.seedCluster(
+        config, (_, writer) -> writer.put(ListStateMachine.encodeKey(0), new byte[8]));
+    assertThatThrownBy(() -> StoreSeeder.seedCluster(config, (_, _) -> {}))
+        .hasMessageContaining("already holds");
+    cluster.appendCount = 1;
+    cluster.startNode(config);
+    cluster.waitUntilReady();
+    cluster.stopNodes("c");
+    cluster.appendElements(1);
+
+    DurableFiles.deleteRecursively(directory.resolve("c"));
+    cluster.startNode(cluster.createConfig("c", "other", true));
+    assertThat(cluster.fatalErrors.poll(30, TimeUnit.SECONDS))
+        .hasMessageContaining("is in cluster test");
+  }
+
+  @Test
+  void refusesUnusableDataDirectory() throws Exception {
+    startCluster(1, "a");
+    assertThatThrownBy(() -> cluster.startNodes("a")).hasMessageContaining("in use");
+    cluster.stopNodes("a");
+    assertThatThrownBy(() -> cluster.startNode(cluster.createConfig("a", "other", true)))
+        .hasMessageContaining("belongs to node a of cluster test");
+
+    Path identity = directory.resolve("a/groups/identity");
+    byte[] original = Files.readAllBytes(identity);
+    ByteBuffer newer = ByteBuffer.wrap(original.clone()).putInt(4, DurableFiles.FORMAT_VERSION + 1);
+    Files.write(
+        identity,
+        newer.putInt(0, DurableFiles.computeChecksum(newer.slice(4, original.length - 4))).array());
+    assertThatThrownBy(() -> cluster.startNodes("a")).hasMessageContaining("upgrade Leasehold");
+
+    Files.write(identity, original);
+    corruptTable("a");
+    cluster.startNodes("a");
+    assertThat(cluster.fatalErrors.poll(30, TimeUnit.SECONDS))
+        .hasMessageContaining("restore a backup");
+  }
+}
