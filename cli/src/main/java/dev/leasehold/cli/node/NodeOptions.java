@@ -65,7 +65,8 @@ final class NodeOptions {
           "--name (" + name + ") must have 1 to 63 letters, digits, '.', '_' or '-'");
     }
     stores.values().forEach(NettyNetwork::parseAddress);
-    return new NettyNetwork(NodeCredentials.load(credentialsDirectory), allowPlaintext, redirections);
+    return new NettyNetwork(
+        NodeCredentials.load(credentialsDirectory), allowPlaintext, redirections);
   }
 
   /** Returns the context for HTTPS with the node certificate, or null if there is none. */

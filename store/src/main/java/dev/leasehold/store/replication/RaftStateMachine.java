@@ -110,8 +110,8 @@ final class RaftStateMachine extends StateMachineAdapter {
       if (isReceived) {
         database.verifyChecksums();
         files.setSnapshot(reader.load());
-// JRaft never closes the reader of a received snapshot, which would keep its files on disk.
-reader.close();
+        // JRaft never closes the reader of a received snapshot, which would keep its files on disk.
+        reader.close();
       }
       GroupDatabase reference = database.retain();
       replica.executeOnGroupLoop(

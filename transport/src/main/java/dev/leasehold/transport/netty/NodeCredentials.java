@@ -1,6 +1,5 @@
 package dev.leasehold.transport.netty;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.ssl.ClientAuth;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -50,14 +50,16 @@ public final class NodeCredentials {
    * directory}.
    */
   public static NodeCredentials load(Path directory) throws IOException {
-Path secretFile = directory.resolve(SECRET_FILE);
+    Path secretFile = directory.resolve(SECRET_FILE);
     String secret = Files.readString(requireFile(secretFile)).replace("\uFEFF", "").strip();
     if (secret.length() < MIN_SECRET_LENGTH) {
       throw new IOException(
           "%s has %d characters; at least %d are required"
               .formatted(secretFile, secret.length(), MIN_SECRET_LENGTH));
     }
-    if (Stream.of(AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE).map(directory::resolve).noneMatch(Files::exists)) {
+    if (Stream.of(AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE)
+        .map(directory::resolve)
+        .noneMatch(Files::exists)) {
       return new NodeCredentials(secret, null);
     }
     var authority = requireFile(directory.resolve(AUTHORITY_FILE)).toFile();

@@ -78,11 +78,7 @@ class NettyNetworkTest {
       CredentialFiles.createCertificates(
           directory.resolve(name), List.of("localhost", "127.0.0.1"), 1);
     }
-    return new NettyNetwork(
-        NodeCredentials.load(
-            directory.resolve(name)),
-        false,
-        Map.of());
+    return new NettyNetwork(NodeCredentials.load(directory.resolve(name)), false, Map.of());
   }
 
   @ParameterizedTest
