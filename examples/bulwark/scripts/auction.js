@@ -147,9 +147,7 @@ export default defineObject({
      * @param {{kind?: string, minPrice?: number}} args
      */
     search({ state }, { kind, minPrice = 0 }) {
-      const bounds = kind
-        ? { from: `${kind}:${String(minPrice).padStart(9, "0")}`, to: `${kind};` }
-        : {};
+      const bounds = kind ? { from: `${kind}:${String(minPrice).padStart(9, "0")}`, to: `${kind};` } : {};
       return state.priceIndex.range({ ...bounds, limit: PAGE_SIZE }).map(([, item]) => {
         const { buyout, bid } = getListing(state, item);
         return { item, buyout, bid };

@@ -116,9 +116,7 @@ export default defineObject({
     /** @param {{target?: string}} args without `target`, any orc in the room */
     async attack(ctx, args) {
       const room = getRoom(ctx);
-      const target = args.target
-        ? requireId("target", args.target, "orc")
-        : await ctx.call(room, "findOrc");
+      const target = args.target ? requireId("target", args.target, "orc") : await ctx.call(room, "findOrc");
       let damage = UNARMED_DAMAGE;
       for (const item of ctx.inventory.list({ type: "item" })) {
         damage = Math.max(damage, WEAPON_DAMAGE[getKind(item)] ?? 0);
@@ -138,12 +136,10 @@ export default defineObject({
     },
 
     /** @param {{item: string}} args */
-    take: (ctx, { item }) =>
-      moveItem(ctx, { item: requireItem(item), from: getRoom(ctx), to: ctx.id }),
+    take: (ctx, { item }) => moveItem(ctx, { item: requireItem(item), from: getRoom(ctx), to: ctx.id }),
 
     /** @param {{item: string}} args */
-    drop: (ctx, { item }) =>
-      moveItem(ctx, { item: requireItem(item), from: ctx.id, to: getRoom(ctx) }),
+    drop: (ctx, { item }) => moveItem(ctx, { item: requireItem(item), from: ctx.id, to: getRoom(ctx) }),
 
     /** @param {{item: string, bag: string}} args */
     pack(ctx, args) {

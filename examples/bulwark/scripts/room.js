@@ -139,8 +139,7 @@ export default defineObject({
     },
 
     /** @param {{direction: string}} args */
-    findDoor: (ctx, { direction }) =>
-      ctx.state.exits[direction]?.door ?? refuse("no_door", { direction }),
+    findDoor: (ctx, { direction }) => ctx.state.exits[direction]?.door ?? refuse("no_door", { direction }),
 
     findShop: (ctx) => ctx.state.shop ?? refuse("no_shop"),
 

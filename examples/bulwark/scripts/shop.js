@@ -76,9 +76,7 @@ export default defineObject({
 
   queries: {
     listStock: (ctx) =>
-      ctx.inventory
-        .list({ limit: PAGE_SIZE })
-        .map((item) => ({ item, price: getPrice(ctx.state.catalog, item) })),
+      ctx.inventory.list({ limit: PAGE_SIZE }).map((item) => ({ item, price: getPrice(ctx.state.catalog, item) })),
   },
 
   playerAccess: { listStock: "any" },

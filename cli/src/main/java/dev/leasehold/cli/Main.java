@@ -17,6 +17,8 @@ import dev.leasehold.cli.admin.TicksCommand;
 import dev.leasehold.cli.admin.TokenCommand;
 import dev.leasehold.cli.admin.TopCommand;
 import dev.leasehold.cli.admin.WaitIdleCommand;
+import dev.leasehold.cli.bench.BenchCommand;
+import dev.leasehold.cli.bench.DemoCommand;
 import dev.leasehold.cli.cluster.ClusterCommand;
 import dev.leasehold.cli.data.AuditCommand;
 import dev.leasehold.cli.data.ExportCommand;
@@ -65,6 +67,8 @@ import picocli.CommandLine.ScopeType;
       ChaosCommand.class,
       SimulateCommand.class,
       CheckCommand.class,
+      DemoCommand.class,
+      BenchCommand.class,
       CommandLine.HelpCommand.class,
       AutoComplete.GenerateCompletion.class,
     })

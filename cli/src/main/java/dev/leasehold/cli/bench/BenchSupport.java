@@ -1,0 +1,91 @@
+package dev.leasehold.cli.bench;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.leasehold.cli.OutputOptions;
+import dev.leasehold.testkit.bench.feature.OperationReport;
+import dev.leasehold.testkit.bench.target.TargetCluster;
+import dev.leasehold.testkit.cluster.ClusterSize;
+import dev.leasehold.testkit.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** What the benchmark commands share. */
+final class BenchSupport {
+  /** A benchmark that returns the command's exit code. */
+  interface ClusterTask {
+    int run(TargetCluster cluster) throws IOException, InterruptedException;
+  }
+
+  static final ObjectMapper JSON = new ObjectMapper();
+
+  private BenchSupport() {}
+
+  /** Runs {@code task} on a new cluster, whose files are deleted unless the task fails. */
+  static int runOnTemporaryCluster(ClusterSize size, Consumer<String> progress, ClusterTask task)
+      throws IOException, InterruptedException {
+    Path directory = Files.createTempDirectory("leasehold-bench-");
+    int exitCode = runOnLocalCluster(directory, size, progress, task);
+    if (exitCode == 0) {
+      deleteDirectory(directory);
+    }
+    return exitCode;
+  }
+
+  static void deleteDirectory(Path directory) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  /** Runs {@code task} on the cluster in {@code directory}; {@code size} applies to a new one. */
+  static int runOnLocalCluster(
+      Path directory, ClusterSize size, Consumer<String> progress, ClusterTask task)
+      throws IOException, InterruptedException {
+    LocalCluster local =
+        LocalCluster.exists(directory)
+            ? LocalCluster.open(directory)
+            : LocalCluster.create(directory, size, 0);
+    progress.accept("Starting " + local.getNodes().size() + " nodes in " + directory);
+    try (TargetCluster cluster = TargetCluster.start(local)) {
+      return task.run(cluster);
+    }
+  }
+
+  /** Returns a printer of lines to standard error, each with the seconds since this call. */
+  static Consumer<String> createProgressPrinter(OutputOptions output) {
+    long startNanos = System.nanoTime();
+    return line ->
+        output
+            .getErrorWriter()
+            .printf(
+                "[%3d s] %s%n",
+                TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos), line)
+            .flush();
+  }
+
+  /** Prints {@code report} and returns the exit code. */
+  static int printReport(OutputOptions output, OperationReport report) {
+    output.print(JSON.valueToTree(report), report.formatText());
+    return report.violationCount() == 0 ? 0 : 1;
+  }
+
+  static Duration parseSeconds(String option, double seconds) {
+    requireInRange(option, seconds, 0.001, 86_400);
+    return Duration.ofMillis(Math.round(seconds * 1000));
+  }
+
+  static void requireInRange(String option, Number value, Number min, Number max) {
+    if (!(value.doubleValue() >= min.doubleValue() && value.doubleValue() <= max.doubleValue())) {
+      throw new IllegalArgumentException(
+          "%s (%s) must be between %s and %s".formatted(option, value, min, max));
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package dev.leasehold.cli.bench;
+
+import dev.leasehold.cli.OutputOptions;
+import dev.leasehold.testkit.bench.feature.WidthBenchmark;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code leasehold bench width}. */
+@Command(
+    name = "width",
+    description = "Time each feature at three sizes, through HTTP and WebSocket.")
+final class WidthBenchCommand implements Callable<Integer> {
+  @Option(
+      names = "--features",
+      paramLabel = "NAME",
+      split = ",",
+      description = "Default: ${DEFAULT-VALUE}.")
+  private List<String> featureNames = new ArrayList<>(WidthBenchmark.listFeatureNames());
+
+  @Option(
+      names = "--sizes",
+      paramLabel = "N",
+      defaultValue = "3",
+      description = "Measure only the N smallest sizes. Default: ${DEFAULT-VALUE}.")
+  private int sizeCount;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      defaultValue = "1",
+      description = "Length of each measurement. Default: ${DEFAULT-VALUE}.")
+  private double durationSeconds;
+
+  @Mixin private final ClusterSizeOptions sizeOptions = new ClusterSizeOptions();
+  @Mixin private final OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (!WidthBenchmark.listFeatureNames().containsAll(featureNames)) {
+      throw new IllegalArgumentException(
+          "--features " + featureNames + " must be among " + WidthBenchmark.listFeatureNames());
+    }
+    BenchSupport.requireInRange("--sizes", sizeCount, 1, 3);
+    Duration duration = BenchSupport.parseSeconds("--duration", durationSeconds);
+    Consumer<String> progress = BenchSupport.createProgressPrinter(output);
+    return BenchSupport.runOnTemporaryCluster(
+        sizeOptions.toClusterSize(3),
+        progress,
+        cluster ->
+            BenchSupport.printReport(
+                output,
+                new WidthBenchmark(cluster, duration, progress).run(featureNames, sizeCount)));
+  }
+}

@@ -1,0 +1,171 @@
+package dev.leasehold.testkit.bench;
+
+import dev.leasehold.testkit.bench.measure.TimelineRecorder.Point;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+
+/** Draws the timeline of a {@link WorldReport}, from its calm phase on, as an SVG document. */
+public final class TimelinePlot {
+  private record Series(String label, ToDoubleFunction<Point> value) {}
+
+  private static final List<String> COLORS = List.of("#0072b2", "#d55e00", "#777777");
+  private static final int WIDTH = 900;
+  private static final int LEFT = 60;
+  private static final int RIGHT = WIDTH - 20;
+  private static final int PANEL_HEIGHT = 140;
+  private static final int PANEL_PITCH = PANEL_HEIGHT + 45;
+  private static final int TOP = 60;
+  private static final int BOTTOM = TOP + 3 * PANEL_PITCH + PANEL_HEIGHT;
+
+  private final StringBuilder svg = new StringBuilder();
+  private final List<Point> points;
+  private int panelTop = TOP;
+
+  private TimelinePlot(List<Point> points) {
+    this.points = points;
+  }
+
+  public static String renderSvg(WorldReport report) {
+    double startSecond = report.findCalmPhase().startSecond();
+    List<Point> points =
+        report.timeline().stream()
+            .filter(point -> point.second() >= Math.floor(startSecond))
+            .toList();
+    if (points.size() < 2) {
+      throw new IllegalArgumentException("the timeline must cover at least 2 s after the warm-up");
+    }
+    return new TimelinePlot(points).drawDocument(report.listFaultPhases());
+  }
+
+  private String drawDocument(List<WorldReport.Phase> faultPhases) {
+    svg.append(
+        "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 "
+            + WIDTH
+            + " "
+            + (BOTTOM + 30)
+            + "' font-family='sans-serif' font-size='12'>\n");
+    svg.append("<rect width='100%' height='100%' fill='white'/>\n");
+    drawPanel(
+        "Command latency (ms)",
+        /* isLogarithmic= */ true,
+        new Series("p50", point -> point.commands().p50Millis()),
+        new Series("p99", point -> point.commands().p99Millis()),
+        new Series("max", point -> point.commands().maxMillis()));
+    drawPanel(
+        "Tick lateness (ms)",
+        /* isLogarithmic= */ true,
+        new Series("p50", point -> point.usage().tickLateness().p50Millis()),
+        new Series("p99.9", point -> point.usage().tickLateness().p999Millis()));
+    drawPanel(
+        "CPU (cores)",
+        /* isLogarithmic= */ false,
+        new Series("workers", point -> point.usage().workerCores()),
+        new Series("stores", point -> point.usage().storeCores()));
+    drawPanel(
+        "Resident memory (GiB)",
+        /* isLogarithmic= */ false,
+        new Series("workers", point -> point.usage().workerGibibytes()),
+        new Series("stores", point -> point.usage().storeGibibytes()));
+    for (WorldReport.Phase phase : faultPhases) {
+      int x = computeX(phase.startSecond());
+      svg.append(
+          "<path d='M" + x + " 24V" + BOTTOM + "' stroke='black' stroke-dasharray='2 4'/>\n");
+      drawText(x, 18, "middle", "black", phase.name());
+    }
+    long step = Math.max(1, (long) selectStep(points.size() / 2.0));
+    for (Point point : points) {
+      if (point.second() % step == 0) {
+        drawText(
+            computeX((double) point.second()),
+            BOTTOM + 18,
+            "middle",
+            "black",
+            point.second() + " s");
+      }
+    }
+    return svg.append("</svg>\n").toString();
+  }
+
+  private void drawPanel(String title, boolean isLogarithmic, Series... series) {
+    // A logarithmic axis starts at 1.
+    DoubleUnaryOperator transform = value -> isLogarithmic ? Math.log10(Math.max(1, value)) : value;
+    double maxValue =
+        Arrays.stream(series)
+            .flatMapToDouble(line -> points.stream().mapToDouble(line.value()))
+            .filter(Double::isFinite)
+            .map(transform)
+            .max()
+            .orElse(0);
+    double step = isLogarithmic ? 1 : selectStep(Math.max(maxValue, 0.1));
+    int stepCount = Math.max(1, (int) Math.ceil(maxValue / step));
+    for (int index = 0; index <= stepCount; index++) {
+      int y = panelTop + PANEL_HEIGHT - PANEL_HEIGHT * index / stepCount;
+      BigDecimal label =
+          isLogarithmic
+              ? BigDecimal.TEN.pow(index)
+              : BigDecimal.valueOf(Math.round(index * step * 100), 2);
+      svg.append("<path d='M" + LEFT + " " + y + "H" + RIGHT + "' stroke='#ddd'/>\n");
+      drawText(LEFT - 6, y + 4, "end", "black", label.stripTrailingZeros().toPlainString());
+    }
+    drawText(LEFT, panelTop - 10, "start", "black", title);
+    for (int index = 0; index < series.length; index++) {
+      drawText(
+          RIGHT - 60 * (series.length - 1 - index),
+          panelTop - 10,
+          "end",
+          COLORS.get(index),
+          series[index].label());
+      svg.append(
+          "<polyline fill='none' stroke-width='1.5' stroke='" + COLORS.get(index) + "' points='");
+      for (Point point : points) {
+        double fraction =
+            Math.min(
+                1,
+                transform.applyAsDouble(series[index].value().applyAsDouble(point))
+                    / (stepCount * step));
+        svg.append(
+            computeX(point.second() + 0.5)
+                + ","
+                + Math.round(panelTop + PANEL_HEIGHT * (1 - fraction))
+                + " ");
+      }
+      svg.append("'/>\n");
+    }
+    panelTop += PANEL_PITCH;
+  }
+
+  /**
+   * Returns 1, 2 or 5 times a power of ten, which divides {@code range} into five parts at most.
+   */
+  private static double selectStep(double range) {
+    double power = Math.pow(10, Math.floor(Math.log10(range / 5)));
+    return IntStream.of(1, 2, 5)
+        .mapToDouble(factor -> factor * power)
+        .filter(step -> range / step <= 5)
+        .findFirst()
+        .orElse(10 * power);
+  }
+
+  private int computeX(double second) {
+    return LEFT + (int) ((RIGHT - LEFT) * (second - points.getFirst().second()) / points.size());
+  }
+
+  private void drawText(int x, int y, String anchor, String color, String text) {
+    svg.append(
+        "<text x='"
+            + x
+            + "' y='"
+            + y
+            + "' text-anchor='"
+            + anchor
+            + "' fill='"
+            + color
+            + "'>"
+            + text
+            + "</text>\n");
+  }
+}

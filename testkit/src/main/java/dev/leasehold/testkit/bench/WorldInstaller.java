@@ -1,0 +1,115 @@
+package dev.leasehold.testkit.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.leasehold.testkit.bench.target.BulkImport;
+import dev.leasehold.testkit.bench.target.TargetCluster;
+import dev.leasehold.testkit.bench.world.WorldGenerator;
+import dev.leasehold.testkit.bench.world.WorldLayout;
+import dev.leasehold.testkit.cluster.AdminException;
+import dev.leasehold.testkit.cluster.WorldFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Deploys and imports the benchmark world. A marker object records the installed layout and state
+ * version, so that a cluster can be used for further runs.
+ */
+final class WorldInstaller {
+  private static final String MARKER_ID = "benchmark/marker";
+  private static final String MARKER_SCRIPT =
+      """
+      import { defineObject } from "leasehold";
+      export default defineObject({
+        init: () => ({}),
+        methods: { update(ctx, fields) { Object.assign(ctx.state, fields); } },
+      });
+      """;
+  private static final String DEFINITION_START = "export default defineObject({";
+
+  private final TargetCluster cluster;
+  private final Map<String, String> sources;
+  private int orcStateVersion = 1;
+
+  WorldInstaller(TargetCluster cluster, Path worldDirectory) throws IOException {
+    this.cluster = cluster;
+    sources = WorldFiles.readScripts(worldDirectory);
+    sources.put("scripts/benchmark.js", MARKER_SCRIPT);
+  }
+
+  /** Leaves ticks paused. Returns the duration of the import, which is zero if none was needed. */
+  Duration installWorld(WorldLayout layout, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    JsonNode marker = readMarker();
+    String description =
+        layout.getStoredCount() + " objects, " + layout.getTickingCount() + " ticking";
+    if (!marker.path("layout").asText(description).equals(description)) {
+      throw new IllegalArgumentException(
+          "the cluster holds a world of %s, but this run needs %s"
+              .formatted(marker.get("layout").asText(), description));
+    }
+    orcStateVersion = marker.path("orcStateVersion").asInt(1);
+    deployScripts();
+    cluster.getApi().setTicksPaused(true);
+    if (marker.path("isImported").booleanValue()) {
+      return Duration.ZERO;
+    }
+    updateMarker("layout", description);
+    progress.accept("Importing " + description);
+    long startNanos = System.nanoTime();
+    var generator = new WorldGenerator(layout);
+    BulkImport.importChunks(cluster, generator.getChunkCount(), generator::generateChunk);
+    updateMarker("isImported", true);
+    return Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+
+  /** Deploys a release in which orcs have the next state version. */
+  void deployMigration() {
+    updateMarker("orcStateVersion", ++orcStateVersion);
+    deployScripts();
+  }
+
+  int getOrcStateVersion() {
+    return orcStateVersion;
+  }
+
+  /** Refuses a cluster that runs another world, whose scripts a deployment would replace. */
+  private JsonNode readMarker() throws IOException, InterruptedException {
+    if (!cluster.getApi().hasRelease()) {
+      return MissingNode.getInstance();
+    }
+    try {
+      return cluster.getAdminClient().inspect(MARKER_ID).path("state");
+    } catch (AdminException e) {
+      throw e.getCode().equals("not_found")
+          ? new IOException("the cluster runs another world, which the benchmark would replace", e)
+          : e;
+    }
+  }
+
+  private void updateMarker(String field, Object value) {
+    cluster.getApi().call(MARKER_ID, "update", Map.of(field, value));
+  }
+
+  private void deployScripts() {
+    String migrations =
+        IntStream.rangeClosed(2, orcStateVersion)
+            .mapToObj(
+                version ->
+                    version + "(state) { state.migrationCount = (state.migrationCount ?? 0) + 1; }")
+            .collect(Collectors.joining(","));
+    String versionFields =
+        " stateVersion: %d, migrations: {%s},".formatted(orcStateVersion, migrations);
+    Map<String, String> release = new TreeMap<>(sources);
+    release.computeIfPresent(
+        "scripts/orc.js",
+        (_, source) -> source.replace(DEFINITION_START, DEFINITION_START + versionFields));
+    cluster.getApi().deploy(release);
+  }
+}

@@ -1,0 +1,72 @@
+package dev.leasehold.testkit.bench;
+
+import dev.leasehold.testkit.bench.load.LatencySummary;
+import dev.leasehold.testkit.bench.measure.ClusterUsage;
+import dev.leasehold.testkit.bench.measure.TimelineRecorder;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The figures of one run of {@link WorldBenchmark}.
+ *
+ * @param loadHeld whether the cluster kept up: in the calm phase, 99% of commands and ticks were
+ *     under a second late, and at the end no command was left and ticks were on schedule
+ */
+public record WorldReport(
+    double scale,
+    long seed,
+    int coreCount,
+    long workerCount,
+    int shardCount,
+    int storedObjectCount,
+    int tickingObjectCount,
+    int connectionCount,
+    double importSeconds,
+    List<Phase> phases,
+    boolean loadHeld,
+    long violationCount,
+    List<String> violations,
+    List<TimelineRecorder.Point> timeline) {
+  static final String CALM_PHASE = "calm";
+
+  /**
+   * One interval of the run. A command belongs to the phase in which it fell due.
+   *
+   * @param unaffectedCommands the commands that touched neither a failed worker nor its objects
+   * @param outcomeCounts refusals by reason, retries by cause, and unsent commands
+   */
+  public record Phase(
+      String name,
+      double startSecond,
+      @Nullable Recovery recovery,
+      LatencySummary commands,
+      LatencySummary auctionCommands,
+      LatencySummary unaffectedCommands,
+      Map<String, LatencySummary> commandsByMethod,
+      Map<String, Long> outcomeCounts,
+      ClusterUsage usage) {
+    long sumOutcomes(String prefix) {
+      return outcomeCounts.entrySet().stream()
+          .filter(entry -> entry.getKey().startsWith(prefix))
+          .mapToLong(Map.Entry::getValue)
+          .sum();
+    }
+  }
+
+  /** The time from a fault until {@code subject}, such as "15000 objects", worked again. */
+  public record Recovery(double seconds, String subject) {}
+
+  Phase findCalmPhase() {
+    return phases.stream()
+        .filter(phase -> phase.name().equals(CALM_PHASE))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  List<Phase> listFaultPhases() {
+    List<String> names = Stream.of(Fault.values()).map(Fault::toString).toList();
+    return phases.stream().filter(phase -> names.contains(phase.name())).toList();
+  }
+}

@@ -1,0 +1,122 @@
+package dev.leasehold.testkit.bench;
+
+import dev.leasehold.testkit.bench.load.LoadGenerator;
+import dev.leasehold.testkit.bench.measure.ClusterUsage;
+import java.util.Locale;
+
+/** Formats a {@link WorldReport} as text, with the main figures in the last 1,800 characters. */
+public final class WorldSummary {
+  private final StringBuilder text = new StringBuilder();
+
+  private WorldSummary() {}
+
+  public static String formatReport(WorldReport report) {
+    var summary = new WorldSummary();
+    summary.appendReport(report);
+    return summary.text.toString().stripTrailing();
+  }
+
+  private void appendReport(WorldReport report) {
+    WorldReport.Phase calm = report.findCalmPhase();
+    calm.commandsByMethod()
+        .forEach(
+            (method, latency) ->
+                appendLine(
+                    "%-10s %7.0f/s  %s",
+                    method, latency.count() / calm.usage().seconds(), latency.formatPercentiles()));
+    for (WorldReport.Phase phase : report.phases()) {
+      appendLine(
+          "%s: %d commands, %s, %s",
+          phase.name(),
+          phase.commands().count(),
+          phase.commands().formatPercentiles(),
+          phase.outcomeCounts());
+    }
+    report.violations().forEach(violation -> appendLine("VIOLATION: %s", violation));
+
+    appendLine(
+        "%nScale %s, seed %d, %d cores, %d workers, %d shards; %d objects (import %.0f s), %d ticking, %d connections. Times are p50/p99/p99.9/max ms.",
+        report.scale(),
+        report.seed(),
+        report.coreCount(),
+        report.workerCount(),
+        report.shardCount(),
+        report.storedObjectCount(),
+        report.importSeconds(),
+        report.tickingObjectCount(),
+        report.connectionCount());
+    appendCalmPhase(calm);
+    report.listFaultPhases().forEach(this::appendFaultPhase);
+    appendLine(
+        "Peak memory %.1f GiB. Load held: %s. Violations: %d.",
+        report.timeline().stream()
+            .mapToDouble(point -> point.usage().sumGibibytes())
+            .max()
+            .orElse(0),
+        report.loadHeld() ? "yes" : "NO",
+        report.violationCount());
+  }
+
+  private void appendCalmPhase(WorldReport.Phase calm) {
+    ClusterUsage usage = calm.usage();
+    appendLine(
+        "Commands %.0f/s: %s, %d retries",
+        calm.commands().count() / usage.seconds(),
+        calm.commands().formatPercentiles(),
+        calm.sumOutcomes(LoadGenerator.RETRY_PREFIX));
+    appendLine(
+        "Auction house %.0f/s: %s",
+        calm.auctionCommands().count() / usage.seconds(),
+        calm.auctionCommands().formatPercentiles());
+    appendLine(
+        "Ticks %.0f/s: late by %s",
+        usage.ticksPerSecond(), usage.tickLateness().formatPercentiles());
+    appendLine(
+        "Object calls %.0f/s, turns %.0f/s, %d expired registrations",
+        usage.objectCallsPerSecond(), usage.turnsPerSecond(), usage.expiredRegistrationCount());
+    if (usage.sumCores() > 0) {
+      appendLine(
+          "CPU %.2f cores (workers %.2f, stores %.2f), %.1f us/turn; load generator %.2f",
+          usage.sumCores(),
+          usage.workerCores(),
+          usage.storeCores(),
+          1e6 * usage.sumCores() / usage.turnsPerSecond(),
+          usage.generatorCores());
+      appendLine(
+          "Memory %.1f GiB (workers %.1f, stores %.1f); disk writes %.1f MB/s; loopback %.1f MB/s",
+          usage.sumGibibytes(),
+          usage.workerGibibytes(),
+          usage.storeGibibytes(),
+          usage.diskWriteMegabytesPerSecond(),
+          usage.networkMegabytesPerSecond());
+    }
+  }
+
+  private void appendFaultPhase(WorldReport.Phase phase) {
+    text.append(phase.name()).append(": ");
+    if (phase.recovery() != null) {
+      text.append(
+          String.format(
+              Locale.ROOT,
+              "%.2f s for %s; ",
+              phase.recovery().seconds(),
+              phase.recovery().subject()));
+    }
+    if (phase.unaffectedCommands().count() > 0) {
+      text.append(
+          String.format(
+              Locale.ROOT, "unaffected p99 %.0f; ", phase.unaffectedCommands().p99Millis()));
+    }
+    appendLine(
+        "commands %s; ticks %.0f/s, p99.9 %.0f; %d expired",
+        phase.commands().formatPercentiles(),
+        phase.usage().ticksPerSecond(),
+        phase.usage().tickLateness().p999Millis(),
+        phase.usage().expiredRegistrationCount());
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
+  private void appendLine(String format, Object... arguments) {
+    text.append(String.format(Locale.ROOT, format, arguments)).append('\n');
+  }
+}

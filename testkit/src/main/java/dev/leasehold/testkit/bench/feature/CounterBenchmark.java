@@ -1,0 +1,249 @@
+package dev.leasehold.testkit.bench.feature;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.testkit.bench.load.LatencySummary;
+import dev.leasehold.testkit.bench.load.Parallel;
+import dev.leasehold.testkit.bench.load.Violations;
+import dev.leasehold.testkit.bench.load.Waiting;
+import dev.leasehold.testkit.bench.load.ZipfDistribution;
+import dev.leasehold.testkit.bench.measure.ClusterSampler;
+import dev.leasehold.testkit.bench.measure.ClusterUsage;
+import dev.leasehold.testkit.bench.measure.Sample;
+import dev.leasehold.testkit.bench.target.ClusterApi;
+import dev.leasehold.testkit.bench.target.TargetCluster;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The scenarios by which Leasehold is compared with other durable actor runtimes. Each object holds
+ * a counter and 1 KiB of other state. Every call uses HTTP/1.1 and has an idempotency key.
+ */
+public final class CounterBenchmark {
+  /** A group of measurements. */
+  public enum Scenario {
+    /** Uniform and Zipf 1.0 keys: closed loop, then open loop at 30% of the peak rate. */
+    CALLS,
+    /** One object, closed loop. */
+    HOT,
+    /** A request-response chain over five objects, open loop. */
+    CHAIN,
+    /** Growing numbers of objects with a 2 s tick. The latency is the ticks' lateness. */
+    TICKS
+  }
+
+  /** The parameters of a run. {@code duration} applies to each measurement. */
+  public record Options(
+      List<Scenario> scenarios,
+      int objectCount,
+      List<Integer> concurrencyLevels,
+      List<Integer> tickingObjectCounts,
+      double chainsPerSecond,
+      Duration duration,
+      long seed) {}
+
+  private static final int CHAIN_LENGTH = 5;
+  private static final int SETUP_CONCURRENCY = 256;
+  private static final int PAYLOAD_BYTES_BEFORE_BASE64 = 768;
+  private static final long TICK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final ClusterApi api;
+  private final ClusterSampler sampler;
+  private final Options options;
+  private final Duration warmUp;
+  private final Consumer<String> progress;
+  private final SplittableRandom seedSource;
+  private final AtomicLongArray incrementCounts;
+  private final Violations violations = new Violations();
+  private final List<OperationReport.Row> rows = new ArrayList<>();
+
+  public CounterBenchmark(TargetCluster cluster, Options options, Consumer<String> progress) {
+    this.options = options;
+    this.progress = progress;
+    api = cluster.getApi();
+    sampler = new ClusterSampler(cluster);
+    warmUp = options.duration().dividedBy(6);
+    seedSource = new SplittableRandom(options.seed());
+    incrementCounts = new AtomicLongArray(options.objectCount());
+  }
+
+  public OperationReport run() throws IOException {
+    ScriptResources.deployScript(api, "counter.js");
+    Parallel.forEachIndex(
+        options.objectCount(),
+        SETUP_CONCURRENCY,
+        index -> initializeObject(formatId(index), /* isTicking= */ false));
+    for (Scenario scenario : options.scenarios()) {
+      switch (scenario) {
+        case CALLS -> {
+          measureCalls("uniform", new ZipfDistribution(options.objectCount(), 0));
+          measureCalls("Zipf", new ZipfDistribution(options.objectCount(), 1));
+        }
+        case HOT ->
+            List.of(1, 16)
+                .forEach(
+                    concurrency ->
+                        runClosedLoop("hot object", concurrency, _ -> incrementCounter(0)));
+        case CHAIN -> runOpenLoop("chain of 5", options.chainsPerSecond(), this::callChain);
+        case TICKS -> options.tickingObjectCounts().forEach(this::measureTicks);
+      }
+    }
+    Parallel.forEachIndex(
+        options.objectCount(),
+        SETUP_CONCURRENCY,
+        index ->
+            violations.checkEqual(
+                formatId(index),
+                incrementCounts.get(index),
+                api.call(formatId(index), "getCounter", Map.of()).longValue()));
+    return new OperationReport(rows, violations.getCount(), violations.getExamples());
+  }
+
+  private void measureCalls(String name, ZipfDistribution keys) {
+    Consumer<RandomGenerator> operation = random -> incrementCounter(keys.drawRank(random));
+    double peakRate = 0;
+    for (int concurrency : options.concurrencyLevels()) {
+      runClosedLoop(name + " calls", concurrency, operation);
+      peakRate = Math.max(peakRate, rows.getLast().operationsPerSecond());
+    }
+    runOpenLoop(name + " calls", 0.3 * peakRate, operation);
+  }
+
+  private void measureTicks(int objectCount) {
+    String idPrefix = "counter/ticking-" + rows.size() + "-";
+    long[] startNanos = new long[objectCount];
+    long earliestStartNanos = System.nanoTime();
+    Parallel.forEachIndex(
+        objectCount,
+        SETUP_CONCURRENCY,
+        index -> {
+          initializeObject(idPrefix + index, /* isTicking= */ true);
+          startNanos[index] = System.nanoTime();
+        });
+    Waiting.sleepFor(Duration.ofNanos(TICK_INTERVAL_NANOS));
+    ClusterUsage usage = observeCluster(new AtomicBoolean());
+    addRow("ticks of " + objectCount + " objects", usage.tickLateness(), usage);
+    boolean isOnSchedule = usage.tickLateness().maxMillis() * 1e6 < TICK_INTERVAL_NANOS;
+    Parallel.forEachIndex(
+        objectCount,
+        SETUP_CONCURRENCY,
+        index -> {
+          long minCount =
+              isOnSchedule ? (System.nanoTime() - startNanos[index]) / TICK_INTERVAL_NANOS - 2 : 0;
+          JsonNode result = api.call(idPrefix + index, "stopTicks", Map.of());
+          long maxCount = Math.ceilDiv(System.nanoTime() - earliestStartNanos, TICK_INTERVAL_NANOS);
+          violations.checkEqual(
+              idPrefix + index,
+              Math.clamp(result.path("tickNumber").longValue(), minCount, maxCount),
+              result.path("counter").longValue());
+        });
+  }
+
+  private void runClosedLoop(String name, int concurrency, Consumer<RandomGenerator> operation) {
+    var latencies = new LatencySummary.Recorder();
+    var isMeasuring = new AtomicBoolean();
+    CompletableFuture<ClusterUsage> usage =
+        CompletableFuture.supplyAsync(
+            () -> observeCluster(isMeasuring), Thread::startVirtualThread);
+    Parallel.forEach(
+        Stream.generate(seedSource::split).limit(concurrency).toList(),
+        random -> {
+          while (!usage.isDone()) {
+            long startNanos = System.nanoTime();
+            operation.accept(random);
+            if (isMeasuring.get()) {
+              latencies.recordNanos(System.nanoTime() - startNanos);
+            }
+          }
+        });
+    addRow(name + ", concurrency " + concurrency, latencies.summarize(), usage.join());
+  }
+
+  private void runOpenLoop(String name, double rate, Consumer<RandomGenerator> operation) {
+    var latencies = new LatencySummary.Recorder();
+    var isMeasuring = new AtomicBoolean();
+    CompletableFuture<ClusterUsage> usage =
+        CompletableFuture.supplyAsync(
+            () -> observeCluster(isMeasuring), Thread::startVirtualThread);
+    List<CompletableFuture<?>> operations = new ArrayList<>();
+    long startNanos = System.nanoTime();
+    while (!usage.isDone()) {
+      long dueNanos = startNanos + (long) (operations.size() * 1e9 / rate);
+      Waiting.sleepUntil(dueNanos);
+      RandomGenerator random = seedSource.split();
+      var completion =
+          CompletableFuture.runAsync(() -> operation.accept(random), Thread::startVirtualThread);
+      operations.add(
+          isMeasuring.get()
+              ? completion.thenRun(() -> latencies.recordNanos(System.nanoTime() - dueNanos))
+              : completion);
+    }
+    operations.forEach(CompletableFuture::join);
+    addRow(name + ", open loop", latencies.summarize(), usage.join());
+  }
+
+  /** Waits for the warm-up, then sets {@code isMeasuring} for the duration of a measurement. */
+  private ClusterUsage observeCluster(AtomicBoolean isMeasuring) {
+    Waiting.sleepFor(warmUp);
+    Sample start = sampler.takeSample();
+    isMeasuring.set(true);
+    Waiting.sleepFor(options.duration());
+    isMeasuring.set(false);
+    return ClusterUsage.computeBetween(start, sampler.takeSample());
+  }
+
+  private void addRow(String name, LatencySummary latency, ClusterUsage usage) {
+    rows.add(OperationReport.Row.create(name, latency, usage));
+    progress.accept(rows.getLast().formatText());
+  }
+
+  private void initializeObject(String id, boolean isTicking) {
+    byte[] payload = new byte[PAYLOAD_BYTES_BEFORE_BASE64];
+    new SplittableRandom(id.hashCode()).nextBytes(payload);
+    api.call(
+        id,
+        "initialize",
+        Map.of("payload", Base64.getEncoder().encodeToString(payload), "isTicking", isTicking));
+  }
+
+  private void incrementCounter(int index) {
+    long acknowledgedCount = incrementCounts.get(index);
+    long counter = api.call(formatId(index), "increment", Map.of()).longValue();
+    if (counter <= acknowledgedCount) {
+      violations.add(
+          formatId(index) + " returned " + counter + " after " + acknowledgedCount + " increments");
+    }
+    incrementCounts.incrementAndGet(index);
+  }
+
+  private void callChain(RandomGenerator random) {
+    int firstIndex = random.nextInt(options.objectCount() - CHAIN_LENGTH + 1);
+    List<String> remainingIds =
+        IntStream.range(firstIndex + 1, firstIndex + CHAIN_LENGTH)
+            .mapToObj(CounterBenchmark::formatId)
+            .toList();
+    violations.checkEqual(
+        "Chain length",
+        CHAIN_LENGTH,
+        api.call(formatId(firstIndex), "callChain", Map.of("remainingIds", remainingIds))
+            .intValue());
+    IntStream.range(firstIndex, firstIndex + CHAIN_LENGTH)
+        .forEach(incrementCounts::incrementAndGet);
+  }
+
+  private static String formatId(int index) {
+    return "counter/" + index;
+  }
+}

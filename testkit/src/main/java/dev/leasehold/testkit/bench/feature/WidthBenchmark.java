@@ -1,0 +1,90 @@
+package dev.leasehold.testkit.bench.feature;
+
+import dev.leasehold.client.LeaseholdClient;
+import dev.leasehold.testkit.bench.load.LatencySummary;
+import dev.leasehold.testkit.bench.load.Violations;
+import dev.leasehold.testkit.bench.measure.ClusterSampler;
+import dev.leasehold.testkit.bench.measure.ClusterUsage;
+import dev.leasehold.testkit.bench.measure.Sample;
+import dev.leasehold.testkit.bench.target.ClusterApi;
+import dev.leasehold.testkit.bench.target.TargetCluster;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+
+/**
+ * Times every feature at three sizes through both transports, one operation at a time. It exists to
+ * find operations whose cost grows with state that they do not touch.
+ */
+public final class WidthBenchmark {
+  private static final int MIN_OPERATION_COUNT = 5;
+
+  private final TargetCluster cluster;
+  private final ClusterSampler sampler;
+  private final Duration duration;
+  private final Consumer<String> progress;
+
+  /** {@code duration} applies to each measurement. */
+  public WidthBenchmark(TargetCluster cluster, Duration duration, Consumer<String> progress) {
+    this.cluster = cluster;
+    this.duration = duration;
+    this.progress = progress;
+    sampler = new ClusterSampler(cluster);
+  }
+
+  public static List<String> listFeatureNames() {
+    return Feature.ALL.stream().map(Feature::name).toList();
+  }
+
+  /** Measures the named features at their {@code sizeCount} smallest sizes. */
+  public OperationReport run(List<String> featureNames, int sizeCount) throws IOException {
+    ClusterApi api = cluster.getApi();
+    ScriptResources.deployScript(api, "probe.js");
+    List<OperationReport.Row> rows = new ArrayList<>();
+    var violations = new Violations();
+    try (LeaseholdClient client = LeaseholdClient.builder(api.getUrls(), api::getToken).build()) {
+      for (Feature feature :
+          Feature.ALL.stream()
+              .filter(candidate -> featureNames.contains(candidate.name()))
+              .toList()) {
+        for (int size : feature.sizes().subList(0, sizeCount)) {
+          for (Transport transport : Transport.values()) {
+            String name = feature.name() + " " + size + " " + transport;
+            try (var fixture =
+                new Fixture(cluster, client, transport, "probe/" + name.replace(' ', '-'), size)) {
+              rows.add(
+                  measureOperation(
+                      name, feature.setup().apply(fixture), feature.maxOperationCount()));
+              progress.accept(rows.getLast().formatText());
+            } catch (RuntimeException e) {
+              violations.add(name + ": " + e.getMessage());
+              progress.accept(name + " failed: " + e.getMessage());
+            }
+          }
+        }
+      }
+    }
+    return new OperationReport(rows, violations.getCount(), violations.getExamples());
+  }
+
+  private OperationReport.Row measureOperation(String name, IntConsumer operation, int maxCount) {
+    operation.accept(0); // Not measured: it activates the objects.
+    var latencies = new LatencySummary.Recorder();
+    Sample start = sampler.takeResourceSample();
+    long endNanos = System.nanoTime() + duration.toNanos();
+    for (int index = 1;
+        index < maxCount && (index <= MIN_OPERATION_COUNT || System.nanoTime() - endNanos < 0);
+        index++) {
+      long startNanos = System.nanoTime();
+      operation.accept(index);
+      latencies.recordNanos(System.nanoTime() - startNanos);
+    }
+    return OperationReport.Row.create(
+        name,
+        latencies.summarize(),
+        ClusterUsage.computeBetween(start, sampler.takeResourceSample()));
+  }
+}

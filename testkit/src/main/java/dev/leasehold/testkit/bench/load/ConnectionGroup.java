@@ -1,0 +1,125 @@
+package dev.leasehold.testkit.bench.load;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections of one event loop. Commands fall due as a Poisson process, whatever the server
+ * does, and go to the connections in rotation.
+ */
+final class ConnectionGroup implements SocketPool.Listener {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final long CONNECT_INTERVAL_MICROS = 1000;
+  private static final long LIVENESS_INTERVAL_MILLIS = 250;
+
+  private final EventLoop loop;
+  private final RandomGenerator arrivalRandom;
+  private final Violations violations;
+  private final List<ClientConnection> connections = new ArrayList<>();
+  private int nextConnectionIndex;
+  private long nextDueNanos;
+  private @Nullable Future<?> arrivalTimer;
+
+  ConnectionGroup(EventLoop loop, RandomGenerator arrivalRandom, Violations violations) {
+    this.loop = loop;
+    this.arrivalRandom = arrivalRandom;
+    this.violations = violations;
+  }
+
+  void connectClients(
+      List<? extends SimulatedClient> clients,
+      SocketPool pool,
+      List<URI> gatewayUrls,
+      LatencyTimeline timeline) {
+    // Call IDs come from this source, so it must differ between runs with one seed.
+    var environment =
+        new ClientConnection.Environment(
+            loop, pool, gatewayUrls, new SplittableRandom(), timeline, violations);
+    for (SimulatedClient client : clients) {
+      connections.add(new ClientConnection(environment, connections.size(), client));
+    }
+    for (int index = 0; index < connections.size(); index++) {
+      loop.schedule(
+          connections.get(index)::connect, index * CONNECT_INTERVAL_MICROS, TimeUnit.MICROSECONDS);
+    }
+    loop.scheduleWithFixedDelay(
+        this::checkLiveness, 0, LIVENESS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  void setLoad(double commandsPerSecond, CommandStatistics statistics) {
+    loop.execute(
+        () -> {
+          if (arrivalTimer == null) {
+            nextDueNanos = System.nanoTime();
+          } else {
+            arrivalTimer.cancel(false);
+            arrivalTimer = null;
+          }
+          if (commandsPerSecond > 0) {
+            generateArrivals(1e9 / commandsPerSecond, statistics);
+          }
+        });
+  }
+
+  void discardArrivals() {
+    loop.execute(() -> connections.forEach(ClientConnection::discardArrivals));
+  }
+
+  long countConnections(Predicate<ClientConnection> filter) {
+    return loop.submit(() -> connections.stream().filter(filter).count())
+        .syncUninterruptibly()
+        .getNow();
+  }
+
+  private void generateArrivals(double meanIntervalNanos, CommandStatistics statistics) {
+    long nowNanos = System.nanoTime();
+    while (nextDueNanos - nowNanos <= 0) {
+      connections.get(nextConnectionIndex).addArrival(nextDueNanos, statistics);
+      nextConnectionIndex = (nextConnectionIndex + 1) % connections.size();
+      nextDueNanos += (long) (arrivalRandom.nextExponential() * meanIntervalNanos);
+    }
+    arrivalTimer =
+        loop.schedule(
+            () -> generateArrivals(meanIntervalNanos, statistics),
+            nextDueNanos - System.nanoTime(),
+            TimeUnit.NANOSECONDS);
+  }
+
+  private void checkLiveness() {
+    long nowNanos = System.nanoTime();
+    for (ClientConnection connection : connections) {
+      connection.checkLiveness(nowNanos);
+    }
+  }
+
+  @Override
+  public void onConnected(int index) {
+    connections.get(index).onConnected();
+  }
+
+  @Override
+  public void onMessage(int index, ByteBuf message) {
+    try {
+      connections.get(index).onReply(JSON.readTree(ByteBufUtil.getBytes(message)));
+    } catch (IOException e) {
+      violations.add("Response is not JSON: " + e.getMessage());
+    }
+  }
+
+  @Override
+  public void onClosed(int index) {
+    connections.get(index).onClosed();
+  }
+}
