@@ -13,7 +13,7 @@ import java.util.Map;
 
 /** A shard's replicated data, and its checkpoints. {@link CommandApplier} makes all changes. */
 final class ShardState {
-  private static final long RETAINED_EVENT_BYTES = 16 << 20;
+  private static final long RETAINED_EVENT_BYTES = 16 << 20; private static final long MAX_REPLAYED_EVENT_BYTES = 512 << 10;
 
   final Map<Long, Registration> registrations = new LinkedHashMap<>();
   final ObjectTable objects;
@@ -78,7 +78,7 @@ final class ShardState {
     if (afterNumber >= object.eventCount) {
       return List.of();
     }
-    return events.readChain(object.lastEvent, afterNumber + 1).stream()
+    return events.readChain(object.lastEvent, afterNumber + 1, MAX_REPLAYED_EVENT_BYTES).stream()
         .map(event -> new GatewayMessage.Event(object.id, event.tag(), event.data()))
         .toList();
   }
