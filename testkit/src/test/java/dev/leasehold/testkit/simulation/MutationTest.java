@@ -1,5 +1,8 @@
 package dev.leasehold.testkit.simulation;
 
+import dev.leasehold.store.shard.CallIdentity;
+import dev.leasehold.protocol.shard.TurnInput;
+import dev.leasehold.protocol.shard.WorkerMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.testkit.history.Check;
@@ -16,7 +19,9 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class MutationTest {
   private static final String SHARD = "store/src/main/java/dev/leasehold/store/shard/";
-  private static final int MAX_SEED = 60;
+  private static final String WORKER = "worker/src/main/java/dev/leasehold/worker/";
+private static final String GATEWAY = "gateway/src/main/java/dev/leasehold/gateway/";
+private static final int MAX_SEED = 60;
 
   @TempDir Path classDirectory;
 
@@ -42,7 +47,49 @@ class MutationTest {
             "Long digest = runningDigests.get(call); if (digest == null) return null;"));
   }
 
-  @SuppressWarnings("unchecked")
+  @Test
+void detectsSkippedEpochCheck() throws Exception {
+  assertDetected(Check.P1, SHARD + "CommandApplier.java", Map.of("!holdsLease(registration, object, record.epoch())", "false", "record.version() != object.version + 1", "false"));
+}
+
+@Test
+void detectsReplyBeforeCommit() throws Exception {
+  String method = "public void onMessage(Message message) {";
+  assertDetected(Check.P2, SHARD + "ShardLeader.java", Map.of(method, method + """
+      if (message instanceof WorkerMessage.Batch early) {
+        var input = new dev.leasehold.protocol.codec.ByteReader(early.records());
+        while (input.hasRemaining()) {
+          var turn = dev.leasehold.protocol.shard.TurnRecord.CODEC.read(input);
+          if (turn.input() instanceof TurnInput.Call call && !turn.replies().isEmpty()) {
+            calls.releaseReply(
+                new CallIdentity(turn.objectId(), call.key()), turn.replies().get(0).reply());
+          }
+        }
+      }
+      """));
+}
+
+@Test
+void detectsDoubledTick() throws Exception {
+  assertDetected(Check.P3, WORKER + "executor/ScheduleRunner.java", Map.of("activation.tickNumber++;", "if (activation.version % 16 != 0 && ++activation.tickNumber > 0)"));
+}
+
+@Test
+void detectsDuplicatedItem() throws Exception {
+  assertDetected(Check.P4, WORKER + "exchange/Participant.java", Map.of("custody.removeItem(move.item());", ""));
+}
+
+@Test
+void detectsExecutedCallReportedAsUnavailable() throws Exception {
+  assertDetected(Check.P5, GATEWAY + "forwarding/PendingCall.java", Map.of("hasLostAttempt |=", "hasLostAttempt &="));
+}
+
+@Test
+void detectsPartialTrade() throws Exception {
+  assertDetected(Check.P6, WORKER + "exchange/Participant.java", Map.of("custody.adjustBalance(transfer.currency(), transfer.amount());", ""));
+}
+
+@SuppressWarnings("unchecked")
   private void assertDetected(Check check, String sourcePath, Map<String, String> replacements)
       throws Exception {
     ClassLoader loader =
