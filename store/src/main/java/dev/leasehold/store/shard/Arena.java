@@ -55,17 +55,20 @@ final class Arena {
    * Returns the retained fragments with {@code tag >= minimumTag} of the chain that ends at {@code
    * position}, oldest first. Tags must not decrease along a chain.
    */
-  List<Fragment> readChain(long position, long minimumTag) { return readChain(position, minimumTag, Long.MAX_VALUE); }
+  List<Fragment> readChain(long position, long minimumTag) {
+    return readChain(position, minimumTag, Long.MAX_VALUE);
+  }
 
-/** Stops at the fragment with which the chain reaches {@code maxBytes}. */
-List<Fragment> readChain(long position, long minimumTag, long maxBytes) {
+  /** Stops at the fragment with which the chain reaches {@code maxBytes}. */
+  List<Fragment> readChain(long position, long minimumTag, long maxBytes) {
     List<Fragment> chain = new ArrayList<>();
     while (contains(position) && maxBytes > 0) {
       Fragment fragment = read(position);
       if (fragment.tag() < minimumTag) {
         break;
       }
-      chain.add(fragment); maxBytes -= HEADER_BYTES + fragment.data().length;
+      chain.add(fragment);
+      maxBytes -= HEADER_BYTES + fragment.data().length;
       position = fragment.previous();
     }
     return chain.reversed();

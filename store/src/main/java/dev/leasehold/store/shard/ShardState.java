@@ -13,7 +13,8 @@ import java.util.Map;
 
 /** A shard's replicated data, and its checkpoints. {@link CommandApplier} makes all changes. */
 final class ShardState {
-  private static final long RETAINED_EVENT_BYTES = 16 << 20; private static final long MAX_REPLAYED_EVENT_BYTES = 512 << 10;
+  private static final long RETAINED_EVENT_BYTES = 16 << 20;
+  private static final long MAX_REPLAYED_EVENT_BYTES = 512 << 10;
 
   final Map<Long, Registration> registrations = new LinkedHashMap<>();
   final ObjectTable objects;

@@ -1,8 +1,5 @@
 package dev.leasehold.testkit.simulation;
 
-import dev.leasehold.store.shard.CallIdentity;
-import dev.leasehold.protocol.shard.TurnInput;
-import dev.leasehold.protocol.shard.WorkerMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.testkit.history.Check;
@@ -20,8 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 class MutationTest {
   private static final String SHARD = "store/src/main/java/dev/leasehold/store/shard/";
   private static final String WORKER = "worker/src/main/java/dev/leasehold/worker/";
-private static final String GATEWAY = "gateway/src/main/java/dev/leasehold/gateway/";
-private static final int MAX_SEED = 60;
+  private static final String GATEWAY = "gateway/src/main/java/dev/leasehold/gateway/";
+  private static final int MAX_SEED = 60;
 
   @TempDir Path classDirectory;
 
@@ -48,14 +45,27 @@ private static final int MAX_SEED = 60;
   }
 
   @Test
-void detectsSkippedEpochCheck() throws Exception {
-  assertDetected(Check.P1, SHARD + "CommandApplier.java", Map.of("!holdsLease(registration, object, record.epoch())", "false", "record.version() != object.version + 1", "false"));
-}
+  void detectsSkippedEpochCheck() throws Exception {
+    assertDetected(
+        Check.P1,
+        SHARD + "CommandApplier.java",
+        Map.of(
+            "!holdsLease(registration, object, record.epoch())",
+            "false",
+            "record.version() != object.version + 1",
+            "false"));
+  }
 
-@Test
-void detectsReplyBeforeCommit() throws Exception {
-  String method = "public void onMessage(Message message) {";
-  assertDetected(Check.P2, SHARD + "ShardLeader.java", Map.of(method, method + """
+  @Test
+  void detectsReplyBeforeCommit() throws Exception {
+    String method = "public void onMessage(Message message) {";
+    assertDetected(
+        Check.P2,
+        SHARD + "ShardLeader.java",
+        Map.of(
+            method,
+            method
+                + """
       if (message instanceof WorkerMessage.Batch early) {
         var input = new dev.leasehold.protocol.codec.ByteReader(early.records());
         while (input.hasRemaining()) {
@@ -67,29 +77,43 @@ void detectsReplyBeforeCommit() throws Exception {
         }
       }
       """));
-}
+  }
 
-@Test
-void detectsDoubledTick() throws Exception {
-  assertDetected(Check.P3, WORKER + "executor/ScheduleRunner.java", Map.of("activation.tickNumber++;", "if (activation.version % 16 != 0 && ++activation.tickNumber > 0)"));
-}
+  @Test
+  void detectsDoubledTick() throws Exception {
+    assertDetected(
+        Check.P3,
+        WORKER + "executor/ScheduleRunner.java",
+        Map.of(
+            "activation.tickNumber++;",
+            "if (activation.version % 16 != 0 && ++activation.tickNumber > 0)"));
+  }
 
-@Test
-void detectsDuplicatedItem() throws Exception {
-  assertDetected(Check.P4, WORKER + "exchange/Participant.java", Map.of("custody.removeItem(move.item());", ""));
-}
+  @Test
+  void detectsDuplicatedItem() throws Exception {
+    assertDetected(
+        Check.P4,
+        WORKER + "exchange/Participant.java",
+        Map.of("custody.removeItem(move.item());", ""));
+  }
 
-@Test
-void detectsExecutedCallReportedAsUnavailable() throws Exception {
-  assertDetected(Check.P5, GATEWAY + "forwarding/PendingCall.java", Map.of("hasLostAttempt |=", "hasLostAttempt &="));
-}
+  @Test
+  void detectsExecutedCallReportedAsUnavailable() throws Exception {
+    assertDetected(
+        Check.P5,
+        GATEWAY + "forwarding/PendingCall.java",
+        Map.of("hasLostAttempt |=", "hasLostAttempt &="));
+  }
 
-@Test
-void detectsPartialTrade() throws Exception {
-  assertDetected(Check.P6, WORKER + "exchange/Participant.java", Map.of("custody.adjustBalance(transfer.currency(), transfer.amount());", ""));
-}
+  @Test
+  void detectsPartialTrade() throws Exception {
+    assertDetected(
+        Check.P6,
+        WORKER + "exchange/Participant.java",
+        Map.of("custody.adjustBalance(transfer.currency(), transfer.amount());", ""));
+  }
 
-@SuppressWarnings("unchecked")
+  @SuppressWarnings("unchecked")
   private void assertDetected(Check check, String sourcePath, Map<String, String> replacements)
       throws Exception {
     ClassLoader loader =
