@@ -25,6 +25,8 @@ final class RandomFaults {
     CONNECTION_RESETS,
     DISK_ROLLBACK,
     DISK_WIPE,
+    DISK_CORRUPTION,
+    TORN_LOG_TAILS,
     STALE_MAJORITY,
     RESTART_ALL,
     FAULT_DURING_FAILOVER,
@@ -119,6 +121,24 @@ final class RandomFaults {
             () -> DiskFaults.restoreCopy(run.nodes, stores.getFirst()));
       }
       case DISK_WIPE -> killAndWipe(stores.getFirst());
+      case DISK_CORRUPTION -> {
+        run.killNode(stores.getFirst());
+        run.runFault(
+            "corrupt-disk",
+            stores.getFirst(),
+            () ->
+                DiskFaults.corruptFiles(
+                    run.nodes.getDataDirectory(stores.getFirst()), random.split()));
+      }
+      case TORN_LOG_TAILS -> {
+        run.killNode(stores.getFirst());
+        run.runFault(
+            "tear-log-tails",
+            stores.getFirst(),
+            () ->
+                DiskFaults.tearLogTails(
+                    run.nodes.getDataDirectory(stores.getFirst()), random.split()));
+      }
       case STALE_MAJORITY ->
           StoreScenarios.injectStaleMajority(run, stores.get(0), stores.get(1), stores.get(2));
       case RESTART_ALL -> run.killAllNodes();
