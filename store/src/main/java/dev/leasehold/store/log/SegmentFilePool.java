@@ -103,8 +103,7 @@ final class SegmentFilePool {
   private Path createFile(int byteCount) throws IOException {
     Path file = Files.createTempFile(directory, "", ".segment");
     try (var output = Files.newOutputStream(file, StandardOpenOption.WRITE)) {
-      // Page-sized writes keep the kernel from caching the file in large folios, which every
-      // small overwrite would then have to process whole.
+      
       byte[] zeros = new byte[4096];
       for (int offset = 0; offset < byteCount; offset += zeros.length) {
         output.write(zeros);

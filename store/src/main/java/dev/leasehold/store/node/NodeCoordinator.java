@@ -39,7 +39,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private static final long STARTING_INTERVAL_NANOS = 100_000_000L;
   private static final long READY_INTERVAL_NANOS = 250_000_000L;
   private static final long SLOW_DISK_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(60);
-  private static final long REBUILD_HANDOVER_NANOS = 2_000_000_000L;
+  
   private static final long DELETION_DELAY_NANOS = 1_000_000_000L;
 
   /** Keeps a successor that cannot win an election from interrupting its group all the time. */
@@ -55,7 +55,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private final Membership membership;
   private final ClusterAdmission admission;
   private final Map<Integer, ReplicaSupervisor> supervisors = new TreeMap<>();
-  private final Map<Integer, Long> lastTransferNanos = new HashMap<>();
+  private final Map<Integer, Long> nextTransferNanos = new HashMap<>();
   private List<StoreMember> placedMembers = List.of();
   private List<String> announcedAddresses = List.of();
   private Placement placement;
@@ -85,7 +85,6 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     transport = new PeerTransport(loop, network, this);
     context =
         new ReplicaContext(
-            config.clusterId(),
             config.name(),
             transport,
             resources.getDatabaseOptions(),
@@ -283,7 +282,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     if (!members.equals(placedMembers)) {
       placedMembers = members;
       placement = new Placement(config.listGroupIds(), members);
-      lastTransferNanos.clear();
+      nextTransferNanos.clear();
       if (membership.isRemoved(config.name())) {
         LOGGER.warn(
             "Store node {} was removed from the cluster and gives up its replicas; its name cannot be used again",
@@ -312,6 +311,10 @@ public final class NodeCoordinator implements PeerTransport.Handler {
       return;
     }
     ReplicaStatus status = replica.getStatus();
+    if (!status.isLeader()) {
+      // A new leader first waits for its predecessor's status, which tells whether it resigned.
+      nextTransferNanos.merge(groupId, loop.getNanoTime() + 3 * READY_INTERVAL_NANOS, (first, second) -> first - second > 0 ? first : second);
+    }
     if (!status.voters().isEmpty()) {
       rebalanceGroup(replica, status);
     } else if (!isTarget && supervisor.getIdleNanos() > DELETION_DELAY_NANOS) {
@@ -347,11 +350,10 @@ public final class NodeCoordinator implements PeerTransport.Handler {
       case Rebalancing.None _ -> {}
       case Rebalancing.ChangeVoters change -> leader.changeVoters(change.voters());
       case Rebalancing.TransferLeadership transfer -> {
-        Long previousNanos = lastTransferNanos.get(groupId);
-        if ((previousNanos == null || nowNanos - previousNanos > TRANSFER_RETRY_NANOS)
+        if (nowNanos - nextTransferNanos.getOrDefault(groupId, nowNanos) >= 0
             && (transfer.successorName() == null
                 || leader.findSuccessors().contains(transfer.successorName()))) {
-          lastTransferNanos.put(groupId, nowNanos);
+          nextTransferNanos.put(groupId, nowNanos + TRANSFER_RETRY_NANOS);
           leader.transferLeadership(transfer.successorName());
         }
       }
@@ -406,8 +408,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     }
     Replica replica = supervisor.getReplica();
     if (replica != null && replica.getStatus().isLeader()) {
-      // The successor must not hand the group back before the request is repeated.
-      refuseLeadershipUntilNanos = loop.getNanoTime() + REBUILD_HANDOVER_NANOS;
+      replica.resignLeadership();
       return false;
     }
     ReplicaStatus leader = transport.findLeader(groupId);

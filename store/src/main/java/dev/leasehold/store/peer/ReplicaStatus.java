@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isCurrent whether it leads, or follows a leader and stores the entries that were committed
  *     about a second ago
+ * @param hasResigned whether it recently gave up leadership and should not be offered it
  * @param voters the names of the group's voters; only a leader with no configuration change in
  *     progress reports them
  */
@@ -17,7 +18,7 @@ public record ReplicaStatus(
     int groupId,
     long term,
     boolean isLeader,
-    boolean isCurrent,
+    boolean isCurrent, boolean hasResigned,
     long lastIndex,
     List<String> voters) {
   /**

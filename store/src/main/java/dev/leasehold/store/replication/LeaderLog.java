@@ -149,7 +149,7 @@ final class LeaderLog implements ReplicatedLog {
   @Override
   public void transferLeadership() {
     if (isActive) {
-      replica.transferLeadership(null);
+      replica.resignLeadership();
     }
   }
 

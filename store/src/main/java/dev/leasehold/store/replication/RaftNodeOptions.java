@@ -70,7 +70,8 @@ final class RaftNodeOptions extends NodeOptions {
     raft.setElectionHeartbeatFactor(VOTE_TIMEOUT_MILLIS / POLL_INTERVAL_MILLIS);
     raft.setMaxElectionDelayMs(POLL_INTERVAL_MILLIS);
     raft.setDisruptorBufferSize(1024);
-    raft.setMaxReplicatorInflightMsgs(64);
+    // Bounds the catch-up traffic ahead of other groups on the shared connection to about 4 MB.
+raft.setMaxReplicatorInflightMsgs(8);
     raft.setMaxByteCountPerRpc(1 << 20);
   }
 

@@ -30,9 +30,7 @@ final class RecoveryGate {
     reports.put(localName, localReport);
   }
 
-  RecoveryReport getLocalReport() {
-    return requireNonNull(reports.get(localName));
-  }
+  
 
   void addReport(String peerName, RecoveryReport report) {
     reports.put(peerName, report);

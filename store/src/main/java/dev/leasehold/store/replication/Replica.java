@@ -39,13 +39,14 @@ import org.slf4j.LoggerFactory;
  */
 public final class Replica implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
-  private static final long WAIT_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long RESIGNATION_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final int groupId;
   private final ReplicaContext context;
   private final GroupHost host;
   private final Set<String> lostNames;
   private final ReplicaFiles files;
+private final RecoveryReport initialReport;
   private final Checkpointer checkpointer;
   private final RaftStateMachine stateMachine;
   private final NodeImpl node;
@@ -57,11 +58,11 @@ public final class Replica implements AutoCloseable {
 
   private volatile boolean isSavingSnapshot;
   private volatile boolean isChangingVoters;
+private volatile long resignedUntilNanos = System.nanoTime();
 
   // Written on the transport's loop.
-  private final RecoveryGate gate;
-  private long waitLogNanos = System.nanoTime();
-  private boolean isGateOpen;
+  private ReplicaRecovery recovery;
+private boolean hasCaughtUp;
 
   // Written on the group's loop.
   private final CheckpointSchedule checkpointSchedule;
@@ -82,75 +83,50 @@ public final class Replica implements AutoCloseable {
     files =
         new ReplicaFiles(
             directory, context.databaseOptions(), context.blockingExecutor(), this::reportFailure);
-    gate = new RecoveryGate(context.nodeName(), files.createReport(), lostNames);
+    initialReport = files.createReport();
+recovery = createRecovery(merged -> context.blockingExecutor().execute(() -> startUnlessStopped(merged)));
     checkpointer =
         new Checkpointer(
             host, this::executeOnGroupLoop, context.blockingExecutor(), this::reportFailure);
     checkpointSchedule = new CheckpointSchedule(context.checkpointLogBytes(), System.nanoTime());
     stateMachine = new RaftStateMachine(this, host, files, checkpointer);
-    // JRaft's registry is global, and one JVM may run nodes of several clusters.
-    node =
-        new NodeImpl(
-            "g" + groupId + "-" + Integer.toHexString(context.clusterId().hashCode()),
+    node = new NodeImpl(RaftTaskRouter.registerGroup(groupId, context),
             PeerIds.toPeerId(context.nodeName()));
   }
 
   public static boolean isRecoveryQuery(Message request) {
-    return request instanceof Empty;
+    return ReplicaRecovery.isQuery(request);
   }
 
   /** Returns the answer to a recovery query for a group of which the node stores nothing. */
   public static Message createEmptyReport() {
-    return encodeReport(RecoveryReport.EMPTY);
+    return ReplicaRecovery.encodeReport(RecoveryReport.EMPTY);
   }
 
-  private static Message encodeReport(RecoveryReport report) {
-    return BytesValue.of(ByteString.copyFrom(RecoveryReport.CODEC.encode(report)));
-  }
-
-  /**
-   * Does periodic work. Runs on the transport's loop. {@code peerNames} are all other store nodes.
-   */
+  /** Does periodic work. Runs on the transport's loop. {@code peerNames} are all other store nodes. */
   public void runMaintenance(Collection<String> peerNames) {
-    if (isGateOpen) {
+    RaftEndpoint current = endpoint;
+    if (current != null) {
       executeOnGroupLoop(this::maintainGroup);
+      hasCaughtUp |= getStatus().isCurrent();
+    }
+    if (hasCaughtUp || (recovery.isComplete() && context.transport().findLeader(groupId) != null)) {
       return;
     }
-    if (System.nanoTime() - waitLogNanos > WAIT_LOG_INTERVAL_NANOS) {
-      waitLogNanos = System.nanoTime();
-      LOGGER.warn("Group {} cannot start: {}", groupId, gate.describeWait(peerNames));
+    if (current != null && recovery.isComplete()) {
+      // The most complete log may have been lost since it was reported, and no candidate could then
+      // match it. New reports are as valid as those that another restart would collect.
+      recovery = createRecovery(merged -> current.lowerMinCandidatePosition(merged.lastPosition()));
     }
-    checkGate(peerNames);
-    for (String peerName : peerNames) {
-      context
-          .transport()
-          .sendRequest(
-              peerName,
-              groupId,
-              Empty.getDefaultInstance(),
-              response -> {
-                if (response instanceof BytesValue report) {
-                  gate.addReport(
-                      peerName, RecoveryReport.CODEC.decode(report.getValue().toByteArray()));
-                  checkGate(peerNames);
-                }
-              });
-    }
+    recovery.queryPeers(peerNames);
   }
 
-  private void checkGate(Collection<String> peerNames) {
-    if (!isGateOpen && gate.isOpen(peerNames)) {
-      isGateOpen = true;
-      RecoveryReport merged = gate.mergeReports();
-      context
-          .blockingExecutor()
-          .execute(
-              () -> {
-                synchronized (this) {
-                  runUnlessStopped(() -> startRaft(merged));
-                }
-              });
-    }
+  private ReplicaRecovery createRecovery(Consumer<RecoveryReport> resultConsumer) {
+    return new ReplicaRecovery(groupId, context.transport(), new RecoveryGate(context.nodeName(), initialReport, lostNames), resultConsumer);
+  }
+
+  private synchronized void startUnlessStopped(RecoveryReport merged) {
+    runUnlessStopped(() -> startRaft(merged));
   }
 
   private void startRaft(RecoveryReport merged) {
@@ -158,12 +134,11 @@ public final class Replica implements AutoCloseable {
     if (!files.votes.setTermAndVotedFor(merged.term(), node.getServerId())) {
       return;
     }
-    RecoveryReport local = gate.getLocalReport();
     List<String> survivors =
         merged.voters().stream().filter(name -> !lostNames.contains(name)).toList();
     List<String> onlyThisNode = List.of(context.nodeName());
-    boolean isBehind = local.lastPosition().compareTo(merged.lastPosition()) < 0;
-    if (isBehind && (local.voters().equals(onlyThisNode) || merged.voters().equals(onlyThisNode))) {
+    boolean isBehind = initialReport.lastPosition().compareTo(merged.lastPosition()) < 0;
+    if (isBehind && (initialReport.voters().equals(onlyThisNode) || merged.voters().equals(onlyThisNode))) {
       // A sole voter elects itself without a message that RaftEndpoint could refuse.
       reportFailure(
           new CorruptDataException(
@@ -206,7 +181,7 @@ public final class Replica implements AutoCloseable {
     if (!isStopped && isRecoveryQuery(request)) {
       context
           .blockingExecutor()
-          .execute(() -> runUnlessStopped(() -> responder.accept(encodeReport(createReport()))));
+          .execute(() -> runUnlessStopped(() -> responder.accept(ReplicaRecovery.encodeReport(createReport()))));
     } else if (!isStopped && current != null) {
       current.handleRequest(request, responder);
     } else {
@@ -326,11 +301,15 @@ public final class Replica implements AutoCloseable {
         .filter(
             name -> {
               PeerMessage.NodeStatus status = context.transport().findStatus(name);
-              return status != null
-                  && status.acceptsLeadership()
-                  && status.hasCurrentReplica(groupId);
-            })
-        .toList();
+              ReplicaStatus replica = status == null || !status.acceptsLeadership() ? null : status.findReplica(groupId);
+return replica != null && replica.isCurrent() && !replica.hasResigned();
+    }).toList();
+  }
+
+  /** Hands leadership to any voter, and keeps leader balancing from returning it for 30 s. */
+  public void resignLeadership() {
+    resignedUntilNanos = System.nanoTime() + RESIGNATION_NANOS;
+    transferLeadership(null);
   }
 
   /**
@@ -381,9 +360,7 @@ public final class Replica implements AutoCloseable {
     return new ReplicaStatus(
         groupId,
         getTerm(),
-        isLeader,
-        isCurrent,
-        getSyncedIndex(),
+        isLeader, isCurrent, System.nanoTime() - resignedUntilNanos < 0, getSyncedIndex(),
         isLeader && !isChangingVoters ? getVoters() : List.of());
   }
 

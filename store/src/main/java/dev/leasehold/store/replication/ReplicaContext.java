@@ -11,7 +11,7 @@ import java.util.concurrent.Executor;
  * @param checkpointLogBytes the log growth after which a checkpoint is written
  */
 public record ReplicaContext(
-    String clusterId,
+    
     String nodeName,
     PeerTransport transport,
     DatabaseOptions databaseOptions,

@@ -1,0 +1,68 @@
+package dev.leasehold.store.replication;
+
+import java.util.Collection;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import dev.leasehold.store.peer.PeerTransport;
+import java.util.concurrent.TimeUnit;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.Empty;
+import com.google.protobuf.Message;
+
+/** Queries peers until their reports open one {@link RecoveryGate}. Runs on the transport's loop. */
+final class ReplicaRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRecovery.class);
+  private static final long WAIT_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final int groupId;
+  private final PeerTransport transport;
+  private final RecoveryGate gate;
+  private final Consumer<RecoveryReport> resultConsumer;
+  private long waitLogNanos = System.nanoTime();
+  private boolean isComplete;
+
+  /** {@code resultConsumer} gets the merged reports once. */
+  ReplicaRecovery(int groupId, PeerTransport transport, RecoveryGate gate, Consumer<RecoveryReport> resultConsumer) {
+    this.groupId = groupId;
+    this.transport = transport;
+    this.gate = gate;
+    this.resultConsumer = resultConsumer;
+  }
+
+  static boolean isQuery(Message request) {
+    return request instanceof Empty;
+  }
+
+  static Message encodeReport(RecoveryReport report) {
+    return BytesValue.of(ByteString.copyFrom(RecoveryReport.CODEC.encode(report)));
+  }
+
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  void queryPeers(Collection<String> peerNames) {
+    if (System.nanoTime() - waitLogNanos > WAIT_LOG_INTERVAL_NANOS) {
+      waitLogNanos = System.nanoTime();
+      LOGGER.warn("Group {} cannot recover: {}", groupId, gate.describeWait(peerNames));
+    }
+    checkGate(peerNames);
+    for (String peerName : peerNames) {
+      transport.sendRequest(peerName, groupId, Empty.getDefaultInstance(), response -> {
+        if (response instanceof BytesValue report) {
+          gate.addReport(peerName, RecoveryReport.CODEC.decode(report.getValue().toByteArray()));
+          checkGate(peerNames);
+        }
+      });
+    }
+  }
+
+  private void checkGate(Collection<String> peerNames) {
+    if (!isComplete && gate.isOpen(peerNames)) {
+      isComplete = true;
+      resultConsumer.accept(gate.mergeReports());
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package dev.leasehold.store.replication;
+
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+class RecoveryGateTest {
+  private static RecoveryReport createReport(long term, long index, String voters, String oldVoters) {
+    return new RecoveryReport(term, new LogPosition(1, index), splitNames(voters), splitNames(oldVoters));
+  }
+
+  private static List<String> splitNames(String letters) {
+    return letters.chars().mapToObj(Character::toString).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ab", "abc", "abcd", "abcde"})
+  void opensExactlyWhenReportersIntersectEveryMajority(String voters) {
+    int subsetCount = 1 << voters.length();
+    for (int reporters = 0; reporters < subsetCount; reporters += 2) {
+      RecoveryGate gate = new RecoveryGate("a", createReport(1, 1, voters, ""), Set.of());
+      BitSet.valueOf(new long[] {reporters}).stream().forEach(bit -> gate.addReport(voters.substring(bit, bit + 1), RecoveryReport.EMPTY));
+      boolean expected = true;
+      for (int majority = 1; majority < subsetCount; majority += 2) {
+        expected &= 2 * Integer.bitCount(majority) <= voters.length() || (majority & reporters) != 0;
+      }
+      assertThat(gate.isOpen(splitNames(voters.substring(1)))).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void staysClosedWhenAllDisksAreEmpty() {
+    RecoveryGate gate = new RecoveryGate("a", RecoveryReport.EMPTY, Set.of());
+    gate.addReport("b", RecoveryReport.EMPTY);
+    gate.addReport("c", RecoveryReport.EMPTY);
+    assertThat(gate.isOpen(splitNames("bc"))).isFalse();
+  }
+
+  @Test
+  void followsConfigurationOfMostCompleteLog() {
+    RecoveryGate gate = new RecoveryGate("a", createReport(1, 1, "a", ""), Set.of());
+    assertThat(gate.isOpen(splitNames("bcd"))).isFalse();
+    gate.addReport("b", createReport(2, 9, "abcd", "abd"));
+    gate.addReport("c", createReport(7, 5, "abc", ""));
+    assertThat(gate.isOpen(splitNames("bcd"))).isFalse();
+    gate.addReport("d", createReport(2, 8, "abd", ""));
+    assertThat(gate.isOpen(splitNames("bcd"))).isTrue();
+    assertThat(gate.mergeReports()).isEqualTo(createReport(7, 9, "abcd", "abd"));
+  }
+}
