@@ -24,6 +24,7 @@ import dev.leasehold.cli.data.AuditCommand;
 import dev.leasehold.cli.data.ExportCommand;
 import dev.leasehold.cli.data.HistoryCommand;
 import dev.leasehold.cli.data.ImportCommand;
+import dev.leasehold.cli.node.CertificatesCommand;
 import dev.leasehold.cli.node.WorkerCommand;
 import picocli.AutoComplete;
 import picocli.CommandLine;
@@ -43,6 +44,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       ClusterCommand.class,
       WorkerCommand.class,
+      CertificatesCommand.class,
       DeployCommand.class,
       RollbackCommand.class,
       ReleasesCommand.class,

@@ -3,6 +3,7 @@ package dev.leasehold.store;
 import dev.leasehold.store.node.MaintenanceRequest;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.ReplicaStatus;
+import dev.leasehold.store.peer.StoreMember;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
@@ -54,10 +55,20 @@ public final class StoreMaintenance implements AutoCloseable {
             .findFirst()
             .orElseThrow(
                 () ->
-                    new IOException(
+                    new IllegalArgumentException(
                         "No running store node is named "
                             + name
                             + "; to replace a lost one, start it with the same name and an empty data directory"));
+    List<String> runningNames = listNodes().stream().map(NodeStatus::name).toList();
+    for (StoreMember member : node.members()) {
+      if (!member.isRemoved() && !runningNames.contains(member.name())) {
+        throw new IllegalArgumentException(
+            "Store node "
+                + member.name()
+                + " is not running; start or remove it before rebuilding "
+                + name);
+      }
+    }
     for (ReplicaStatus replica : node.replicas()) {
       int groupId = replica.groupId();
       waitUntil(
@@ -153,7 +164,7 @@ public final class StoreMaintenance implements AutoCloseable {
     try {
       MaintenanceRequest.Result result = MaintenanceRequest.Result.CODEC.decode(response.get());
       if (result.error() != null) {
-        throw new IOException(result.error());
+        throw new IllegalArgumentException(result.error());
       }
       return result;
     } catch (ExecutionException error) {

@@ -1,21 +1,21 @@
 package dev.leasehold.store;
 
-import java.util.Arrays;
-import dev.leasehold.store.group.Checkpoint;
-import java.time.Duration;
 import dev.leasehold.protocol.shard.Frame;
-import dev.leasehold.store.group.Leader;
-import dev.leasehold.transport.Link;
-import java.util.concurrent.atomic.LongAdder;
 import dev.leasehold.protocol.shard.Message;
-import java.nio.file.Path;
-import java.util.Random;
+import dev.leasehold.store.group.Checkpoint;
+import dev.leasehold.store.group.Leader;
 import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.store.group.StateMachine;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.group.StorageWriter;
+import dev.leasehold.transport.Link;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Measures commits on three store nodes in one JVM, with one entry in flight per shard and a state
@@ -30,11 +30,21 @@ public final class CommitBenchmark {
     int shardCount = Integer.parseInt(arguments[1]);
     byte[] entry = new byte[Integer.parseInt(arguments[2])];
     new Random(1).nextBytes(entry);
-    try (StoreFixture cluster = new StoreFixture(Path.of(arguments[0]), shardCount, "a", "b", "c")) {
+    try (StoreFixture cluster =
+        new StoreFixture(Path.of(arguments[0]), shardCount, "a", "b", "c")) {
       cluster.checkpointLogBytes = 128 << 20;
       for (String name : cluster.addresses.keySet()) {
-        cluster.nodes.put(name, StoreNode.start(cluster.createConfig(name, "benchmark", true), cluster.network, new SimpleMeterRegistry(),
-            cluster.fatalErrors::add, (context, view) -> context.shardId() == Frame.CONTROL_GROUP_ID ? new ListStateMachine(view) : new Proposer(entry, view)));
+        cluster.nodes.put(
+            name,
+            StoreNode.start(
+                cluster.createConfig(name, "benchmark", true),
+                cluster.network,
+                new SimpleMeterRegistry(),
+                cluster.fatalErrors::add,
+                (context, view) ->
+                    context.shardId() == Frame.CONTROL_GROUP_ID
+                        ? new ListStateMachine(view)
+                        : new Proposer(entry, view)));
       }
       cluster.waitUntilReady();
       Thread.sleep(Duration.ofSeconds(8));
@@ -45,7 +55,10 @@ public final class CommitBenchmark {
         Thread.sleep(Duration.ofSeconds(1));
         double count = COMMIT_COUNT.doubleValue();
         double rate = count * 1e9 / (double) (System.nanoTime() - startNanos);
-        System.out.printf("%.0f commits/s, %.1f MB/s, %.0f us of CPU per commit%n", rate, rate * entry.length / 1e6,
+        System.out.printf(
+            "%.0f commits/s, %.1f MB/s, %.0f us of CPU per commit%n",
+            rate,
+            rate * entry.length / 1e6,
             (double) (getCpuNanos() - startCpuNanos) / 1e3 / count);
       }
     }
@@ -82,7 +95,9 @@ public final class CommitBenchmark {
     }
 
     @Override
-    public void stop() { log = null; }
+    public void stop() {
+      log = null;
+    }
 
     @Override
     public LinkHandler acceptLink(Link link) {
@@ -96,13 +111,17 @@ public final class CommitBenchmark {
     }
 
     @Override
-    public Checkpoint captureCheckpoint() { return this; }
+    public Checkpoint captureCheckpoint() {
+      return this;
+    }
 
     @Override
     public void writeTo(StorageWriter writer) {}
 
     @Override
-    public void complete(StorageView view) { view.close(); }
+    public void complete(StorageView view) {
+      view.close();
+    }
 
     @Override
     public void close() {}

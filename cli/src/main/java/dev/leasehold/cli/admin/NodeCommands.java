@@ -1,7 +1,14 @@
 package dev.leasehold.cli.admin;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.leasehold.cli.node.RecoverCommand;
+import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.testkit.cluster.AdminClient;
+import dev.leasehold.testkit.cluster.LocalCluster;
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -11,6 +18,9 @@ import picocli.CommandLine.Parameters;
     description = "Maintain one node.",
     subcommands = {
       NodeCommands.Drain.class,
+      NodeCommands.Replace.class,
+      NodeCommands.Remove.class,
+      RecoverCommand.class,
     })
 public final class NodeCommands {
   @Command(
@@ -26,6 +36,52 @@ public final class NodeCommands {
       output.print(
           client.post("/v1/admin/nodes/" + AdminClient.encode(name) + "/drain", Map.of()),
           name + " is drained.");
+    }
+  }
+
+  @Command(
+      name = "replace",
+      description =
+          "Discard a store node's replicas and copy them again from its peers, one at a time.",
+      footer = "%nIn a local cluster, a stopped node is started first.")
+  static final class Replace extends AdminCommand {
+    @Parameters(paramLabel = "NAME", description = "Name of a store node.")
+    private String name = "";
+
+    @Override
+    void execute(AdminClient client) throws IOException, InterruptedException {
+      if (cluster.isLocal()) {
+        LocalCluster local = cluster.openLocalCluster();
+        if (local.getNode(name).role() == NodeRole.STORE && local.findProcess(name).isEmpty()) {
+          local.startNode(name);
+          local.waitUntilReady(name);
+        }
+      }
+      output.print(runStoreOperation(client, name, "replace"), name + " is rebuilt.");
+    }
+  }
+
+  @Command(
+      name = "remove",
+      description = "Move a store node's replicas to other nodes and remove it for good.",
+      footer = "%nThe node may be running or lost. Three other store nodes must be running.")
+  static final class Remove extends AdminCommand {
+    @Parameters(paramLabel = "NAME", description = "Name of a store node.")
+    private String name = "";
+
+    @Override
+    void execute(AdminClient client) throws IOException, InterruptedException {
+      output.print(
+          runStoreOperation(client, name, "remove"), name + " is removed and can be stopped.");
+    }
+  }
+
+  private static JsonNode runStoreOperation(AdminClient client, String name, String operation)
+      throws IOException, InterruptedException {
+    String path = "/v1/admin/nodes/" + AdminClient.encode(name) + "/" + operation;
+    try (var response =
+        client.openStream("POST", path, BodyPublishers.noBody(), Duration.ofHours(12))) {
+      return new ObjectMapper().readTree(response);
     }
   }
 }

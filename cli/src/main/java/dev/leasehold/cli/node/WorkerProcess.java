@@ -82,7 +82,8 @@ final class WorkerProcess implements NodeAgent, AutoCloseable {
     List<String> storeAddresses = List.copyOf(node.stores.values());
     Function<String, ClusterRouter> routers =
         threadName -> new ClusterRouter(new NettyEventLoop(threadName), network, storeAddresses);
-    control = new ControlClient(routers.apply("control"));
+    ClusterRouter controlRouter = routers.apply("control");
+    control = new ControlClient(controlRouter);
     control.start();
     worker =
         WorkerNode.start(
@@ -120,6 +121,7 @@ final class WorkerProcess implements NodeAgent, AutoCloseable {
 
     ClusterAccess cluster = new ClusterAccess(control);
     deployer = new Deployer(cluster, WorkerProcess::compileRelease);
+    StoreRoutes.register(routes, network, controlRouter);
     ProbeRoutes.register(routes, this::isReady, metrics.getRegistry());
     AdminRoutes.register(routes, cluster, deployer, gateway::callObject);
     DataRoutes.register(routes, cluster, gateway::callObject);

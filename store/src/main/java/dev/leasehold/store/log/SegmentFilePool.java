@@ -103,7 +103,7 @@ final class SegmentFilePool {
   private Path createFile(int byteCount) throws IOException {
     Path file = Files.createTempFile(directory, "", ".segment");
     try (var output = Files.newOutputStream(file, StandardOpenOption.WRITE)) {
-      
+
       byte[] zeros = new byte[4096];
       for (int offset = 0; offset < byteCount; offset += zeros.length) {
         output.write(zeros);

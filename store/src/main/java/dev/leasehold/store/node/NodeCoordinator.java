@@ -39,7 +39,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private static final long STARTING_INTERVAL_NANOS = 100_000_000L;
   private static final long READY_INTERVAL_NANOS = 250_000_000L;
   private static final long SLOW_DISK_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(60);
-  
+
   private static final long DELETION_DELAY_NANOS = 1_000_000_000L;
 
   /** Keeps a successor that cannot win an election from interrupting its group all the time. */
@@ -313,7 +313,10 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     ReplicaStatus status = replica.getStatus();
     if (!status.isLeader()) {
       // A new leader first waits for its predecessor's status, which tells whether it resigned.
-      nextTransferNanos.merge(groupId, loop.getNanoTime() + 3 * READY_INTERVAL_NANOS, (first, second) -> first - second > 0 ? first : second);
+      nextTransferNanos.merge(
+          groupId,
+          loop.getNanoTime() + 3 * READY_INTERVAL_NANOS,
+          (first, second) -> first - second > 0 ? first : second);
     }
     if (!status.voters().isEmpty()) {
       rebalanceGroup(replica, status);

@@ -18,7 +18,8 @@ public record ReplicaStatus(
     int groupId,
     long term,
     boolean isLeader,
-    boolean isCurrent, boolean hasResigned,
+    boolean isCurrent,
+    boolean hasResigned,
     long lastIndex,
     List<String> voters) {
   /**

@@ -46,14 +46,14 @@ final class RaftEndpoint {
   private final NodeImpl node;
   private final ReplicaFiles files;
   private final RaftStateMachine stateMachine;
-  
+
   private final Runnable snapshotFailureListener;
   private final Executor electionExecutor;
   private final AtomicLong unsyncedBytes = new AtomicLong();
   private final AtomicInteger snapshotTransferCount = new AtomicInteger();
   private volatile @Nullable String leaderName;
   private volatile long leaderTerm;
-private volatile LogPosition minCandidatePosition;
+  private volatile LogPosition minCandidatePosition;
 
   /**
    * A commit index that the leader sent at {@link #lagProbeNanos}. Used on the transport's loop.
@@ -109,19 +109,23 @@ private volatile LogPosition minCandidatePosition;
   /** Relaxes the vote restriction after a repeated recovery. Runs on the transport's loop. */
   void lowerMinCandidatePosition(LogPosition position) {
     if (position.compareTo(minCandidatePosition) < 0) {
-      LOGGER.warn("No replica of group {} has {} any more; elections now require {}", groupId, minCandidatePosition, position);
+      LOGGER.warn(
+          "No replica of group {} has {} any more; elections now require {}",
+          groupId,
+          minCandidatePosition,
+          position);
       minCandidatePosition = position;
     }
   }
 
-boolean isSendingSnapshot() {
+  boolean isSendingSnapshot() {
     return snapshotTransferCount.get() > 0;
   }
 
   void sendRequest(String peerName, Message request, Consumer<Message> callback) {
     Consumer<Message> responseHandler =
         switch (request) {
-          case AppendEntriesRequest _ ->  callback;
+          case AppendEntriesRequest _ -> callback;
           case RequestVoteRequest vote ->
               response -> electionExecutor.execute(() -> callback.accept(breakTie(vote, response)));
           case InstallSnapshotRequest _ -> {

@@ -71,7 +71,7 @@ final class RaftNodeOptions extends NodeOptions {
     raft.setMaxElectionDelayMs(POLL_INTERVAL_MILLIS);
     raft.setDisruptorBufferSize(1024);
     // Bounds the catch-up traffic ahead of other groups on the shared connection to about 4 MB.
-raft.setMaxReplicatorInflightMsgs(8);
+    raft.setMaxReplicatorInflightMsgs(8);
     raft.setMaxByteCountPerRpc(1 << 20);
   }
 

@@ -1,18 +1,19 @@
 package dev.leasehold.store.replication;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Replaces JRaft's general thread pool, which rejects tasks once all its threads are busy. The log manager's tasks, which send new entries to
- * followers, run on the transport's loop, where the sockets are. This saves a thread hand-off per
- * follower and commit (journal/store-commit-cost.md). All other tasks may block.
+ * Replaces JRaft's general thread pool, which rejects tasks once all its threads are busy. The log
+ * manager's tasks, which send new entries to followers, run on the transport's loop, where the
+ * sockets are. This saves a thread hand-off per follower and commit (journal/store-commit-cost.md).
+ * All other tasks may block.
  */
 final class RaftTaskRouter extends ThreadPoolExecutor {
   private static final AtomicLong LAST_INSTANCE_NUMBER = new AtomicLong();
@@ -27,8 +28,9 @@ final class RaftTaskRouter extends ThreadPoolExecutor {
   }
 
   /**
-   * Returns a new JRaft group name whose tasks use the threads of {@code context}. JRaft's registries
-   * are global and keyed by this name; peers address a group by its ID and ignore the name.
+   * Returns a new JRaft group name whose tasks use the threads of {@code context}. JRaft's
+   * registries are global and keyed by this name; peers address a group by its ID and ignore the
+   * name.
    */
   static String registerGroup(int groupId, ReplicaContext context) {
     String name = "g" + groupId + "-" + LAST_INSTANCE_NUMBER.incrementAndGet();
@@ -39,7 +41,8 @@ final class RaftTaskRouter extends ThreadPoolExecutor {
   @Override
   public Future<?> submit(Runnable task) {
     var future = newTaskFor(task, null);
-    (task.getClass().getNestHost() == LogManagerImpl.class  ? loop : blockingExecutor).execute(future);
+    (task.getClass().getNestHost() == LogManagerImpl.class ? loop : blockingExecutor)
+        .execute(future);
     return future;
   }
 }

@@ -1,7 +1,5 @@
 package dev.leasehold.store.replication;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -29,8 +27,6 @@ final class RecoveryGate {
     this.lostNames = lostNames;
     reports.put(localName, localReport);
   }
-
-  
 
   void addReport(String peerName, RecoveryReport report) {
     reports.put(peerName, report);

@@ -5,9 +5,6 @@ import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.BytesValue;
-import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import dev.leasehold.store.group.GroupHost;
 import dev.leasehold.store.group.StorageView;
@@ -46,7 +43,7 @@ public final class Replica implements AutoCloseable {
   private final GroupHost host;
   private final Set<String> lostNames;
   private final ReplicaFiles files;
-private final RecoveryReport initialReport;
+  private final RecoveryReport initialReport;
   private final Checkpointer checkpointer;
   private final RaftStateMachine stateMachine;
   private final NodeImpl node;
@@ -58,11 +55,11 @@ private final RecoveryReport initialReport;
 
   private volatile boolean isSavingSnapshot;
   private volatile boolean isChangingVoters;
-private volatile long resignedUntilNanos = System.nanoTime();
+  private volatile long resignedUntilNanos = System.nanoTime();
 
   // Written on the transport's loop.
   private ReplicaRecovery recovery;
-private boolean hasCaughtUp;
+  private boolean hasCaughtUp;
 
   // Written on the group's loop.
   private final CheckpointSchedule checkpointSchedule;
@@ -84,14 +81,17 @@ private boolean hasCaughtUp;
         new ReplicaFiles(
             directory, context.databaseOptions(), context.blockingExecutor(), this::reportFailure);
     initialReport = files.createReport();
-recovery = createRecovery(merged -> context.blockingExecutor().execute(() -> startUnlessStopped(merged)));
+    recovery =
+        createRecovery(
+            merged -> context.blockingExecutor().execute(() -> startUnlessStopped(merged)));
     checkpointer =
         new Checkpointer(
             host, this::executeOnGroupLoop, context.blockingExecutor(), this::reportFailure);
     checkpointSchedule = new CheckpointSchedule(context.checkpointLogBytes(), System.nanoTime());
     stateMachine = new RaftStateMachine(this, host, files, checkpointer);
-    node = new NodeImpl(RaftTaskRouter.registerGroup(groupId, context),
-            PeerIds.toPeerId(context.nodeName()));
+    node =
+        new NodeImpl(
+            RaftTaskRouter.registerGroup(groupId, context), PeerIds.toPeerId(context.nodeName()));
   }
 
   public static boolean isRecoveryQuery(Message request) {
@@ -103,7 +103,9 @@ recovery = createRecovery(merged -> context.blockingExecutor().execute(() -> sta
     return ReplicaRecovery.encodeReport(RecoveryReport.EMPTY);
   }
 
-  /** Does periodic work. Runs on the transport's loop. {@code peerNames} are all other store nodes. */
+  /**
+   * Does periodic work. Runs on the transport's loop. {@code peerNames} are all other store nodes.
+   */
   public void runMaintenance(Collection<String> peerNames) {
     RaftEndpoint current = endpoint;
     if (current != null) {
@@ -122,7 +124,11 @@ recovery = createRecovery(merged -> context.blockingExecutor().execute(() -> sta
   }
 
   private ReplicaRecovery createRecovery(Consumer<RecoveryReport> resultConsumer) {
-    return new ReplicaRecovery(groupId, context.transport(), new RecoveryGate(context.nodeName(), initialReport, lostNames), resultConsumer);
+    return new ReplicaRecovery(
+        groupId,
+        context.transport(),
+        new RecoveryGate(context.nodeName(), initialReport, lostNames),
+        resultConsumer);
   }
 
   private synchronized void startUnlessStopped(RecoveryReport merged) {
@@ -138,7 +144,8 @@ recovery = createRecovery(merged -> context.blockingExecutor().execute(() -> sta
         merged.voters().stream().filter(name -> !lostNames.contains(name)).toList();
     List<String> onlyThisNode = List.of(context.nodeName());
     boolean isBehind = initialReport.lastPosition().compareTo(merged.lastPosition()) < 0;
-    if (isBehind && (initialReport.voters().equals(onlyThisNode) || merged.voters().equals(onlyThisNode))) {
+    if (isBehind
+        && (initialReport.voters().equals(onlyThisNode) || merged.voters().equals(onlyThisNode))) {
       // A sole voter elects itself without a message that RaftEndpoint could refuse.
       reportFailure(
           new CorruptDataException(
@@ -181,7 +188,10 @@ recovery = createRecovery(merged -> context.blockingExecutor().execute(() -> sta
     if (!isStopped && isRecoveryQuery(request)) {
       context
           .blockingExecutor()
-          .execute(() -> runUnlessStopped(() -> responder.accept(ReplicaRecovery.encodeReport(createReport()))));
+          .execute(
+              () ->
+                  runUnlessStopped(
+                      () -> responder.accept(ReplicaRecovery.encodeReport(createReport()))));
     } else if (!isStopped && current != null) {
       current.handleRequest(request, responder);
     } else {
@@ -301,9 +311,13 @@ recovery = createRecovery(merged -> context.blockingExecutor().execute(() -> sta
         .filter(
             name -> {
               PeerMessage.NodeStatus status = context.transport().findStatus(name);
-              ReplicaStatus replica = status == null || !status.acceptsLeadership() ? null : status.findReplica(groupId);
-return replica != null && replica.isCurrent() && !replica.hasResigned();
-    }).toList();
+              ReplicaStatus replica =
+                  status == null || !status.acceptsLeadership()
+                      ? null
+                      : status.findReplica(groupId);
+              return replica != null && replica.isCurrent() && !replica.hasResigned();
+            })
+        .toList();
   }
 
   /** Hands leadership to any voter, and keeps leader balancing from returning it for 30 s. */
@@ -360,7 +374,10 @@ return replica != null && replica.isCurrent() && !replica.hasResigned();
     return new ReplicaStatus(
         groupId,
         getTerm(),
-        isLeader, isCurrent, System.nanoTime() - resignedUntilNanos < 0, getSyncedIndex(),
+        isLeader,
+        isCurrent,
+        System.nanoTime() - resignedUntilNanos < 0,
+        getSyncedIndex(),
         isLeader && !isChangingVoters ? getVoters() : List.of());
   }
 

@@ -11,7 +11,6 @@ import java.util.concurrent.Executor;
  * @param checkpointLogBytes the log growth after which a checkpoint is written
  */
 public record ReplicaContext(
-    
     String nodeName,
     PeerTransport transport,
     DatabaseOptions databaseOptions,

@@ -1,17 +1,19 @@
 package dev.leasehold.store.replication;
 
-import java.util.Collection;
-import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import dev.leasehold.store.peer.PeerTransport;
-import java.util.concurrent.TimeUnit;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
+import dev.leasehold.store.peer.PeerTransport;
+import java.util.Collection;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Queries peers until their reports open one {@link RecoveryGate}. Runs on the transport's loop. */
+/**
+ * Queries peers until their reports open one {@link RecoveryGate}. Runs on the transport's loop.
+ */
 final class ReplicaRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRecovery.class);
   private static final long WAIT_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -24,7 +26,11 @@ final class ReplicaRecovery {
   private boolean isComplete;
 
   /** {@code resultConsumer} gets the merged reports once. */
-  ReplicaRecovery(int groupId, PeerTransport transport, RecoveryGate gate, Consumer<RecoveryReport> resultConsumer) {
+  ReplicaRecovery(
+      int groupId,
+      PeerTransport transport,
+      RecoveryGate gate,
+      Consumer<RecoveryReport> resultConsumer) {
     this.groupId = groupId;
     this.transport = transport;
     this.gate = gate;
@@ -50,12 +56,17 @@ final class ReplicaRecovery {
     }
     checkGate(peerNames);
     for (String peerName : peerNames) {
-      transport.sendRequest(peerName, groupId, Empty.getDefaultInstance(), response -> {
-        if (response instanceof BytesValue report) {
-          gate.addReport(peerName, RecoveryReport.CODEC.decode(report.getValue().toByteArray()));
-          checkGate(peerNames);
-        }
-      });
+      transport.sendRequest(
+          peerName,
+          groupId,
+          Empty.getDefaultInstance(),
+          response -> {
+            if (response instanceof BytesValue report) {
+              gate.addReport(
+                  peerName, RecoveryReport.CODEC.decode(report.getValue().toByteArray()));
+              checkGate(peerNames);
+            }
+          });
     }
   }
 

@@ -1,21 +1,23 @@
 package dev.leasehold.store.log;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import dev.leasehold.store.storage.CorruptDataException;
-import dev.leasehold.store.storage.DurableFiles;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.NavigableMap;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.Random;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.TreeMap;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.store.storage.CorruptDataException;
+import dev.leasehold.store.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class SegmentLogTest {
   @TempDir Path directory;
 
@@ -63,7 +65,10 @@ class SegmentLogTest {
         log.close();
         log = openLog();
         assertThat(log.getRecoveredConfigurationIndexes())
-            .isEqualTo(model.tailMap(log.getFirstIndex()).keySet().stream().filter(index -> index % 7 == 0).toList());
+            .isEqualTo(
+                model.tailMap(log.getFirstIndex()).keySet().stream()
+                    .filter(index -> index % 7 == 0)
+                    .toList());
       }
       assertThat(log.getFirstIndex()).isLessThanOrEqualTo(firstIndex);
       assertThat(log.getLastIndex()).isEqualTo(nextIndex - 1);
@@ -74,11 +79,15 @@ class SegmentLogTest {
     log.close();
   }
 
-  /** Writes batches {1}, {2, 3, 4} of equal records and flips a bit in the record at {@code damagedIndex}. */
+  /**
+   * Writes batches {1}, {2, 3, 4} of equal records and flips a bit in the record at {@code
+   * damagedIndex}.
+   */
   private void writeDamagedLog(int damagedIndex, int offsetInRecord) throws IOException {
     try (SegmentLog log = openLog()) {
       log.appendRecords(List.of(createRecord(1, 1, 75)));
-      log.appendRecords(List.of(createRecord(2, 1, 75), createRecord(3, 1, 75), createRecord(4, 1, 75)));
+      log.appendRecords(
+          List.of(createRecord(2, 1, 75), createRecord(3, 1, 75), createRecord(4, 1, 75)));
     }
     for (Path file : DurableFiles.listDirectory(directory)) {
       byte[] content = Files.readAllBytes(file);

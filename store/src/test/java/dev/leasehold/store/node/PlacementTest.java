@@ -1,18 +1,24 @@
 package dev.leasehold.store.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.store.peer.StoreMember;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.leasehold.store.peer.StoreMember;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class PlacementTest {
   private static final List<Integer> GROUP_IDS = IntStream.range(0, 24).boxed().toList();
 
   private static Placement createPlacement(int nodeCount, IntFunction<String> zones) {
-    return new Placement(GROUP_IDS, IntStream.range(0, nodeCount).mapToObj(index -> new StoreMember("n" + index, "", zones.apply(index), false, 1)).toList());
+    return new Placement(
+        GROUP_IDS,
+        IntStream.range(0, nodeCount)
+            .mapToObj(index -> new StoreMember("n" + index, "", zones.apply(index), false, 1))
+            .toList());
   }
 
   @ParameterizedTest
@@ -21,24 +27,33 @@ class PlacementTest {
     Placement placement = createPlacement(nodeCount, _ -> null);
     for (int index = 0; index < nodeCount; index++) {
       String name = "n" + index;
-      assertThat(GROUP_IDS.stream().filter(id -> placement.getReplicaNames(id).contains(name))).hasSizeBetween(72 / nodeCount, 72 / nodeCount + 1);
-      assertThat(GROUP_IDS.stream().filter(id -> placement.getReplicaNames(id).getFirst().equals(name))).hasSizeBetween(24 / nodeCount - 1, 24 / nodeCount + 2);
+      assertThat(GROUP_IDS.stream().filter(id -> placement.getReplicaNames(id).contains(name)))
+          .hasSizeBetween(72 / nodeCount, 72 / nodeCount + 1);
+      assertThat(
+              GROUP_IDS.stream()
+                  .filter(id -> placement.getReplicaNames(id).getFirst().equals(name)))
+          .hasSizeBetween(24 / nodeCount - 1, 24 / nodeCount + 2);
     }
   }
 
   @Test
   void prefersDistinctZonesToEvenLoad() {
     Placement placement = createPlacement(6, index -> "zone" + Math.min(index, 2));
-    GROUP_IDS.forEach(id -> assertThat(placement.getReplicaNames(id)).hasSize(3).contains("n0", "n1"));
+    GROUP_IDS.forEach(
+        id -> assertThat(placement.getReplicaNames(id)).hasSize(3).contains("n0", "n1"));
   }
 
   @Test
   void addsVoterFirstAndRemovesOneOnlyWhenTargetsAreCurrent() {
     List<String> target = List.of("a", "b", "d");
     List<String> all = List.of("a", "b", "c", "d");
-    assertThat(Rebalancing.chooseStep("a", List.of("a", "b", "c"), target, _ -> true, _ -> true)).isEqualTo(new Rebalancing.ChangeVoters(all));
-    assertThat(Rebalancing.chooseStep("a", all, target, _ -> true, "b"::equals)).isEqualTo(new Rebalancing.None());
-    assertThat(Rebalancing.chooseStep("a", all, target, _ -> true, _ -> true)).isEqualTo(new Rebalancing.ChangeVoters(target));
-    assertThat(Rebalancing.chooseStep("c", all, target, _ -> true, _ -> true)).isEqualTo(new Rebalancing.TransferLeadership(null));
+    assertThat(Rebalancing.chooseStep("a", List.of("a", "b", "c"), target, _ -> true, _ -> true))
+        .isEqualTo(new Rebalancing.ChangeVoters(all));
+    assertThat(Rebalancing.chooseStep("a", all, target, _ -> true, "b"::equals))
+        .isEqualTo(new Rebalancing.None());
+    assertThat(Rebalancing.chooseStep("a", all, target, _ -> true, _ -> true))
+        .isEqualTo(new Rebalancing.ChangeVoters(target));
+    assertThat(Rebalancing.chooseStep("c", all, target, _ -> true, _ -> true))
+        .isEqualTo(new Rebalancing.TransferLeadership(null));
   }
 }

@@ -1,15 +1,19 @@
 package dev.leasehold.store.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.BitSet;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class RecoveryGateTest {
-  private static RecoveryReport createReport(long term, long index, String voters, String oldVoters) {
-    return new RecoveryReport(term, new LogPosition(1, index), splitNames(voters), splitNames(oldVoters));
+  private static RecoveryReport createReport(
+      long term, long index, String voters, String oldVoters) {
+    return new RecoveryReport(
+        term, new LogPosition(1, index), splitNames(voters), splitNames(oldVoters));
   }
 
   private static List<String> splitNames(String letters) {
@@ -22,10 +26,12 @@ class RecoveryGateTest {
     int subsetCount = 1 << voters.length();
     for (int reporters = 0; reporters < subsetCount; reporters += 2) {
       RecoveryGate gate = new RecoveryGate("a", createReport(1, 1, voters, ""), Set.of());
-      BitSet.valueOf(new long[] {reporters}).stream().forEach(bit -> gate.addReport(voters.substring(bit, bit + 1), RecoveryReport.EMPTY));
+      BitSet.valueOf(new long[] {reporters}).stream()
+          .forEach(bit -> gate.addReport(voters.substring(bit, bit + 1), RecoveryReport.EMPTY));
       boolean expected = true;
       for (int majority = 1; majority < subsetCount; majority += 2) {
-        expected &= 2 * Integer.bitCount(majority) <= voters.length() || (majority & reporters) != 0;
+        expected &=
+            2 * Integer.bitCount(majority) <= voters.length() || (majority & reporters) != 0;
       }
       assertThat(gate.isOpen(splitNames(voters.substring(1)))).isEqualTo(expected);
     }
