@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /**
  * Rebuilds and removes store nodes of a running cluster. An interrupted operation is safe to
- * repeat.
+ * repeat. A refused one throws {@link IllegalArgumentException}.
  */
 public final class StoreMaintenance implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);

@@ -48,7 +48,7 @@ public final class CommitBenchmark {
       }
       cluster.waitUntilReady();
       Thread.sleep(Duration.ofSeconds(8));
-      for (int window = 0; window < 9; window++) {
+      for (int window = 0; window < 6; window++) {
         long startCpuNanos = getCpuNanos();
         long startNanos = System.nanoTime();
         COMMIT_COUNT.reset();

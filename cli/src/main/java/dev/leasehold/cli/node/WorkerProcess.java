@@ -121,7 +121,7 @@ final class WorkerProcess implements NodeAgent, AutoCloseable {
 
     ClusterAccess cluster = new ClusterAccess(control);
     deployer = new Deployer(cluster, WorkerProcess::compileRelease);
-    StoreRoutes.register(routes, network, controlRouter);
+    StoreRoutes.register(routes, sockets, controlRouter);
     ProbeRoutes.register(routes, this::isReady, metrics.getRegistry());
     AdminRoutes.register(routes, cluster, deployer, gateway::callObject);
     DataRoutes.register(routes, cluster, gateway::callObject);

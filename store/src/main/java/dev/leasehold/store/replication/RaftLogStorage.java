@@ -28,6 +28,7 @@ final class RaftLogStorage implements LogStorage {
       LogEntryV2CodecFactory.getInstance();
 
   private final SegmentLog log;
+  private final RecentEntryCache cache = new RecentEntryCache();
   private final Consumer<IOException> errorHandler;
   private final NavigableMap<Long, LogEntry> configurations = new ConcurrentSkipListMap<>();
 
@@ -76,6 +77,10 @@ final class RaftLogStorage implements LogStorage {
 
   @Override
   public @Nullable LogEntry getEntry(long index) {
+    LogEntry cached = cache.findEntry(index);
+    if (cached != null) {
+      return cached;
+    }
     try {
       LogRecord record = log.readRecord(index);
       return record == null ? null : toEntry(record);
@@ -110,6 +115,7 @@ final class RaftLogStorage implements LogStorage {
           new LogRecord(
               entry.getId().getIndex(), entry.getId().getTerm(), isConfiguration, payload);
       records.add(record);
+      cache.addEntry(entry);
       if (isConfiguration) {
         configurations.put(record.index(), toEntry(record));
       }
@@ -126,12 +132,14 @@ final class RaftLogStorage implements LogStorage {
   @Override
   public boolean truncateSuffix(long lastIndexKept) {
     configurations.tailMap(lastIndexKept + 1).clear();
+    cache.clear();
     return modifyLog(() -> log.truncateSuffix(lastIndexKept));
   }
 
   @Override
   public boolean reset(long nextLogIndex) {
     configurations.clear();
+    cache.clear();
     return modifyLog(() -> log.resetLog(nextLogIndex));
   }
 

@@ -1,10 +1,15 @@
 package dev.leasehold.store.storage;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 
@@ -15,8 +20,22 @@ public final class DatabaseOptions implements AutoCloseable {
   private final LRUCache cache;
   private final BloomFilter filter;
 
+  static {
+    // By default RocksDB extracts its library to a file that a killed process leaves behind.
+    try {
+      Path directory = Files.createTempDirectory("leasehold-rocksdb");
+      try {
+        NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+        RocksDB.loadLibrary();
+      } finally {
+        DurableFiles.deleteRecursively(directory);
+      }
+    } catch (IOException error) {
+      throw new UncheckedIOException("Cannot extract the RocksDB library to java.io.tmpdir", error);
+    }
+  }
+
   public DatabaseOptions() {
-    RocksDB.loadLibrary();
     cache = new LRUCache(BLOCK_CACHE_BYTES, 3);
     filter = new BloomFilter(10);
   }
