@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** Loads releases for one executor. An engine and its releases are used by one thread at a time. */
-@SuppressWarnings("DoNotCallSuggester")
 public interface ScriptEngine extends AutoCloseable {
   /**
    * Creates an engine with CPU and allocation limits.
@@ -16,12 +15,15 @@ public interface ScriptEngine extends AutoCloseable {
    *     which may be never.
    */
   static ScriptEngine create(ScriptLimits limits, Consumer<String> onUninterruptibleStep) {
-    throw new UnsupportedOperationException("The engine is not implemented yet");
+    return new GraalEngine(new Watchdog(limits, onUninterruptibleStep));
   }
 
-  /** Creates an engine that starts no thread and reads no clock. Simulated workers may share it. */
+  /**
+   * Creates an engine that starts no thread and reads no clock. Simulated workers may share it: it
+   * loads each {@link Release} instance once, and keeps it until the engine closes.
+   */
   static ScriptEngine createDeterministic() {
-    throw new UnsupportedOperationException("The engine is not implemented yet");
+    return new GraalEngine(null);
   }
 
   /**
@@ -30,7 +32,7 @@ public interface ScriptEngine extends AutoCloseable {
    * @throws InvalidReleaseException with the file, line and source line of each error
    */
   static ReleaseManifest validate(Map<String, String> sources) {
-    throw new UnsupportedOperationException("The engine is not implemented yet");
+    return GraalRelease.validate(sources);
   }
 
   /**

@@ -15,13 +15,12 @@ import org.jspecify.annotations.Nullable;
  * must be logged, in order. A failed or read-only step can have a delta too, if its handler is or
  * was suspended.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public interface ScriptInstance {
   /**
    * Creates an instance without state. Its first delta is a complete log; no snapshot is needed.
    */
   static ScriptInstance createEmpty(String objectId) {
-    throw new UnsupportedOperationException("The engine is not implemented yet");
+    return new LoggedInstance(objectId);
   }
 
   /**
@@ -29,7 +28,7 @@ public interface ScriptInstance {
    * use.
    */
   static ScriptInstance load(String objectId, List<byte[]> sections) {
-    throw new UnsupportedOperationException("The engine is not implemented yet");
+    return new LoggedInstance(objectId, new SavedLog(sections));
   }
 
   /** Returns 0 until {@code init} has run or the state was set. */

@@ -9,5 +9,5 @@ import java.time.Duration;
  * @param allocatedBytes bytes allocated, whether or not they are still reachable
  */
 public record ScriptLimits(Duration cpuTime, long allocatedBytes) {
-  public static final ScriptLimits DEFAULT = new ScriptLimits(Duration.ofSeconds(1), 512L << 20);
+  public static final ScriptLimits DEFAULT = new ScriptLimits(Duration.ofSeconds(1), 2L << 30);
 }

@@ -1,0 +1,73 @@
+package dev.leasehold.script;
+
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.script.js.PropertyKey;
+import dev.leasehold.script.js.ScriptErrors;
+import dev.leasehold.script.js.ScriptJson;
+import dev.leasehold.script.js.Values;
+
+/** Converts between thrown script values and {@link ScriptFailure}. */
+final class Failures {
+  static final int MAX_DETAILS_BYTES = 1 << 20;
+  private static final PropertyKey MESSAGE = new PropertyKey("message");
+  private static final PropertyKey REASON = new PropertyKey("reason");
+  private static final PropertyKey DETAILS = new PropertyKey("details");
+
+  private final ScriptJson json;
+  private final Object createCallError;
+  private final Object isRefusal;
+  private final Object formatValue;
+
+  Failures(ScriptJson json, Object runtimeExports) {
+    this.json = json;
+    createCallError = Values.getProperty(runtimeExports, new PropertyKey("createCallError"));
+    isRefusal = Values.getProperty(runtimeExports, new PropertyKey("isRefusal"));
+    formatValue = Values.getProperty(runtimeExports, new PropertyKey("formatValue"));
+  }
+
+  Object toScriptValue(ScriptFailure failure) {
+    byte[] details = failure.details();
+    return Values.callFunction(
+        createCallError,
+        Values.UNDEFINED,
+        Values.fromString(failure.code().getWireName()),
+        Values.fromString(failure.message()),
+        Values.fromString(failure.reason()),
+        details == null ? Values.UNDEFINED : json.parse(details));
+  }
+
+  /** Returns an exception that throws one of the runtime's refusals in the script. */
+  RuntimeException createRefusal(String reason, String message, Object details) {
+    return Values.createThrow(
+        Values.callFunction(
+            createCallError,
+            Values.UNDEFINED,
+            Values.fromString(ErrorCode.REFUSED.getWireName()),
+            Values.fromString(message),
+            Values.fromString(reason),
+            details));
+  }
+
+  /**
+   * A refusal passes up a call chain unchanged. Anything else, a callee's {@code not_found} too, is
+   * a script error.
+   */
+  ScriptFailure toFailure(Step step, Object thrown, Object stackSource) {
+    if (Values.callFunction(isRefusal, Values.UNDEFINED, thrown).equals(true)) {
+      Object details = Values.getProperty(thrown, DETAILS);
+      return new ScriptFailure(
+          ErrorCode.REFUSED,
+          formatValue(Values.getProperty(thrown, MESSAGE)),
+          formatValue(Values.getProperty(thrown, REASON)),
+          Values.isAbsent(details) ? null : step.stringify("details", details, MAX_DETAILS_BYTES));
+    }
+    String stack = ScriptErrors.formatStack(stackSource);
+    return ScriptFailure.createScriptError(
+        formatValue(thrown) + (stack.isEmpty() ? step.describeLocation() : stack));
+  }
+
+  String formatValue(Object value) {
+    return HostAccess.truncateMessage(
+        Values.callFunction(formatValue, Values.UNDEFINED, value).toString());
+  }
+}

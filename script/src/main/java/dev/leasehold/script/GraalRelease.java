@@ -1,0 +1,263 @@
+package dev.leasehold.script;
+
+import static java.util.Objects.requireNonNull;
+
+import com.oracle.truffle.js.runtime.objects.JSObject;
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.release.ReleaseError;
+import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.script.js.ContainerFunctions;
+import dev.leasehold.script.js.ModuleLoader;
+import dev.leasehold.script.js.Promises;
+import dev.leasehold.script.js.PropertyKey;
+import dev.leasehold.script.js.Realm;
+import dev.leasehold.script.js.ScriptJson;
+import dev.leasehold.script.js.SharedData;
+import dev.leasehold.script.js.Values;
+import dev.leasehold.script.js.ViewFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A release that is evaluated and frozen in its own realm. */
+final class GraalRelease implements LoadedRelease {
+  private static final Pattern TYPE_PATH = Pattern.compile("scripts/([^/]*)\\.js");
+  private static final ScriptLimits VALIDATION_LIMITS =
+      new ScriptLimits(Duration.ofSeconds(2), ScriptLimits.DEFAULT.allocatedBytes());
+
+  final Realm realm = new Realm();
+  final ScriptJson json;
+  final Promises promises;
+  final ViewFactory viewFactory;
+  final Failures failures;
+  final SharedData sharedData;
+  final Object contextObject;
+  private final Release release;
+  private final @Nullable Watchdog watchdog;
+  private final Consumer<GraalRelease> onClose;
+  private final Map<String, ObjectType> types = new LinkedHashMap<>();
+  private @Nullable Step currentStep;
+
+  /**
+   * {@code loadWatchdog} limits the modules' top-level code; a release that was validated needs
+   * none.
+   */
+  GraalRelease(
+      Release release,
+      @Nullable Watchdog watchdog,
+      @Nullable Watchdog loadWatchdog,
+      Consumer<GraalRelease> onClose) {
+    this.release = release;
+    this.watchdog = watchdog;
+    this.onClose = onClose;
+    boolean loaded = false;
+    realm.enter();
+    try {
+      json = new ScriptJson(realm);
+      promises = new Promises(realm);
+      viewFactory = new ViewFactory(realm, release.sources().values());
+      contextObject = ContextObject.create(realm, this::getCurrentStep);
+      List<Object> definitions = new ArrayList<>();
+      ModuleLoader loader = new ModuleLoader(realm, release.sources());
+      failures = new Failures(json, loader.evaluateRuntime(createNatives(definitions)));
+      evaluateModules(loader, definitions, loadWatchdog);
+      sharedData = loader.seal();
+      sharedData.restore();
+      promises.endStep();
+      loaded = true;
+    } catch (ModuleLoader.ModuleException error) {
+      throw new InvalidReleaseException(List.of(error.getError()));
+    } finally {
+      realm.leave();
+      if (!loaded) {
+        realm.close();
+      }
+    }
+  }
+
+  /**
+   * Validates on a thread of its own, which is abandoned if top-level code cannot be interrupted.
+   */
+  static ReleaseManifest validate(Map<String, String> sources) {
+    checkPaths(sources.keySet());
+    CompletableFuture<ReleaseManifest> outcome = new CompletableFuture<>();
+    Consumer<String> onUninterruptible =
+        path ->
+            outcome.completeExceptionally(
+                new InvalidReleaseException(
+                    List.of(
+                        new ReleaseError(
+                            path, 0, "", "The module's top-level code does not end"))));
+    try (Watchdog loadWatchdog = new Watchdog(VALIDATION_LIMITS, onUninterruptible)) {
+      Release candidate = new Release(0, sources, new ReleaseManifest(List.of()));
+      return outcome
+          .completeAsync(
+              () -> {
+                try (GraalRelease loaded =
+                    new GraalRelease(
+                        candidate, null, loadWatchdog, closed -> closed.realm.close())) {
+                  return new ReleaseManifest(
+                      loaded.types.values().stream().map(type -> type.manifest).toList());
+                }
+              },
+              task -> Thread.ofPlatform().name("script-validation").daemon().start(task))
+          .join();
+    } catch (java.util.concurrent.CompletionException error) {
+      throw error.getCause() instanceof InvalidReleaseException invalid ? invalid : error;
+    }
+  }
+
+  private static void checkPaths(Set<String> paths) {
+    List<ReleaseError> errors = new ArrayList<>();
+    for (String path : new TreeSet<>(paths)) {
+      Matcher typePath = TYPE_PATH.matcher(path);
+      if (!path.startsWith(ModuleLoader.SCRIPT_DIRECTORY) || !path.endsWith(".js")) {
+        errors.add(
+            new ReleaseError(path, 0, "", "A release can contain only .js files under scripts/"));
+      } else if (typePath.matches() && !ObjectIds.isValid(typePath.group(1) + "/key")) {
+        errors.add(
+            new ReleaseError(
+                path, 0, "", "A type's name can have only letters, digits, '_' and '-'"));
+      }
+    }
+    if (paths.stream().noneMatch(TYPE_PATH.asMatchPredicate())) {
+      errors.add(
+          new ReleaseError(
+              ModuleLoader.SCRIPT_DIRECTORY,
+              0,
+              "",
+              "The world defines no object type; add scripts/<type>.js"));
+    }
+    if (!errors.isEmpty()) {
+      throw new InvalidReleaseException(errors);
+    }
+  }
+
+  private JSObject createNatives(List<Object> definitions) {
+    JSObject natives = realm.createObject();
+    ContainerFunctions.define(viewFactory, natives, () -> getCurrentStep().continuation.views);
+    RuntimeFunctions.define(realm, natives, this::getCurrentStep, () -> currentStep != null);
+    realm.defineFunction(
+        natives,
+        "registerDefinition",
+        arguments -> {
+          if (currentStep != null) {
+            throw Values.createTypeError(
+                "defineObject can be called only at the top level of a module");
+          }
+          definitions.add(arguments.get(0));
+          ((JSObject) arguments.get(0)).setIntegrityLevel(true, true);
+          return arguments.get(0);
+        });
+    return natives;
+  }
+
+  private void evaluateModules(
+      ModuleLoader loader, List<Object> definitions, @Nullable Watchdog loadWatchdog) {
+    Set<ReleaseError> errors = new LinkedHashSet<>();
+    for (String path : new TreeSet<>(release.sources().keySet())) {
+      if (loadWatchdog != null) {
+        loadWatchdog.beginWatch(realm, path, false);
+      }
+      try {
+        Object definition =
+            Values.getProperty(loader.evaluateModule(path), new PropertyKey("default"));
+        Matcher typePath = TYPE_PATH.matcher(path);
+        if (typePath.matches() && definitions.contains(definition)) {
+          types.put(typePath.group(1), new ObjectType(typePath.group(1), definition));
+        } else if (typePath.matches()) {
+          errors.add(
+              new ReleaseError(
+                  path,
+                  0,
+                  "",
+                  "Expected \"export default defineObject({...})\"; modules that define no type belong in scripts/lib/"));
+        }
+      } catch (ModuleLoader.ModuleException error) {
+        errors.add(error.getError());
+      } catch (LimitExceededError | OutOfMemoryError | StackOverflowError error) {
+        errors.add(
+            new ReleaseError(
+                path,
+                0,
+                "",
+                "The module's top-level code was stopped: "
+                    + (error instanceof LimitExceededError ? error.getMessage() : error)));
+        break;
+      } finally {
+        if (loadWatchdog != null) {
+          loadWatchdog.endWatch();
+        }
+      }
+    }
+    if (!errors.isEmpty()) {
+      throw new InvalidReleaseException(List.copyOf(errors));
+    }
+  }
+
+  private Step getCurrentStep() {
+    if (currentStep == null) {
+      throw Values.createTypeError(
+          "The time, Math.random, SortedMap and ByteArray are available only inside a handler: top-level code runs separately on each worker");
+    }
+    return currentStep;
+  }
+
+  @Nullable ObjectType findType(String name) {
+    return types.get(name);
+  }
+
+  void enter(Step step) {
+    if (currentStep != null) {
+      throw new IllegalStateException(
+          "A step of "
+              + step.instance.objectId
+              + " began during one of "
+              + currentStep.instance.objectId);
+    }
+    realm.enter();
+    currentStep = step;
+  }
+
+  void leave() {
+    if (requireNonNull(currentStep).undone) {
+      sharedData.restore();
+    }
+    currentStep = null;
+    promises.endStep();
+    realm.leave();
+  }
+
+  void beginWatch(String objectId, boolean hasExtendedLimits) {
+    if (watchdog != null) {
+      watchdog.beginWatch(realm, objectId, hasExtendedLimits);
+    }
+  }
+
+  void endWatch() {
+    if (watchdog != null) {
+      watchdog.endWatch();
+    }
+  }
+
+  @Override
+  public Release getRelease() {
+    return release;
+  }
+
+  @Override
+  public void close() {
+    onClose.accept(this);
+  }
+}

@@ -1,0 +1,73 @@
+package dev.leasehold.script;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a method, query, tick or hook, from its first step until no operation of it is
+ * outstanding.
+ */
+final class Handler {
+  static final int MAX_STEP_COUNT = 200_000;
+  static final int MAX_REPLAY_BYTES = 256 << 20;
+
+  final int releaseNumber;
+  final Invocation invocation;
+
+  /** 0 until the handler suspends. */
+  long id;
+
+  byte @Nullable [] attachment;
+  int stepCount;
+  long replayBytes;
+  boolean hasReplied;
+
+  /** Null before the first step, until replay after a load, and once stopped. */
+  @Nullable Continuation continuation;
+
+  private @Nullable ScriptFailure stopReason;
+
+  Handler(int releaseNumber, Invocation invocation) {
+    this.releaseNumber = releaseNumber;
+    this.invocation = invocation;
+  }
+
+  /** Counts a logged step toward the handler's limits. */
+  void countStep(LogEntry.HandlerStep step) {
+    stepCount++;
+    hasReplied = step.hasReplied();
+    replayBytes +=
+        step.changes().length
+            + (step.input() instanceof StepInput.Resolve resolve ? resolve.result().length : 0L);
+    for (Observation observation : step.observations()) {
+      replayBytes +=
+          observation instanceof Observation.Ids ids
+              ? ids.values().stream().mapToLong(String::length).sum()
+              : Long.BYTES;
+    }
+  }
+
+  void stop(ScriptFailure reason) {
+    stopReason = reason;
+    continuation = null;
+  }
+
+  /** Returns why the handler cannot take another step, or null. */
+  @Nullable ScriptFailure findStopReason() {
+    if (stopReason != null || (stepCount < MAX_STEP_COUNT && replayBytes <= MAX_REPLAY_BYTES)) {
+      return stopReason;
+    }
+    String limit =
+        stepCount >= MAX_STEP_COUNT
+            ? MAX_STEP_COUNT + " steps"
+            : MAX_REPLAY_BYTES + " bytes of responses and state changes";
+    return ScriptFailure.createScriptError(
+        "The handler " + invocation.name() + " exceeded its limit of " + limit);
+  }
+
+  SuspendedHandler describe() {
+    return new SuspendedHandler(
+        id, releaseNumber, invocation, requireNonNull(attachment), stepCount, hasReplied);
+  }
+}

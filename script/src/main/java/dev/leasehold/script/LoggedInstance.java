@@ -1,0 +1,448 @@
+package dev.leasehold.script;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.script.state.InvalidValueException;
+import dev.leasehold.script.state.SnapshotWriter;
+import dev.leasehold.script.state.StateJsonReader;
+import dev.leasehold.script.state.StateJsonWriter;
+import dev.leasehold.script.state.StateTree;
+import dev.leasehold.script.state.Transaction;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs an object's steps and logs them.
+ *
+ * <p>A suspended handler is not saved as such. The log has the input of each of its steps, at the
+ * position where the step changed the state. To restore the handler, the log is applied from the
+ * snapshot on, and the handler's steps are run again in place of their deltas: each sees exactly
+ * the state that it saw before, so state reads need no record.
+ */
+final class LoggedInstance implements ScriptInstance {
+  private static final Logger LOG = LoggerFactory.getLogger(LoggedInstance.class);
+
+  final String objectId;
+  final String typeName;
+
+  /** By ID, oldest first. */
+  private final Long2ObjectLinkedOpenHashMap<Handler> handlers =
+      new Long2ObjectLinkedOpenHashMap<>(1);
+
+  /** Null after a load, until the state is needed. */
+  private @Nullable StateTree tree;
+
+  /**
+   * The loaded log, with later entries appended, until the state is built and the handlers are
+   * replayed.
+   */
+  private @Nullable SavedLog savedLog;
+
+  private int stateVersion;
+  private long nextHandlerId = 1;
+  private @Nullable ByteWriter delta;
+  private boolean hasLog;
+  private @Nullable Snapshot snapshot;
+
+  /**
+   * {@code firstLaterHandlerId} is the lowest ID of a handler that can be replayed from this
+   * snapshot.
+   */
+  private static final class Snapshot {
+    final SnapshotWriter writer;
+    final long firstLaterHandlerId;
+    boolean hasFirstChunk;
+    boolean isWritten;
+
+    Snapshot(SnapshotWriter writer, long firstLaterHandlerId) {
+      this.writer = writer;
+      this.firstLaterHandlerId = firstLaterHandlerId;
+    }
+  }
+
+  LoggedInstance(String objectId) {
+    this.objectId = objectId;
+    this.typeName = ObjectIds.getType(objectId).intern();
+  }
+
+  LoggedInstance(String objectId, SavedLog log) {
+    this(objectId);
+    stateVersion = log.stateVersion;
+    nextHandlerId = log.nextHandlerId;
+    hasLog = log.byteSize > 0;
+    savedLog = log;
+    for (LogEntry entry : log.entries) {
+      switch (entry) {
+        case LogEntry.Change _ -> {}
+        case LogEntry.StateVersion(int version) -> stateVersion = version;
+        case LogEntry.Finish(long handlerId) -> handlers.remove(handlerId);
+        case LogEntry.Suspension suspension ->
+            addHandler(new Handler(suspension.release(), suspension.invocation()), suspension);
+        case LogEntry.Stop(long handlerId, ScriptFailure failure) -> {
+          if (handlers.containsKey(handlerId)) {
+            handlers.get(handlerId).stop(failure);
+          }
+        }
+        case LogEntry.HandlerStep step -> {
+          // Unknown if it began before the snapshot; it has finished then.
+          Handler handler = handlers.get(step.handlerId());
+          if (handler != null) {
+            handler.countStep(step);
+          }
+        }
+      }
+    }
+  }
+
+  private void addHandler(Handler handler, LogEntry.Suspension suspension) {
+    handler.id = suspension.handlerId();
+    handler.attachment = suspension.attachment();
+    handlers.put(handler.id, handler);
+    nextHandlerId = handler.id + 1;
+  }
+
+  private StateTree getTree() {
+    if (tree == null) {
+      tree = savedLog == null ? new StateTree() : savedLog.buildState((_, _) -> false);
+    }
+    if (savedLog != null && handlers.isEmpty()) {
+      savedLog = null;
+    }
+    return tree;
+  }
+
+  @Override
+  public void restoreHandlers(ScriptHost host) {
+    if (savedLog != null && !handlers.isEmpty()) {
+      for (Handler handler : handlers.values()) {
+        if (handler.findStopReason() == null) {
+          handler.continuation =
+              new Continuation((GraalRelease) host.getRelease(handler.releaseNumber));
+        }
+      }
+      tree = savedLog.buildState(this::replayStep);
+      savedLog = null;
+    }
+  }
+
+  private boolean replayStep(StateTree loadingTree, LogEntry.HandlerStep entry) {
+    Handler handler = handlers.get(entry.handlerId());
+    if (handler == null || handler.continuation == null) {
+      return false;
+    }
+    Step step =
+        new Step(this, loadingTree, handler, entry.input(), new HostAccess(entry.observations()));
+    step.run();
+    if (!step.isHandlerFinished()
+        && step.getFingerprint() == entry.fingerprint()
+        && Arrays.equals(step.changes, entry.changes())) {
+      step.commit();
+      return true;
+    }
+    LOG.atError()
+        .addKeyValue("object", objectId)
+        .addKeyValue("method", handler.invocation.name())
+        .log("Replay of a suspended handler diverged; the handler will fail");
+    step.undo();
+    handler.stop(
+        ScriptFailure.createScriptError(
+            "The handler did not repeat its saved steps when it was replayed"
+                + step.describeLocation()));
+    return false;
+  }
+
+  @Override
+  public StepResult start(LoadedRelease loadedRelease, Invocation invocation, ScriptHost host) {
+    GraalRelease release = (GraalRelease) loadedRelease;
+    ObjectType type = release.findType(typeName);
+    if (type == null || !type.canRun(invocation)) {
+      String message =
+          type == null
+              ? "There is no type " + typeName
+              : "The type " + typeName + " does not define " + invocation.name();
+      return new StepResult(
+          0, null, null, new ScriptFailure(ErrorCode.NOT_FOUND, message, null, null), true, false);
+    }
+    restoreHandlers(host);
+    Handler handler = new Handler(release.getRelease().number(), invocation);
+    handler.continuation = new Continuation(release);
+    Step step = runStep(handler, StepInput.START, host);
+    if (!step.undone
+        && (invocation.kind() == HandlerKind.INIT || invocation.kind() == HandlerKind.MIGRATION)) {
+      int version = type.manifest.stateVersion();
+      setStateVersion(
+          invocation.kind() == HandlerKind.INIT ? version : Math.max(version, stateVersion));
+    }
+    return createResult(step);
+  }
+
+  @Override
+  public @Nullable StepResult resolve(
+      long handlerId, int operationIndex, byte[] result, ScriptHost host) {
+    return resumeHandler(
+        handlerId, operationIndex, new StepInput.Resolve(operationIndex, result), host);
+  }
+
+  @Override
+  public @Nullable StepResult reject(
+      long handlerId, int operationIndex, ScriptFailure failure, ScriptHost host) {
+    return resumeHandler(
+        handlerId, operationIndex, new StepInput.Reject(operationIndex, failure), host);
+  }
+
+  private @Nullable StepResult resumeHandler(
+      long handlerId, int operationIndex, StepInput input, ScriptHost host) {
+    Handler handler = findWaitingHandler(handlerId, operationIndex, host);
+    if (handler == null) {
+      return null;
+    }
+    boolean hadReplied = handler.hasReplied;
+    ScriptFailure stopReason = handler.findStopReason();
+    StepResult result =
+        stopReason == null
+            ? createResult(runStep(handler, input, host))
+            : finishHandler(handler, stopReason);
+    if (hadReplied && result.failure() != null) {
+      host.log("script_error", "After the handler had returned: " + result.failure().message());
+      return new StepResult(
+          handlerId, handler.attachment, null, null, result.finished(), result.limitExceeded());
+    }
+    return result;
+  }
+
+  private @Nullable Handler findWaitingHandler(
+      long handlerId, int operationIndex, ScriptHost host) {
+    restoreHandlers(host);
+    Handler handler = handlers.get(handlerId);
+    return handler == null
+            || (handler.continuation != null
+                && handler.continuation.findOperation(operationIndex) == null)
+        ? null
+        : handler;
+  }
+
+  @Override
+  public PlanResult runPlan(long handlerId, int operationIndex, ScriptHost host) {
+    return runExchangeCallback(handlerId, operationIndex, new StepInput.Plan(operationIndex), host);
+  }
+
+  @Override
+  public @Nullable ScriptFailure runCommit(long handlerId, int operationIndex, ScriptHost host) {
+    return runExchangeCallback(
+            handlerId, operationIndex, new StepInput.Commit(operationIndex), host)
+        .failure();
+  }
+
+  private PlanResult runExchangeCallback(
+      long handlerId, int operationIndex, StepInput input, ScriptHost host) {
+    Handler handler = findWaitingHandler(handlerId, operationIndex, host);
+    if (handler == null) {
+      return new PlanResult(
+          null, ScriptFailure.createScriptError("The handler that began the exchange has ended"));
+    }
+    ScriptFailure stopReason = handler.findStopReason();
+    if (stopReason != null) {
+      return new PlanResult(null, stopReason);
+    }
+    Step step = new Step(this, getTree(), handler, input, new HostAccess(host));
+    step.run();
+    if (step.aborted) {
+      // The handler ends, and replies, when the worker rejects the exchange.
+      handler.stop(requireNonNull(step.failure));
+      appendEntry(new LogEntry.Stop(handlerId, step.failure));
+    } else {
+      commitStep(step, input, host);
+    }
+    return new PlanResult(step.legs, step.failure);
+  }
+
+  private Step runStep(Handler handler, StepInput input, ScriptHost host) {
+    Step step = new Step(this, getTree(), handler, input, new HostAccess(host));
+    step.run();
+    commitStep(step, input, host);
+    return step;
+  }
+
+  private void commitStep(Step step, StepInput input, ScriptHost host) {
+    Handler handler = step.handler;
+    step.commit();
+    if (step.isHandlerFinished()) {
+      if (step.changes.length > 0) {
+        appendEntry(new LogEntry.Change(step.changes));
+      }
+      removeHandler(handler);
+    } else {
+      if (handler.id == 0) {
+        var suspension =
+            new LogEntry.Suspension(
+                nextHandlerId, handler.releaseNumber, handler.invocation, host.createAttachment());
+        addHandler(handler, suspension);
+        appendEntry(suspension);
+      }
+      var entry =
+          new LogEntry.HandlerStep(
+              handler.id,
+              input,
+              step.hostAccess.getObservations(),
+              step.getFingerprint(),
+              step.continuation.returnedValue == null,
+              step.changes);
+      handler.countStep(entry);
+      appendEntry(entry);
+    }
+    if (!step.undone) {
+      step.hostAccess.applyEffects();
+    }
+  }
+
+  private static StepResult createResult(Step step) {
+    return new StepResult(
+        step.handler.id,
+        step.handler.attachment,
+        step.result,
+        step.failure,
+        step.isHandlerFinished(),
+        step.limitExceeded);
+  }
+
+  @Override
+  public @Nullable StepResult cancelHandler(long handlerId, ScriptFailure failure) {
+    Handler handler = handlers.get(handlerId);
+    return handler == null ? null : finishHandler(handler, handler.hasReplied ? null : failure);
+  }
+
+  private StepResult finishHandler(Handler handler, @Nullable ScriptFailure failure) {
+    removeHandler(handler);
+    return new StepResult(handler.id, handler.attachment, null, failure, true, false);
+  }
+
+  private void removeHandler(Handler handler) {
+    if (handler.id != 0) {
+      handlers.remove(handler.id);
+      appendEntry(new LogEntry.Finish(handler.id));
+    }
+  }
+
+  private void appendEntry(LogEntry entry) {
+    if (delta == null) {
+      delta = new ByteWriter(64);
+    }
+    SavedLog.ENTRY_CODEC.write(delta, entry);
+    if (savedLog != null) {
+      savedLog.entries.add(entry);
+    }
+  }
+
+  private void setStateVersion(int version) {
+    stateVersion = version;
+    appendEntry(new LogEntry.StateVersion(version));
+  }
+
+  @Override
+  public int getStateVersion() {
+    return stateVersion;
+  }
+
+  @Override
+  public long getStateBytes() {
+    if (tree == null && savedLog != null) {
+      return savedLog.snapshot.length > 0 ? savedLog.snapshot.length : savedLog.byteSize;
+    }
+    return getTree().getByteSize();
+  }
+
+  @Override
+  public byte[] getStateJson() {
+    return StateJsonWriter.toJson(getTree().getState());
+  }
+
+  @Override
+  public void setStateJson(byte[] json, int version) {
+    Transaction transaction = new Transaction(getTree());
+    getTree().setState(transaction, StateJsonReader.parse(json));
+    try {
+      appendEntry(new LogEntry.Change(transaction.prepare(UnaryOperator.identity())));
+    } catch (InvalidValueException error) {
+      transaction.rollBack();
+      throw new IllegalArgumentException(error.getMessage(), error);
+    }
+    transaction.commit();
+    setStateVersion(version);
+  }
+
+  @Override
+  public int getHandlerCount() {
+    return handlers.size();
+  }
+
+  @Override
+  public List<SuspendedHandler> listHandlers() {
+    return handlers.isEmpty()
+        ? List.of()
+        : handlers.values().stream().map(Handler::describe).toList();
+  }
+
+  @Override
+  public byte @Nullable [] getAttachment(long handlerId) {
+    Handler handler = handlers.get(handlerId);
+    return handler == null ? null : handler.attachment;
+  }
+
+  @Override
+  public boolean hasDelta() {
+    return delta != null;
+  }
+
+  @Override
+  public void writeDelta(ByteWriter output) {
+    output.writeByte(hasLog ? SavedLog.DELTA : SavedLog.FIRST_DELTA);
+    hasLog = true;
+    if (delta != null) {
+      output.writeRaw(delta.getBuffer(), 0, delta.size());
+      delta = null;
+    }
+  }
+
+  @Override
+  public void beginSnapshot() {
+    if (hasDelta()) {
+      throw new IllegalStateException(
+          "The delta of " + objectId + " must be written before a snapshot begins");
+    }
+    snapshot = new Snapshot(getTree().beginSnapshot(), nextHandlerId);
+  }
+
+  @Override
+  public boolean writeSnapshotChunk(ByteWriter output, int maxBytes) {
+    Snapshot current = requireNonNull(snapshot, "No snapshot has begun");
+    output.writeByte(current.hasFirstChunk ? SavedLog.CHUNK : SavedLog.FIRST_CHUNK);
+    if (!current.hasFirstChunk) {
+      output.writeInt(stateVersion);
+      output.writeLong(current.firstLaterHandlerId);
+      current.hasFirstChunk = true;
+      hasLog = true;
+    }
+    current.isWritten = current.writer.writeChunk(output, maxBytes);
+    if (!current.isWritten || isSnapshotBlocked()) {
+      return false;
+    }
+    snapshot = null;
+    return true;
+  }
+
+  @Override
+  public boolean isSnapshotBlocked() {
+    return snapshot != null
+        && snapshot.isWritten
+        && !handlers.isEmpty()
+        && handlers.firstLongKey() < snapshot.firstLaterHandlerId;
+  }
+}

@@ -1,0 +1,63 @@
+package dev.leasehold.script;
+
+import com.oracle.truffle.js.runtime.objects.JSObject;
+import dev.leasehold.script.js.NativeFunction;
+import dev.leasehold.script.js.Realm;
+import dev.leasehold.script.js.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** The Java parts of {@code Date}, {@code Math.random}, {@code console} and {@code refuse}. */
+final class RuntimeFunctions {
+  private RuntimeFunctions() {}
+
+  static void define(
+      Realm realm, JSObject natives, Supplier<Step> steps, BooleanSupplier isInStep) {
+    realm.defineFunction(
+        natives, "now", _ -> Values.fromLong(steps.get().hostAccess.getTimeMillis()));
+    realm.defineFunction(natives, "random", _ -> getNextRandom(steps.get()));
+    realm.defineFunction(
+        natives,
+        "copyDetails",
+        arguments -> {
+          if (Values.isAbsent(arguments.get(0))) {
+            return Values.UNDEFINED;
+          }
+          Step step = steps.get();
+          return step.release.json.parse(
+              step.stringify("details", arguments.get(0), Failures.MAX_DETAILS_BYTES));
+        });
+    for (String level : List.of("debug", "info", "warn", "error")) {
+      realm.defineFunction(
+          natives,
+          level,
+          arguments -> {
+            if (isInStep.getAsBoolean()) {
+              logValues(steps.get(), level, arguments);
+            }
+            return Values.UNDEFINED;
+          });
+    }
+  }
+
+  /** Formats in replay too, because a {@code toJSON} method may change the handler's variables. */
+  private static void logValues(Step step, String level, NativeFunction.Arguments arguments) {
+    List<String> parts = new ArrayList<>();
+    for (int index = 0; index < arguments.size(); index++) {
+      parts.add(step.release.failures.formatValue(arguments.get(index)));
+    }
+    step.hostAccess.log(level, String.join(" ", parts));
+  }
+
+  private static double getNextRandom(Step step) {
+    SplittableRandom random = step.continuation.random;
+    if (random == null) {
+      random = new SplittableRandom(step.hostAccess.observeNumber(ScriptHost::nextRandomSeed));
+      step.continuation.random = random;
+    }
+    return random.nextDouble();
+  }
+}

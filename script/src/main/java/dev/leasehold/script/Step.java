@@ -1,0 +1,403 @@
+package dev.leasehold.script;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.custody.Legs;
+import dev.leasehold.script.js.Promises;
+import dev.leasehold.script.js.PropertyKey;
+import dev.leasehold.script.js.ScriptErrors;
+import dev.leasehold.script.js.StateImporter;
+import dev.leasehold.script.js.Values;
+import dev.leasehold.script.state.InvalidValueException;
+import dev.leasehold.script.state.StateTree;
+import dev.leasehold.script.state.Transaction;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One atomic run of a handler's script code. Live steps and replayed steps take the same path:
+ * {@link #run}, then {@link #commit} unless the step was undone.
+ */
+@SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
+final class Step {
+  private static final Logger LOG = LoggerFactory.getLogger(Step.class);
+  private static final PropertyKey RESULT = new PropertyKey("result");
+  private static final PropertyKey COMMIT = new PropertyKey("commit");
+  private static final int MAX_RESULT_BYTES = 16 << 20;
+
+  final LoggedInstance instance;
+  final Handler handler;
+  final Continuation continuation;
+  final GraalRelease release;
+  final HostAccess hostAccess;
+  private final StateTree tree;
+  private final StepInput input;
+  private final Transaction transaction;
+  private final int firstOperationIndex;
+
+  /** Names the running code if it may neither change the state nor have effects. */
+  private final @Nullable String readOnlyScope;
+
+  private List<Object> migrationResults = List.of();
+
+  // The outcome. For a plan or commit, failure concerns the exchange; otherwise result or failure
+  // is the reply.
+  byte[] changes = {};
+  byte @Nullable [] result;
+  @Nullable ScriptFailure failure;
+  @Nullable Legs legs;
+  boolean undone;
+  boolean limitExceeded;
+
+  /** Whether the handler must end although it has outstanding operations. */
+  boolean aborted;
+
+  Step(
+      LoggedInstance instance,
+      StateTree tree,
+      Handler handler,
+      StepInput input,
+      HostAccess hostAccess) {
+    this.instance = instance;
+    this.tree = tree;
+    this.handler = handler;
+    this.input = input;
+    this.hostAccess = hostAccess;
+    continuation = requireNonNull(handler.continuation);
+    release = continuation.release;
+    transaction = new Transaction(tree);
+    firstOperationIndex = continuation.operations.size();
+    Invocation invocation = handler.invocation;
+    if (input instanceof StepInput.Plan) {
+      readOnlyScope = "an exchange's plan";
+    } else if (invocation.kind() == HandlerKind.QUERY) {
+      readOnlyScope = "a query";
+    } else {
+      readOnlyScope =
+          invocation.kind() == HandlerKind.HOOK && invocation.name().startsWith("can")
+              ? invocation.name()
+              : null;
+    }
+  }
+
+  /** Runs the script and prepares the transaction. A step that fails is undone. */
+  void run() {
+    release.enter(this);
+    try {
+      continuation.views.beginStep(transaction, readOnlyScope);
+      runWatched();
+    } catch (LimitExceededError error) {
+      limitExceeded = true;
+      abort(error.getMessage());
+    } catch (OutOfMemoryError _) {
+      limitExceeded = true;
+      abort("The turn ran out of memory");
+    } catch (StackOverflowError _) {
+      abort("RangeError: Maximum call stack size exceeded");
+    } catch (InvalidValueException error) {
+      abort(error.getMessage());
+      aborted = !isExchangeCallback();
+    } catch (RuntimeException error) {
+      LOG.atError()
+          .setCause(error)
+          .addKeyValue("object", instance.objectId)
+          .log("A step failed outside script code");
+      abort("Internal error: " + error);
+    } finally {
+      continuation.views.endStep();
+      release.leave();
+    }
+  }
+
+  void commit() {
+    transaction.commit();
+  }
+
+  void undo() {
+    undone = true;
+    result = null;
+    legs = null;
+    changes = new byte[0];
+    transaction.rollBack();
+    continuation.discardOperations(firstOperationIndex);
+  }
+
+  boolean isHandlerFinished() {
+    return aborted || continuation.outstandingCount == 0;
+  }
+
+  /** Returns 28 bits, which take four bytes in the log. */
+  int getFingerprint() {
+    return ((hostAccess.getFingerprint() << 2)
+            | (undone ? 2 : 0)
+            | (continuation.returnedValue == null ? 1 : 0))
+        & 0xFFFFFFF;
+  }
+
+  private void runWatched() {
+    release.beginWatch(
+        instance.objectId,
+        hostAccess.isReplay() || handler.invocation.kind() == HandlerKind.MIGRATION);
+    try {
+      executeInput();
+      release.promises.runJobs();
+      if (!isExchangeCallback()) {
+        takeReply();
+      }
+      checkRejections();
+      if (!undone) {
+        prepareChanges();
+      }
+    } catch (RuntimeException error) {
+      Object thrown = ScriptErrors.getThrownValue(error);
+      if (thrown == null) {
+        throw error;
+      }
+      fail(thrown, error);
+      // A handler cannot catch an error of its own end of step, so it must not continue.
+      aborted = !isExchangeCallback();
+    } finally {
+      release.endWatch();
+    }
+  }
+
+  private boolean isExchangeCallback() {
+    return input instanceof StepInput.Plan || input instanceof StepInput.Commit;
+  }
+
+  private void executeInput() {
+    switch (input) {
+      case StepInput.Start _ -> continuation.returnedValue = startHandler();
+      case StepInput.Resolve(int index, byte[] json) -> {
+        Continuation.Operation operation = continuation.completeOperation(index);
+        Object value = release.json.parse(json);
+        if (operation.plan != null) {
+          Values.setProperty(value, RESULT, operation.commitResult);
+        }
+        release.promises.fulfill(operation.promise, value);
+      }
+      case StepInput.Reject(int index, ScriptFailure cause) -> {
+        Continuation.Operation operation = continuation.completeOperation(index);
+        release.promises.reject(
+            operation.promise,
+            operation.thrownValue != null
+                ? operation.thrownValue
+                : release.failures.toScriptValue(cause));
+      }
+      case StepInput.Plan _ -> {
+        Continuation.Operation exchange = getExchange();
+        exchange.thrownValue = null;
+        exchange.latestTerms =
+            requireSynchronous(
+                "plan", Values.callFunction(requireNonNull(exchange.plan), Values.UNDEFINED));
+        legs = new LegsReader(this).readLegs(exchange.latestTerms);
+      }
+      case StepInput.Commit _ -> {
+        Continuation.Operation exchange = getExchange();
+        Object callback = Values.getProperty(exchange.latestTerms, COMMIT);
+        if (!Values.isAbsent(callback)) {
+          exchange.commitResult =
+              requireSynchronous("commit", Values.callFunction(callback, exchange.latestTerms));
+        }
+      }
+    }
+  }
+
+  private Continuation.Operation getExchange() {
+    int index =
+        input instanceof StepInput.Plan plan
+            ? plan.operationIndex()
+            : ((StepInput.Commit) input).operationIndex();
+    return requireNonNull(continuation.findOperation(index));
+  }
+
+  private Object startHandler() {
+    Invocation invocation = handler.invocation;
+    ObjectType type = getType();
+    if (invocation.kind() == HandlerKind.MIGRATION) {
+      migrationResults = new ArrayList<>();
+      for (int version = instance.getStateVersion() + 1;
+          version <= type.manifest.stateVersion();
+          version++) {
+        migrationResults.add(
+            requireSynchronous(
+                "A migration",
+                Values.callFunction(type.getMigration(version), Values.UNDEFINED, getState())));
+      }
+      return Values.UNDEFINED;
+    }
+    ObjectType.EntryPoint entryPoint = type.findEntryPoint(invocation);
+    if (invocation.kind() == HandlerKind.INIT) {
+      setState(release.realm.createObject());
+    }
+    if (entryPoint == null) {
+      return Values.UNDEFINED;
+    }
+    Object arguments =
+        invocation.kind() == HandlerKind.TICK
+            ? Values.UNDEFINED
+            : release.json.parse(invocation.arguments());
+    Object returned =
+        Values.callFunction(
+            entryPoint.function(), entryPoint.owner(), release.contextObject, arguments);
+    if (invocation.kind() == HandlerKind.INIT) {
+      if (requireSynchronous("init", returned) != Values.UNDEFINED) {
+        setState(returned);
+      }
+      return Values.UNDEFINED;
+    } else if (invocation.kind() == HandlerKind.HOOK) {
+      return requireSynchronous(invocation.name(), returned) instanceof Boolean
+          ? returned
+          : Values.UNDEFINED;
+    }
+    return returned;
+  }
+
+  private static Object requireSynchronous(String name, Object returned) {
+    if (Promises.isPromise(returned)) {
+      throw Values.createTypeError(name + " must be synchronous, but returned a promise");
+    }
+    return returned;
+  }
+
+  private void takeReply() {
+    Object returned = continuation.returnedValue;
+    if (returned == null) {
+      return;
+    } else if (Promises.isPending(returned)) {
+      if (continuation.outstandingCount == 0) {
+        throw Values.createTypeError("The handler awaits a promise that nothing can settle");
+      }
+      return;
+    }
+    continuation.returnedValue = null;
+    Object outcome = Promises.takeOutcome(returned);
+    if (Promises.isRejected(returned)) {
+      fail(outcome, outcome);
+    } else {
+      result =
+          stringify(
+              "result",
+              handler.invocation.kind() == HandlerKind.TICK ? Values.UNDEFINED : outcome,
+              MAX_RESULT_BYTES);
+    }
+  }
+
+  /**
+   * A rejection that nothing handles counts as a throw once the handler's function has returned.
+   * Until then the function may still await it, so it is only reported when the handler finishes.
+   */
+  private void checkRejections() {
+    List<?> rejections = release.promises.getUnhandledRejections();
+    if (!rejections.isEmpty() && !undone) {
+      if (continuation.returnedValue == null || isExchangeCallback()) {
+        Object reason = Promises.takeOutcome(rejections.getFirst());
+        fail(reason, reason);
+      } else if (continuation.unhandledRejections.isEmpty()) {
+        continuation.unhandledRejections = new ArrayList<>(rejections);
+      } else {
+        continuation.unhandledRejections.addAll(rejections);
+      }
+    }
+    for (int index = 0;
+        isHandlerFinished() && index < continuation.unhandledRejections.size();
+        index++) {
+      Object promise = continuation.unhandledRejections.get(index);
+      if (!Promises.isHandled(promise)) {
+        Object reason = Promises.takeOutcome(promise);
+        hostAccess.log(
+            "script_error",
+            "Unhandled rejection: " + release.failures.toFailure(this, reason, reason).message());
+      }
+    }
+  }
+
+  private void prepareChanges() {
+    continuation.views.flush();
+    // No script code runs from here on, and the size limits bound the remaining work.
+    release.endWatch();
+    String variable = release.sharedData.restore();
+    if (variable != null) {
+      throw new InvalidValueException(
+              "is a module-level variable, which a turn must not change; keep data that changes in ctx.state")
+          .prependPath(variable);
+    }
+    StateImporter importer = new StateImporter(release.realm);
+    changes = transaction.prepare(importer);
+    for (int index = 0; index < migrationResults.size(); index++) {
+      if (importer.isUnsavedObject(migrationResults.get(index))) {
+        throw Values.createTypeError(
+            "A migration must change its argument in place, but returned a new object");
+      }
+    }
+    if (!isHandlerFinished()) {
+      importer.freezeOriginals();
+    }
+  }
+
+  /**
+   * Undoes the step because the script threw. {@code stackSource} is the value, or the exception
+   * that carried it.
+   */
+  private void fail(Object thrown, Object stackSource) {
+    failure = release.failures.toFailure(this, thrown, stackSource);
+    if (isExchangeCallback()) {
+      getExchange().thrownValue = thrown;
+    }
+    undo();
+  }
+
+  /** Undoes the step for a reason that the script cannot catch. */
+  private void abort(@Nullable String message) {
+    undo();
+    failure = ScriptFailure.createScriptError(message + describeLocation());
+    aborted = true;
+  }
+
+  /** Names the handler's function, in the form of a stack frame. */
+  String describeLocation() {
+    return getType().describeLocation(handler.invocation);
+  }
+
+  ObjectType getType() {
+    return requireNonNull(release.findType(instance.typeName));
+  }
+
+  Object getState() {
+    return continuation.views.toScriptValue(tree.getState());
+  }
+
+  void setState(Object state) {
+    requireWritable("Assigning ctx.state");
+    tree.setState(transaction, state);
+  }
+
+  void requireWritable(String action) {
+    if (readOnlyScope != null) {
+      throw Values.createTypeError(
+          action + " is not allowed in " + readOnlyScope + ", which is read-only");
+    }
+  }
+
+  /** Throws unless the running code may begin an operation. A query may only call other queries. */
+  void requireSuspendable(String action, boolean isCall) {
+    HandlerKind kind = handler.invocation.kind();
+    if (!isCall || kind != HandlerKind.QUERY) {
+      requireWritable(action);
+    }
+    if (kind == HandlerKind.INIT || kind == HandlerKind.HOOK) {
+      throw Values.createTypeError(
+          action
+              + " is not allowed in "
+              + (kind == HandlerKind.INIT ? "init" : handler.invocation.name())
+              + ", which is synchronous; use ctx.send(ctx.id, method) to continue in a method");
+    }
+  }
+
+  byte[] stringify(String name, Object value, int maxBytes) {
+    return release.json.stringify(name, value, continuation.views, maxBytes);
+  }
+}

@@ -1,0 +1,119 @@
+package dev.leasehold.script.js;
+
+import com.oracle.truffle.api.CompilerDirectives.TruffleBoundary;
+import com.oracle.truffle.api.object.DynamicObjectLibrary;
+import com.oracle.truffle.api.object.Property;
+import com.oracle.truffle.api.object.Shape;
+import com.oracle.truffle.api.strings.TruffleString;
+import com.oracle.truffle.js.runtime.Strings;
+import com.oracle.truffle.js.runtime.objects.JSAttributes;
+import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
+import com.oracle.truffle.js.runtime.objects.JSProperty;
+import com.oracle.truffle.js.runtime.objects.PropertyProxy;
+import dev.leasehold.script.state.InvalidValueException;
+import dev.leasehold.script.state.KeyTable;
+import dev.leasehold.script.state.ObjectNode;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A small state object. Its shape has one constant property per key, which forwards to the node's
+ * slot, so GraalJS's inline caches apply and creating the view copies nothing. GraalJS adds and
+ * deletes properties on the view itself; that changes the shape, and {@link #flush} then updates
+ * the node.
+ */
+@SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
+final class RecordView extends NodeView {
+  private static final int FLAGS = JSAttributes.getDefault() | JSProperty.PROXY;
+
+  private KeyTable keys;
+  private Shape expectedShape;
+
+  private static final class SlotProperty extends PropertyProxy {
+    private final int slot;
+
+    SlotProperty(int slot) {
+      this.slot = slot;
+    }
+
+    @Override
+    public Object get(JSDynamicObject store) {
+      RecordView view = (RecordView) store;
+      Object value = ((ObjectNode) view.node).getSlot(slot);
+      return value instanceof Integer ? value : view.views.toScriptValue(value);
+    }
+
+    @Override
+    @TruffleBoundary
+    public boolean set(JSDynamicObject store, Object value) {
+      RecordView view = (RecordView) store;
+      ((ObjectNode) view.node).setSlot(view.views.getTransaction(view.node), slot, value);
+      return true;
+    }
+  }
+
+  RecordView(Shape shape, JSDynamicObject prototype, ObjectNode node, ViewTable views) {
+    super(shape, prototype, node, views);
+    this.keys = node.getKeys();
+    this.expectedShape = shape;
+  }
+
+  static Shape createShape(Shape emptyShape, ObjectNode node) {
+    Shape.DerivedBuilder builder = Shape.newBuilder(emptyShape);
+    node.visitEntries(
+        (key, slot, value) -> {
+          builder.addConstantProperty(Strings.constant(key), new SlotProperty(slot), FLAGS);
+          return value;
+        });
+    return builder.build();
+  }
+
+  @Override
+  void refresh() {
+    ObjectNode object = (ObjectNode) node;
+    if (!keys.isShared() || !keys.equals(object.getKeys())) {
+      keys = object.getKeys();
+      expectedShape = views.factory.getRecordShape(object);
+    }
+    if (getShape() != expectedShape) {
+      DynamicObjectLibrary.getUncached().resetShape(this, expectedShape);
+    }
+  }
+
+  boolean hasKeyChanges() {
+    return getShape() != expectedShape;
+  }
+
+  @Override
+  void flush() {
+    if (!hasKeyChanges()) {
+      return;
+    }
+    ObjectNode object = (ObjectNode) node;
+    Map<String, Object> added = new LinkedHashMap<>();
+    Set<String> kept = new HashSet<>();
+    if (getPrototypeOf() != views.factory.realm.jsRealm.getObjectPrototype() || !isExtensible()) {
+      throw new InvalidValueException(
+          "was made non-extensible or given another prototype, which cannot be saved");
+    }
+    for (Property property : getShape().getPropertyList()) {
+      if (!(property.getKey() instanceof TruffleString key)
+          || (property.getFlags() | JSProperty.PROXY) != FLAGS) {
+        throw StateImporter.createPropertyError(property.getKey());
+      } else if (JSProperty.isProxy(property)) {
+        kept.add(Strings.toJavaString(key));
+      } else {
+        added.put(Strings.toJavaString(key), JSDynamicObject.getOrNull(this, key));
+      }
+    }
+    for (int slot = 0; slot < object.getKeys().getSlotCount(); slot++) {
+      String key = object.getKeys().getKey(slot);
+      if (object.getSlot(slot) != null && !kept.contains(key)) {
+        object.delete(views.getTransaction(node), key);
+      }
+    }
+    added.forEach((key, value) -> object.put(views.getTransaction(node), key, value));
+  }
+}

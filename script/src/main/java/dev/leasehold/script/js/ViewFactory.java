@@ -1,0 +1,108 @@
+package dev.leasehold.script.js;
+
+import com.oracle.truffle.api.object.Shape;
+import com.oracle.truffle.js.runtime.builtins.JSOrdinary;
+import com.oracle.truffle.js.runtime.builtins.JSProxy;
+import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
+import com.oracle.truffle.js.runtime.objects.JSObject;
+import com.oracle.truffle.js.runtime.objects.JSObjectUtil;
+import com.oracle.truffle.js.runtime.objects.JSShape;
+import dev.leasehold.script.state.ArrayNode;
+import dev.leasehold.script.state.KeyTable;
+import dev.leasehold.script.state.Node;
+import dev.leasehold.script.state.ObjectNode;
+import dev.leasehold.script.state.SortedMapNode;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the views of state nodes in one realm, and caches their shapes. */
+public final class ViewFactory {
+  private static final int MAX_RECORD_SHAPE_COUNT = 4096;
+  private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z_$][\\w$]*");
+
+  final Realm realm;
+  final JSObject sortedMapPrototype;
+  final JSObject bytesPrototype;
+  private final JSDynamicObject objectPrototype;
+  private final JSObject dictionaryHandler;
+  private final Shape emptyShape;
+  private final Shape sortedMapShape;
+  private final Shape bytesShape;
+  private final Set<String> sourceIdentifiers = new HashSet<>();
+  private final Map<KeyTable, Shape> recordShapes = new HashMap<>();
+
+  public ViewFactory(Realm realm, Collection<String> sources) {
+    this.realm = realm;
+    objectPrototype = realm.jsRealm.getObjectPrototype();
+    dictionaryHandler = DictionaryTraps.createHandler(realm);
+    sortedMapPrototype = realm.createObject();
+    bytesPrototype = realm.createObject();
+    emptyShape = createEmptyShape(objectPrototype, 0);
+    sortedMapShape = createEmptyShape(sortedMapPrototype, JSShape.NOT_EXTENSIBLE_FLAG);
+    bytesShape = createEmptyShape(bytesPrototype, JSShape.NOT_EXTENSIBLE_FLAG);
+    for (String source : sources) {
+      IDENTIFIER.matcher(source).results().forEach(match -> sourceIdentifiers.add(match.group()));
+    }
+  }
+
+  private Shape createEmptyShape(JSDynamicObject prototype, int flags) {
+    return Shape.newBuilder(
+            JSObjectUtil.getProtoChildShape(prototype, JSOrdinary.BARE_INSTANCE, realm.context))
+        .shapeFlags(flags)
+        .build();
+  }
+
+  NodeView createView(Node node, ViewTable views) {
+    if (node instanceof ObjectNode object) {
+      Shape shape = findCachedShape(object);
+      if (shape != null) {
+        return new RecordView(shape, objectPrototype, object, views);
+      }
+      NodeView target = new NodeView(emptyShape, objectPrototype, node, views);
+      target.scriptObject = JSProxy.create(realm.context, realm.jsRealm, target, dictionaryHandler);
+      return target;
+    } else if (node instanceof ArrayNode array) {
+      return new ArrayView(emptyShape, objectPrototype, array, views);
+    } else if (node instanceof SortedMapNode) {
+      return new NodeView(sortedMapShape, sortedMapPrototype, node, views);
+    }
+    return new NodeView(bytesShape, bytesPrototype, node, views);
+  }
+
+  /**
+   * Returns a shape for any object, because a {@link RecordView} must keep its identity when the
+   * object grows.
+   */
+  Shape getRecordShape(ObjectNode object) {
+    Shape shape = findCachedShape(object);
+    return shape != null ? shape : RecordView.createShape(emptyShape, object);
+  }
+
+  /** Returns null for a dictionary: a large object, or one with no key that any script names. */
+  private @Nullable Shape findCachedShape(ObjectNode object) {
+    KeyTable keys = object.getKeys();
+    if (!keys.isShared()) {
+      return null;
+    }
+    Shape shape = recordShapes.get(keys);
+    if (shape == null && recordShapes.size() < MAX_RECORD_SHAPE_COUNT && hasKeyInSources(keys)) {
+      shape = RecordView.createShape(emptyShape, object);
+      recordShapes.put(keys, shape);
+    }
+    return shape;
+  }
+
+  private boolean hasKeyInSources(KeyTable keys) {
+    for (int slot = 0; slot < keys.getSlotCount(); slot++) {
+      if (sourceIdentifiers.contains(keys.getKey(slot))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,100 @@
+package dev.leasehold.script.js;
+
+import static java.util.Objects.requireNonNull;
+
+import com.oracle.truffle.api.CompilerDirectives.TruffleBoundary;
+import com.oracle.truffle.js.runtime.objects.Null;
+import com.oracle.truffle.js.runtime.objects.Undefined;
+import dev.leasehold.script.state.Constant;
+import dev.leasehold.script.state.InvalidValueException;
+import dev.leasehold.script.state.Node;
+import dev.leasehold.script.state.Transaction;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The views that one handler has obtained. A node has one view per handler, so {@code ===} works,
+ * also across {@code await}. Nodes do not refer to their views, so a finished handler leaves
+ * nothing in memory.
+ */
+public final class ViewTable {
+  private static final NodeView[] NO_VIEWS = {};
+
+  final ViewFactory factory;
+  private NodeView[] views = NO_VIEWS;
+  private int viewCount;
+  private @Nullable Transaction transaction;
+  private @Nullable String readOnlyScope;
+
+  public ViewTable(ViewFactory factory) {
+    this.factory = factory;
+  }
+
+  /**
+   * Begins a step. {@code scope}, such as "a query", names the code that may not change the state.
+   */
+  public void beginStep(Transaction stepTransaction, @Nullable String scope) {
+    transaction = stepTransaction;
+    readOnlyScope = scope;
+    for (int index = 0; index < viewCount; index++) {
+      views[index].node.viewIndex = index;
+      views[index].refresh();
+    }
+  }
+
+  /** Completes the step's changes to nodes. Called once, before the transaction is prepared. */
+  public void flush() {
+    for (int index = 0; index < viewCount; index++) {
+      try {
+        views[index].flush();
+      } catch (InvalidValueException error) {
+        throw error.prependPath(views[index].node.findPath());
+      }
+    }
+  }
+
+  public void endStep() {
+    transaction = null;
+  }
+
+  /** Converts the value of an entry; null, for an absent entry, becomes {@code undefined}. */
+  @TruffleBoundary
+  public Object toScriptValue(@Nullable Object value) {
+    if (value instanceof Node node) {
+      NodeView view = findView(node);
+      return (view != null ? view : addView(node)).scriptObject;
+    } else if (value instanceof String text) {
+      return Values.fromString(text);
+    } else if (value == Constant.NULL) {
+      return Null.instance;
+    }
+    return value == null || value == Constant.UNDEFINED ? Undefined.instance : value;
+  }
+
+  @Nullable NodeView findView(Node node) {
+    return node.viewIndex < viewCount && views[node.viewIndex].node == node
+        ? views[node.viewIndex]
+        : null;
+  }
+
+  private NodeView addView(Node node) {
+    NodeView view = factory.createView(node, this);
+    if (viewCount == views.length) {
+      views = Arrays.copyOf(views, Math.max(4, viewCount * 2));
+    }
+    node.viewIndex = viewCount;
+    views[viewCount++] = view;
+    return view;
+  }
+
+  /** Returns the transaction for a write to {@code node}, or throws if the step may not write. */
+  Transaction getTransaction(Node node) {
+    if (readOnlyScope != null && node.isSaved()) {
+      throw Values.createTypeError(
+          new InvalidValueException("is read-only in " + readOnlyScope)
+              .prependPath(node.findPath())
+              .getMessage());
+    }
+    return requireNonNull(transaction);
+  }
+}

@@ -1,0 +1,260 @@
+package dev.leasehold.script.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.codec.DecodingException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An array. Removal at either end takes constant time. Holes may exist only during a transaction.
+ */
+@SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
+public final class ArrayNode extends Node {
+  public static final int MAX_LENGTH = 1 << 24;
+  private static final int SET = 1;
+  private static final int INSERT = 2;
+  private static final int REMOVE = 3;
+
+  /** The elements are at {@code [head, head + size)}. */
+  private Object[] elements;
+
+  private int head;
+  private int size;
+  private int holeCount;
+
+  /** Takes ownership of {@code elements}. */
+  public ArrayNode(Object[] elements) {
+    this.elements = elements;
+    this.size = elements.length;
+  }
+
+  /** Stands in for an element that the transaction wrote or inserted. A null value is a hole. */
+  private static final class Written {
+    @Nullable Object value;
+  }
+
+  /** {@code elements} are those that the operation replaced or removed. */
+  private record Operation(int code, int index, int count, Object[] elements) {}
+
+  public int size() {
+    return size;
+  }
+
+  public boolean hasHoles() {
+    return holeCount > 0;
+  }
+
+  /** Returns null for a hole. */
+  public @Nullable Object get(int index) {
+    Object element = elements[head + Objects.checkIndex(index, size)];
+    return element instanceof Written written ? written.value : element;
+  }
+
+  /** Replaces an element; a null {@code value} makes a hole. */
+  public void set(Transaction transaction, int index, @Nullable Object value) {
+    boolean wasHole = get(index) == null;
+    Object element = elements[head + index];
+    Written written = element instanceof Written existing ? existing : new Written();
+    if (written != element && transaction.beginChange(this) instanceof ArrayChange change) {
+      change.operations.add(new Operation(SET, index, 1, new Object[] {element}));
+      change.writtenIndexes.add(index);
+    }
+    elements[head + index] = written;
+    written.value = value;
+    holeCount += (value == null ? 1 : 0) - (wasHole ? 1 : 0);
+  }
+
+  public void insertHoles(Transaction transaction, int index, int count) {
+    Objects.checkIndex(index, size + 1);
+    Object[] holes = new Object[count];
+    Arrays.setAll(holes, _ -> new Written());
+    Change change = transaction.beginChange(this);
+    ensureCapacity(count);
+    Transaction.reserveStack();
+    if (change instanceof ArrayChange arrayChange) {
+      arrayChange.recordInsertion(index, count);
+    }
+    insertElements(index, holes);
+    holeCount += count;
+  }
+
+  public void remove(Transaction transaction, int index, int count) {
+    Objects.checkFromIndexSize(index, count, size);
+    Transaction.reserveStack();
+    if (transaction.beginChange(this) instanceof ArrayChange change) {
+      change.recordDeletion(index, count);
+    }
+    for (int offset = 0; offset < count && holeCount > 0; offset++) {
+      holeCount -= get(index + offset) == null ? 1 : 0;
+    }
+    removeElements(index, count);
+  }
+
+  private void ensureCapacity(int extraCount) {
+    if (head + size + extraCount > elements.length) {
+      elements = Arrays.copyOfRange(elements, head, head + size + size / 2 + extraCount);
+      head = 0;
+    }
+  }
+
+  private void insertElements(int index, Object[] inserted) {
+    if (index == 0 && head >= inserted.length) {
+      head -= inserted.length;
+    } else {
+      ensureCapacity(inserted.length);
+      System.arraycopy(
+          elements, head + index, elements, head + index + inserted.length, size - index);
+    }
+    System.arraycopy(inserted, 0, elements, head + index, inserted.length);
+    size += inserted.length;
+  }
+
+  private void removeElements(int index, int count) {
+    size -= count;
+    if (index == 0) {
+      Arrays.fill(elements, head, head + count, null);
+      head += count;
+    } else {
+      System.arraycopy(elements, head + index + count, elements, head + index, size - index);
+      Arrays.fill(elements, head + size, head + size + count, null);
+    }
+  }
+
+  void replaceContents(Object[] newElements) {
+    elements = newElements;
+    head = 0;
+    size = newElements.length;
+  }
+
+  ArrayNode createShallowCopy() {
+    return new ArrayNode(Arrays.copyOfRange(elements, head, head + size));
+  }
+
+  @Override
+  public void visitEntries(EntryVisitor visitor) {
+    for (int index = 0; index < size; index++) {
+      Object value = get(index);
+      Object replacement = visitor.visit(null, index, value);
+      if (replacement != value) {
+        elements[head + index] = requireNonNull(replacement);
+      }
+    }
+  }
+
+  /** Removes the markers that untracked writes have left in a node that is being saved. */
+  void removeWriteMarkers() {
+    for (int index = head; index < head + size; index++) {
+      if (elements[index] instanceof Written written && written.value != null) {
+        elements[index] = written.value;
+      }
+    }
+  }
+
+  @Override
+  Change createChange() {
+    return new ArrayChange();
+  }
+
+  @Override
+  void applyOperations(Transaction transaction, ValueDecoder decoder) {
+    for (int code = decoder.readInt(); code != Change.END; code = decoder.readInt()) {
+      switch (code) {
+        case SET -> set(transaction, decoder.readInt(), decoder.readValue());
+        case INSERT -> insertHoles(transaction, decoder.readInt(), decoder.readInt());
+        case REMOVE -> remove(transaction, decoder.readInt(), decoder.readInt());
+        default -> throw new DecodingException("Unknown array operation " + code);
+      }
+    }
+  }
+
+  /**
+   * Encoded as the insertions and removals in order, then the written elements at their final
+   * indexes.
+   */
+  private final class ArrayChange extends Change {
+    final List<Operation> operations = new ArrayList<>(4);
+    final IntArrayList writtenIndexes = new IntArrayList(4);
+
+    void recordInsertion(int index, int count) {
+      Operation last = operations.isEmpty() ? null : operations.getLast();
+      if (index < size) {
+        writtenIndexes.replaceAll((int written) -> written >= index ? written + count : written);
+      }
+      for (int offset = 0; offset < count; offset++) {
+        writtenIndexes.add(index + offset);
+      }
+      if (last != null && last.code == INSERT && last.index + last.count == index) {
+        operations.set(
+            operations.size() - 1,
+            new Operation(INSERT, last.index, last.count + count, last.elements));
+      } else {
+        operations.add(new Operation(INSERT, index, count, new Object[0]));
+      }
+    }
+
+    void recordDeletion(int index, int count) {
+      int[] indexes = writtenIndexes.elements();
+      int keptCount = 0;
+      for (int position = 0; position < writtenIndexes.size(); position++) {
+        int written = indexes[position];
+        if (written < index || written >= index + count) {
+          indexes[keptCount++] = written < index ? written : written - count;
+        }
+      }
+      writtenIndexes.size(keptCount);
+      operations.add(
+          new Operation(
+              REMOVE,
+              index,
+              count,
+              Arrays.copyOfRange(elements, head + index, head + index + count)));
+    }
+
+    @Override
+    Node getNode() {
+      return ArrayNode.this;
+    }
+
+    @Override
+    void undo() {
+      for (Operation operation : operations.reversed()) {
+        switch (operation.code) {
+          case SET -> elements[head + operation.index] = operation.elements[0];
+          case INSERT -> removeElements(operation.index, operation.count);
+          default -> insertElements(operation.index, operation.elements);
+        }
+      }
+      holeCount = 0;
+    }
+
+    @Override
+    void encode(DeltaEncoder encoder) {
+      for (Operation operation : operations) {
+        for (Object element : operation.elements) {
+          if (!(element instanceof Written)) {
+            recordRemoval(null, element);
+          }
+        }
+        if (operation.code != SET) {
+          encoder.writeInt(operation.code);
+          encoder.writeInt(operation.index);
+          encoder.writeInt(operation.count);
+        }
+      }
+      for (int position = 0; position < writtenIndexes.size(); position++) {
+        int index = writtenIndexes.getInt(position);
+        Object value = encoder.importEntry(ArrayNode.this, null, index, get(index));
+        elements[head + index] = value;
+        recordAddition(null, value);
+        encoder.writeInt(SET);
+        encoder.writeInt(index);
+        encoder.writeEntryValue(null, index, value);
+      }
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package dev.leasehold.script.state;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A container in the state tree.
+ *
+ * <p>A saved value is an {@code Integer}, a finite {@code Double}, a {@code Boolean}, a {@code
+ * String}, a {@link Constant} or a node. During a transaction an entry may hold any script value;
+ * it is converted when the transaction is prepared.
+ *
+ * <p>A node is <b>attached</b> if its parent chain reaches the root. Handlers may hold and modify
+ * detached nodes, and a detached node may share children with other nodes, as the old array does
+ * after {@code list = list.filter(f)}.
+ */
+public abstract sealed class Node permits ObjectNode, ArrayNode, SortedMapNode, BytesNode {
+  static final long ROOT_ID = 1;
+
+  /**
+   * Never reused within an object. 0 until the node is saved; changes to such a node are not
+   * tracked.
+   */
+  long id;
+
+  @Nullable Node parent;
+
+  /**
+   * If false, each child has this node as its parent and is not stale, and {@link #byteSize} and
+   * {@link #height} are valid. An attached node is never stale.
+   */
+  boolean stale = true;
+
+  /** Size of the subtree, as {@link #measureEntry} counts it. */
+  long byteSize;
+
+  /** An upper bound of the number of container levels below this one. */
+  short height;
+
+  /**
+   * Index into the current transaction's changes; valid only if the change there names this node.
+   */
+  int changeIndex;
+
+  /**
+   * For the script engine: index into the running handler's views, valid only if the view there
+   * names this node.
+   */
+  public int viewIndex;
+
+  /**
+   * Visits an entry and returns its new value. {@code key} is null in an array, and {@code value}
+   * for a hole.
+   */
+  @FunctionalInterface
+  public interface EntryVisitor {
+    @Nullable Object visit(@Nullable String key, int index, @Nullable Object value);
+  }
+
+  /** Visits the entries in order. A replaced value is not tracked by any transaction. */
+  public abstract void visitEntries(EntryVisitor visitor);
+
+  abstract Change createChange();
+
+  /** Applies what {@link Change#encode} wrote. */
+  abstract void applyOperations(Transaction transaction, ValueDecoder decoder);
+
+  public final boolean isSaved() {
+    return id != 0;
+  }
+
+  final void forEachChild(Consumer<Node> action) {
+    visitEntries(
+        (key, index, value) -> {
+          if (value instanceof Node child) {
+            action.accept(child);
+          }
+          return value;
+        });
+  }
+
+  final boolean isAttached() {
+    Node top = this;
+    while (top.parent != null) {
+      top = top.parent;
+    }
+    return top.id == ROOT_ID;
+  }
+
+  final void markStale() {
+    for (Node node = this; node != null; node = node.parent) {
+      node.stale = true;
+    }
+  }
+
+  /** Returns the path for an error message. Searches each ancestor linearly. */
+  public final String findPath() {
+    if (parent == null) {
+      return id == ROOT_ID ? "" : "(removed from state)";
+    }
+    StringBuilder entry = new StringBuilder();
+    parent.visitEntries(
+        (key, index, value) -> {
+          if (value == this && entry.isEmpty()) {
+            entry.append(InvalidValueException.formatEntry(key, index));
+          }
+          return value;
+        });
+    return parent.findPath() + (entry.isEmpty() ? "[moved]" : entry);
+  }
+
+  /**
+   * Returns what an entry counts toward the state's size limit, without the subtree of a child
+   * node.
+   */
+  static long measureEntry(@Nullable String key, @Nullable Object value) {
+    long keyBytes = key == null ? 0 : key.length() + 1;
+    if (value instanceof String text) {
+      return keyBytes + text.length() + 2;
+    }
+    return keyBytes + (value instanceof Double ? 8 : 2);
+  }
+}

@@ -1,0 +1,247 @@
+package dev.leasehold.script.state;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A plain object. Its slots are in insertion order, and keep their numbers during a transaction.
+ */
+@SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
+public final class ObjectNode extends Node {
+  private static final int PUT = 1;
+  private static final int DELETE = 2;
+
+  /** Plus the slot. Used only with a shared key table, whose slots are the same after a reload. */
+  private static final int SET_SLOT = 3;
+
+  private KeyTable keys;
+
+  /** By slot; null if the key was deleted. */
+  private @Nullable Object[] values;
+
+  /** Takes ownership of both arrays. The keys must be distinct. */
+  public ObjectNode(String[] keys, @Nullable Object[] values) {
+    this(KeyTable.create(keys), values);
+  }
+
+  ObjectNode(KeyTable keys, @Nullable Object[] values) {
+    this.keys = keys;
+    this.values = values;
+  }
+
+  public KeyTable getKeys() {
+    return keys;
+  }
+
+  public int size() {
+    return keys.getSlotCount() - keys.deletedCount;
+  }
+
+  public @Nullable Object getSlot(int slot) {
+    return values[slot];
+  }
+
+  public @Nullable Object get(String key) {
+    int slot = keys.findSlot(key);
+    return slot < 0 ? null : values[slot];
+  }
+
+  /** Replaces the value in a slot that is not deleted. */
+  public void setSlot(Transaction transaction, int slot, Object value) {
+    saveSlot(transaction, slot);
+    values[slot] = value;
+  }
+
+  public void put(Transaction transaction, String key, Object value) {
+    int slot = keys.findSlot(key);
+    if (slot >= 0 && values[slot] != null) {
+      setSlot(transaction, slot, value);
+      return;
+    }
+    transaction.beginChange(this);
+    prepareKeyChange();
+    slot = keys.getSlotCount();
+    if (slot == values.length) {
+      values = Arrays.copyOf(values, slot + slot / 2 + 4);
+    }
+    keys.appendKey(key);
+    values[slot] = value;
+  }
+
+  public void delete(Transaction transaction, String key) {
+    int slot = keys.findSlot(key);
+    if (slot >= 0 && values[slot] != null) {
+      saveSlot(transaction, slot);
+      prepareKeyChange();
+      values[slot] = null;
+      keys.deletedCount++;
+    }
+  }
+
+  private void saveSlot(Transaction transaction, int slot) {
+    if (transaction.beginChange(this) instanceof ObjectChange change) {
+      change.saveSlot(slot);
+    }
+  }
+
+  private void prepareKeyChange() {
+    Transaction.reserveStack();
+    if (keys.isShared()) {
+      keys = keys.createPrivateCopy();
+    }
+  }
+
+  /** Removes deleted slots if the object is small, or if they are the majority. */
+  void compact() {
+    int size = size();
+    if (keys.isShared() || (size > KeyTable.MAX_SHARED_KEYS && keys.deletedCount <= size)) {
+      return;
+    }
+    String[] liveKeys = new String[size];
+    @Nullable Object[] liveValues = new Object[size];
+    for (int slot = 0, index = 0; index < size; slot++) {
+      if (values[slot] != null) {
+        liveKeys[index] = keys.getKey(slot);
+        liveValues[index++] = values[slot];
+      }
+    }
+    replaceContents(KeyTable.create(liveKeys), liveValues);
+  }
+
+  void replaceContents(KeyTable newKeys, @Nullable Object[] newValues) {
+    keys = newKeys;
+    values = newValues;
+  }
+
+  ObjectNode createShallowCopy() {
+    return new ObjectNode(keys.isShared() ? keys : keys.createPrivateCopy(), values.clone());
+  }
+
+  @Override
+  public void visitEntries(EntryVisitor visitor) {
+    for (int slot = 0; slot < keys.getSlotCount(); slot++) {
+      Object value = values[slot];
+      if (value != null) {
+        Object replacement = visitor.visit(keys.getKey(slot), slot, value);
+        if (replacement != value) {
+          values[slot] = replacement;
+        }
+      }
+    }
+  }
+
+  @Override
+  Change createChange() {
+    return new ObjectChange();
+  }
+
+  @Override
+  void applyOperations(Transaction transaction, ValueDecoder decoder) {
+    for (int code = decoder.readInt(); code != Change.END; code = decoder.readInt()) {
+      switch (code) {
+        case PUT -> put(transaction, decoder.readString(), decoder.readValue());
+        case DELETE -> delete(transaction, decoder.readString());
+        default -> setSlot(transaction, code - SET_SLOT, decoder.readValue());
+      }
+    }
+  }
+
+  /** An entry of the list of original values, newest first. */
+  private record SavedSlot(int slot, Object value, @Nullable SavedSlot next) {}
+
+  private final class ObjectChange extends Change {
+    private final KeyTable originalKeys = keys;
+    private final int originalSlotCount = keys.getSlotCount();
+    private final int originalDeletedCount = keys.deletedCount;
+    private @Nullable SavedSlot savedSlots;
+    private long savedLowSlots;
+    private @Nullable IntOpenHashSet savedHighSlots;
+
+    void saveSlot(int slot) {
+      if (slot >= originalSlotCount) {
+        return;
+      }
+      if (slot < Long.SIZE) {
+        if ((savedLowSlots & (1L << slot)) == 0) {
+          savedSlots = new SavedSlot(slot, requireNonNull(values[slot]), savedSlots);
+          savedLowSlots |= 1L << slot;
+        }
+        return;
+      }
+      if (savedHighSlots == null) {
+        savedHighSlots = new IntOpenHashSet(4);
+      }
+      if (!savedHighSlots.contains(slot)) {
+        Transaction.reserveStack();
+        savedSlots = new SavedSlot(slot, requireNonNull(values[slot]), savedSlots);
+        savedHighSlots.add(slot);
+      }
+    }
+
+    @Override
+    Node getNode() {
+      return ObjectNode.this;
+    }
+
+    @Override
+    void undo() {
+      Arrays.fill(values, originalSlotCount, keys.getSlotCount(), null);
+      keys = originalKeys;
+      if (!keys.isShared()) {
+        keys.truncate(originalSlotCount);
+        keys.deletedCount = originalDeletedCount;
+      }
+      for (SavedSlot saved = savedSlots; saved != null; saved = saved.next) {
+        values[saved.slot] = saved.value;
+        keys.indexSlot(saved.slot);
+      }
+    }
+
+    @Override
+    void encode(DeltaEncoder encoder) {
+      for (SavedSlot saved = savedSlots; saved != null; saved = saved.next) {
+        encodeSlot(encoder, saved.slot, saved.value);
+      }
+      for (int slot = originalSlotCount; slot < keys.getSlotCount(); slot++) {
+        encodeSlot(encoder, slot, null);
+      }
+    }
+
+    private void encodeSlot(DeltaEncoder encoder, int slot, @Nullable Object original) {
+      String key = keys.getKey(slot);
+      Object written = values[slot];
+      if (written == null) {
+        if (original != null) {
+          recordRemoval(key, original);
+          encoder.writeInt(DELETE);
+          encoder.writeString(key);
+        }
+        return;
+      }
+      Object value = encoder.importEntry(ObjectNode.this, key, slot, written);
+      if (value != written) {
+        values[slot] = value;
+      }
+      if (value.equals(original)) {
+        return;
+      }
+      recordRemoval(key, original);
+      recordAddition(key, value);
+      if (original != null && originalKeys.isShared()) {
+        encoder.writeInt(SET_SLOT + slot);
+      } else {
+        encoder.writeInt(PUT);
+        encoder.writeString(key);
+      }
+      encoder.writeEntryValue(key, slot, value);
+    }
+
+    @Override
+    void finish() {
+      compact();
+    }
+  }
+}

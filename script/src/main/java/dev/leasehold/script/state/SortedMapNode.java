@@ -1,0 +1,125 @@
+package dev.leasehold.script.state;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@code SortedMap}. Java orders strings by UTF-16 code units, as JavaScript's {@code <} does.
+ */
+@SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
+public final class SortedMapNode extends Node {
+  private static final int PUT = 1;
+  private static final int DELETE = 2;
+
+  final TreeMap<String, Object> entries = new TreeMap<>();
+
+  public int size() {
+    return entries.size();
+  }
+
+  public @Nullable Object get(String key) {
+    return entries.get(key);
+  }
+
+  /**
+   * Sets the value of {@code key} or, if {@code value} is null, deletes it. Returns whether it
+   * existed.
+   */
+  public boolean put(Transaction transaction, String key, @Nullable Object value) {
+    Transaction.reserveStack();
+    Object original = entries.get(key);
+    if (transaction.beginChange(this) instanceof MapChange change
+        && !change.originals.containsKey(key)) {
+      transaction.preserveEntry(this, key, original);
+      change.originals.put(key, original);
+    }
+    storeEntry(key, value);
+    return original != null;
+  }
+
+  private void storeEntry(String key, @Nullable Object value) {
+    if (value == null) {
+      entries.remove(key);
+    } else {
+      entries.put(key, value);
+    }
+  }
+
+  /** Iterates over the entries with {@code from <= key < to}. A null bound is open. */
+  public Iterator<Map.Entry<String, Object>> iterateRange(
+      @Nullable String from, @Nullable String to, boolean reverse) {
+    if (from != null && to != null && from.compareTo(to) >= 0) {
+      return Collections.emptyIterator();
+    }
+    NavigableMap<String, Object> range = from == null ? entries : entries.tailMap(from, true);
+    range = to == null ? range : range.headMap(to, false);
+    return (reverse ? range.descendingMap() : range).entrySet().iterator();
+  }
+
+  @Override
+  public void visitEntries(EntryVisitor visitor) {
+    int index = 0;
+    for (Map.Entry<String, Object> entry : entries.entrySet()) {
+      Object replacement = visitor.visit(entry.getKey(), index++, entry.getValue());
+      if (replacement != entry.getValue()) {
+        entry.setValue(requireNonNull(replacement));
+      }
+    }
+  }
+
+  @Override
+  Change createChange() {
+    return new MapChange();
+  }
+
+  @Override
+  void applyOperations(Transaction transaction, ValueDecoder decoder) {
+    for (int code = decoder.readInt(); code != Change.END; code = decoder.readInt()) {
+      put(transaction, decoder.readString(), code == PUT ? decoder.readValue() : null);
+    }
+  }
+
+  private final class MapChange extends Change {
+    /** Null for a key that did not exist. */
+    final Map<String, @Nullable Object> originals = new LinkedHashMap<>(4);
+
+    @Override
+    Node getNode() {
+      return SortedMapNode.this;
+    }
+
+    @Override
+    void undo() {
+      originals.forEach(SortedMapNode.this::storeEntry);
+    }
+
+    @Override
+    void encode(DeltaEncoder encoder) {
+      originals.forEach((key, original) -> encodeEntry(encoder, key, original));
+    }
+
+    private void encodeEntry(DeltaEncoder encoder, String key, @Nullable Object original) {
+      Object value =
+          entries.computeIfPresent(
+              key, (_, written) -> encoder.importEntry(SortedMapNode.this, key, 0, written));
+      if (Objects.equals(value, original)) {
+        return;
+      }
+      recordRemoval(key, original);
+      encoder.writeInt(value == null ? DELETE : PUT);
+      encoder.writeString(key);
+      if (value != null) {
+        recordAddition(key, value);
+        encoder.writeEntryValue(key, 0, value);
+      }
+    }
+  }
+}

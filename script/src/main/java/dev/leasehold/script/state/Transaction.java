@@ -1,0 +1,117 @@
+package dev.leasehold.script.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes of one step to a {@link StateTree}. It ends with {@link #prepare} and {@link
+ * #commit}, or with {@link #rollBack}.
+ */
+public final class Transaction {
+  private static final byte[] NO_CHANGES = {};
+  private static final int RESERVED_FRAME_COUNT = 96;
+
+  private final StateTree tree;
+  private final long originalNextNodeId;
+  private final List<Change> changes = new ArrayList<>(0);
+  private final Linker linker = new Linker();
+
+  public Transaction(StateTree tree) {
+    this.tree = tree;
+    this.originalNextNodeId = tree.nextNodeId;
+  }
+
+  /**
+   * Throws {@link StackOverflowError} now if little stack is left. A script in runaway recursion
+   * could otherwise overflow it in the middle of a structural change, which could then not be
+   * undone.
+   */
+  static void reserveStack() {
+    descendStack(RESERVED_FRAME_COUNT);
+  }
+
+  private static int descendStack(int frameCount) {
+    return frameCount == 0 ? 0 : descendStack(frameCount - 1) + 1;
+  }
+
+  /** Must precede each modification of {@code node}. Returns null if the node is not saved. */
+  @Nullable Change beginChange(Node node) {
+    if (node.changeIndex < changes.size() && changes.get(node.changeIndex).getNode() == node) {
+      return changes.get(node.changeIndex);
+    }
+    if (!node.isSaved()) {
+      return null;
+    }
+    if (tree.snapshot != null) {
+      tree.snapshot.preserveNode(node);
+    }
+    Change change = node.createChange();
+    node.changeIndex = changes.size();
+    changes.add(change);
+    return change;
+  }
+
+  void preserveEntry(SortedMapNode map, String key, @Nullable Object value) {
+    if (tree.snapshot != null) {
+      tree.snapshot.preserveEntry(map, key, value);
+    }
+  }
+
+  /**
+   * Converts and checks what was written, and returns the delta. The transaction can still be
+   * rolled back.
+   *
+   * @param importer converts one script value to a state value, and returns a state value
+   *     unchanged. The entries of a node that it creates are converted in turn
+   * @throws InvalidValueException if the state cannot be saved; the caller must roll back
+   */
+  public byte[] prepare(UnaryOperator<Object> importer) {
+    if (changes.isEmpty()) {
+      return NO_CHANGES;
+    }
+    DeltaEncoder encoder = new DeltaEncoder(tree, linker, importer);
+    boolean needsLinking = false;
+    for (int index = 0; index < changes.size(); index++) {
+      Change change = changes.get(index);
+      encoder.writeChange(change);
+      needsLinking |=
+          change.sizeDifference != 0
+              || change.removedChildren != null
+              || change.addedChildren != null;
+    }
+    if (needsLinking) {
+      linker.linkChanges(changes);
+      if (tree.getByteSize() > StateTree.MAX_BYTES) {
+        throw new InvalidValueException(
+                "would take " + tree.getByteSize() + " bytes; the limit is " + StateTree.MAX_BYTES)
+            .prependPath("state");
+      }
+    }
+    return encoder.output.toByteArray();
+  }
+
+  public void commit() {
+    for (int index = 0; index < changes.size(); index++) {
+      changes.get(index).finish();
+    }
+  }
+
+  /**
+   * Commits decoded changes. Their nodes have IDs from {@code nextNodeId} up, so they are not
+   * encoded again.
+   */
+  void commitLoaded() {
+    prepare(UnaryOperator.identity());
+    commit();
+  }
+
+  /** Restores the state. The transaction is empty afterwards. */
+  public void rollBack() {
+    linker.undo();
+    changes.forEach(Change::undo);
+    changes.clear();
+    tree.nextNodeId = originalNextNodeId;
+  }
+}

@@ -1,0 +1,159 @@
+// The module that scripts import as "leasehold". `natives` holds the functions written in Java.
+const { natives } = globalThis;
+
+const FUNCTION_KEYS = ["init", "tick", "canGive", "canReceive", "onGiven", "onReceived"];
+const TABLE_KEYS = ["methods", "queries", "migrations"];
+const OTHER_KEYS = ["stateVersion", "tickIntervalMs", "autoCreate", "playerAccess"];
+const MIN_TICK_INTERVAL_MS = 10;
+const MAX_INT = 2 ** 31 - 1;
+
+function check(condition, message) {
+  if (!condition) throw new TypeError(message);
+}
+
+function checkInteger(name, value, min) {
+  check(
+    Number.isInteger(value) && value >= min && value <= MAX_INT,
+    `${name} must be an integer from ${min} to ${MAX_INT}, but is ${String(value)}`,
+  );
+}
+
+function checkObject(name, value) {
+  check(typeof value === "object" && value !== null && !Array.isArray(value), `${name} must be an object`);
+}
+
+function checkFunction(name, value, mayBeAsync) {
+  check(typeof value === "function", `${name} must be a function`);
+  check(mayBeAsync || value[Symbol.toStringTag] !== "AsyncFunction", `${name} must not be async`);
+}
+
+export function defineObject(definition) {
+  checkObject("The argument of defineObject", definition);
+  for (const [key, value] of Object.entries(definition)) {
+    if (FUNCTION_KEYS.includes(key)) {
+      checkFunction(key, value, key === "tick");
+    } else if (TABLE_KEYS.includes(key)) {
+      checkObject(key, value);
+      for (const name in value) checkFunction(`${key}.${name}`, value[name], key !== "migrations");
+    } else {
+      const expected = [...FUNCTION_KEYS, ...TABLE_KEYS, ...OTHER_KEYS].join(", ");
+      check(OTHER_KEYS.includes(key), `Unknown key "${key}"; expected one of ${expected}`);
+    }
+  }
+  const { methods = {}, queries = {}, migrations = {}, playerAccess = {} } = definition;
+  const { stateVersion = 1, tickIntervalMs = 2000, autoCreate = true } = definition;
+  checkInteger("stateVersion", stateVersion, 1);
+  checkInteger("tickIntervalMs", tickIntervalMs, MIN_TICK_INTERVAL_MS);
+  check(typeof autoCreate === "boolean", "autoCreate must be true or false");
+  for (const name in methods) {
+    check(!Object.hasOwn(queries, name), `${name} is both a method and a query`);
+  }
+  for (const key in migrations) {
+    check(
+      key === String(Math.trunc(key)) && key >= 2 && key <= stateVersion,
+      `migrations.${key} would never run: keys must be from 2 to stateVersion (${stateVersion})`,
+    );
+  }
+  for (let version = 2; version <= stateVersion; version++) {
+    check(version in migrations, `stateVersion is ${stateVersion}, but migrations.${version} is missing`);
+  }
+  checkObject("playerAccess", playerAccess);
+  for (const [name, access] of Object.entries(playerAccess)) {
+    check(
+      name === "events" || Object.hasOwn(methods, name) || Object.hasOwn(queries, name),
+      `playerAccess.${name} names no method or query`,
+    );
+    check(access === "any" || access === "self", `playerAccess.${name} must be "any" or "self"`);
+  }
+  return natives.registerDefinition({ ...definition, stateVersion, tickIntervalMs, autoCreate });
+}
+
+// Refusals are ordinary outcomes, so these errors do not pay for a stack trace.
+export function CallError(code, message, reason, details) {
+  this.code = code;
+  this.reason = reason;
+  this.details = details;
+  this.message = message;
+}
+CallError.prototype = Object.create(Error.prototype, {
+  constructor: { value: CallError },
+  name: { value: "CallError" },
+});
+
+export function refuse(reason, details) {
+  check(
+    typeof reason === "string" && reason.length > 0 && reason.length <= 256,
+    "reason must be a string of 1 to 256 characters",
+  );
+  // The details are copied now, because they may refer to state that the refusal undoes.
+  throw new CallError("refused", reason, reason, natives.copyDetails(details));
+}
+
+function defineClass(constructor, prototype, members) {
+  constructor.prototype = prototype;
+  const descriptors = Object.getOwnPropertyDescriptors(members);
+  for (const key of Reflect.ownKeys(descriptors)) {
+    Object.defineProperty(prototype, key, { ...descriptors[key], enumerable: false });
+  }
+  Object.defineProperty(prototype, "constructor", { value: constructor });
+}
+
+export function SortedMap(entries) {
+  const map = natives.createSortedMap();
+  if (entries !== undefined) for (const [key, value] of entries) map.set(key, value);
+  return map;
+}
+
+defineClass(SortedMap, natives.sortedMapPrototype, {
+  get: natives.get,
+  set: natives.set,
+  has: natives.has,
+  delete: natives.delete,
+  range: natives.range,
+  clear() {
+    for (const [key] of this.range()) this.delete(key);
+  },
+  // Looks up each successor, so the map may change during the iteration.
+  *entries() {
+    for (let [entry] = this.range({ limit: 1 }); entry;) {
+      const from = `${entry[0]}\0`;
+      yield entry;
+      [entry] = this.range({ from, limit: 1 });
+    }
+  },
+  *keys() {
+    for (const [key] of this.entries()) yield key;
+  },
+  *values() {
+    for (const [, value] of this.entries()) yield value;
+  },
+  [Symbol.iterator]() {
+    return this.entries();
+  },
+  toJSON() {
+    return { $sortedMap: this.range() };
+  },
+});
+Object.defineProperty(SortedMap.prototype, "size", { get: natives.getMapSize });
+
+export function ByteArray(length) {
+  return natives.createByteArray(length);
+}
+
+defineClass(ByteArray, natives.byteArrayPrototype, {
+  read(offset = 0, count = this.length - offset) {
+    return new Uint8Array(natives.readBuffer.call(this, offset, count));
+  },
+  write(offset, bytes) {
+    const isByte = (value) => Number.isInteger(value) && value >= 0 && value <= 255;
+    check(
+      bytes instanceof Uint8Array || (Array.isArray(bytes) && bytes.every(isByte)),
+      "bytes must be a Uint8Array or an array of integers from 0 to 255",
+    );
+    natives.writeBuffer.call(this, offset, new Uint8Array(bytes).buffer);
+  },
+  toJSON() {
+    return { $bytes: natives.encodeBase64.call(this) };
+  },
+});
+Object.defineProperty(ByteArray.prototype, "length", { get: natives.getByteLength });

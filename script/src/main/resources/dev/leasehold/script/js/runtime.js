@@ -1,0 +1,132 @@
+// Prepares the global object before any script runs, and exports helpers for the Java side.
+import { ByteArray, CallError, SortedMap } from "leasehold";
+
+const { natives } = globalThis;
+
+function defineBuiltIn(owner, name, value) {
+  Object.defineProperty(owner, name, { value, writable: true, configurable: true });
+}
+
+// Garbage collection is not repeatable, so replay could not reproduce what these observe.
+delete globalThis.WeakRef;
+delete globalThis.FinalizationRegistry;
+// Without this accessor, "__proto__" is an ordinary key, also when a player chooses it as a name.
+delete Object.prototype.__proto__;
+
+// Time and random numbers come from the host and are recorded for replay.
+const NativeDate = globalThis.Date;
+function Date(...parts) {
+  if (!new.target) return new NativeDate(natives.now()).toString();
+  return Reflect.construct(NativeDate, parts.length > 0 ? parts : [natives.now()], new.target);
+}
+Date.prototype = NativeDate.prototype;
+defineBuiltIn(Date.prototype, "constructor", Date);
+defineBuiltIn(Date, "now", natives.now);
+defineBuiltIn(Date, "parse", NativeDate.parse);
+defineBuiltIn(Date, "UTC", NativeDate.UTC);
+defineBuiltIn(globalThis, "Date", Date);
+defineBuiltIn(Math, "random", natives.random);
+
+// GraalJS's unshift moves the elements one by one, which would put all of them into the delta.
+const { splice } = Array.prototype;
+defineBuiltIn(Array.prototype, "unshift", function unshift(...elements) {
+  splice.call(this, 0, 0, ...elements);
+  return this.length;
+});
+
+function cloneValue(value, copies) {
+  if (typeof value === "function" || typeof value === "symbol") {
+    throw new TypeError(`structuredClone cannot copy a ${typeof value}`);
+  }
+  if (typeof value !== "object" || value === null) return value;
+  if (copies.has(value)) return copies.get(value);
+  const copy = createClone(value);
+  copies.set(value, copy);
+  if (value instanceof SortedMap) {
+    for (const [key, entry] of value.range()) copy.set(key, cloneValue(entry, copies));
+  } else if (value instanceof Map) {
+    for (const [key, entry] of value) copy.set(cloneValue(key, copies), cloneValue(entry, copies));
+  } else if (value instanceof Set) {
+    for (const entry of value) copy.add(cloneValue(entry, copies));
+  } else if (!ArrayBuffer.isView(value)) {
+    for (const key of Object.keys(value)) copy[key] = cloneValue(value[key], copies);
+  }
+  return copy;
+}
+
+/** Returns a complete copy of a value without children, and an empty one of any other. */
+function createClone(value) {
+  if (Array.isArray(value)) return new Array(value.length);
+  if (Object.getPrototypeOf(value) === Object.prototype) return {};
+  if (value instanceof SortedMap) return new SortedMap();
+  if (value instanceof Map) return new Map();
+  if (value instanceof Set) return new Set();
+  if (value instanceof ArrayBuffer) return value.slice();
+  if (value instanceof Error) return Object.assign(new Error(value.message), { name: value.name });
+  if (value instanceof Date || value instanceof RegExp || ArrayBuffer.isView(value)) {
+    return new value.constructor(value);
+  }
+  if (value instanceof ByteArray) {
+    const copy = new ByteArray(value.length);
+    copy.write(0, value.read());
+    return copy;
+  }
+  const tag = value[Symbol.toStringTag];
+  if (tag !== undefined) throw new TypeError(`structuredClone cannot copy a ${tag}`);
+  return {};
+}
+
+defineBuiltIn(globalThis, "structuredClone", (value) => cloneValue(value, new Map()));
+
+export function formatValue(value) {
+  try {
+    if (typeof value !== "object" || value instanceof Error) return String(value);
+    return JSON.stringify(value instanceof Map || value instanceof Set ? [...value] : value) ?? "";
+  } catch {
+    return "[a value that cannot be shown as JSON]";
+  }
+}
+
+defineBuiltIn(globalThis, "console", {
+  debug: natives.debug,
+  log: natives.info,
+  info: natives.info,
+  warn: natives.warn,
+  error: natives.error,
+});
+
+// A frozen property of a prototype forbids assigning that key on any object that inherits it, as in
+// `error.name = "X"` or `scores["constructor"] = 1`. An accessor keeps such assignments working.
+const ERROR_TYPES = [Error, AggregateError, RangeError, ReferenceError, SyntaxError, TypeError];
+for (const { prototype } of [Object, ...ERROR_TYPES]) {
+  for (const key of Object.getOwnPropertyNames(prototype)) {
+    const inherited = prototype[key];
+    Object.defineProperty(prototype, key, {
+      get: () => inherited,
+      set(value) {
+        natives.defineOwn(this, key, value);
+      },
+    });
+  }
+}
+
+/** Built-ins that no global refers to. They are frozen because this module does. */
+export const HIDDEN_PROTOTYPES = [
+  [].values(),
+  [].values().drop(0),
+  ""[Symbol.iterator](),
+  new Map().values(),
+  new Set().values(),
+  Iterator.from({ next() {} }),
+  function* () {},
+  async function () {},
+  async function* () {},
+].map(Object.getPrototypeOf);
+
+export function createCallError(code, message, reason, details) {
+  return new CallError(code, message, reason ?? undefined, details);
+}
+
+export function isRefusal(value) {
+  return value instanceof CallError && value.code === "refused";
+}
