@@ -25,6 +25,8 @@ import dev.leasehold.cli.data.ExportCommand;
 import dev.leasehold.cli.data.HistoryCommand;
 import dev.leasehold.cli.data.ImportCommand;
 import dev.leasehold.cli.node.CertificatesCommand;
+import dev.leasehold.cli.node.DevCommand;
+import dev.leasehold.cli.node.StoreCommand;
 import dev.leasehold.cli.node.WorkerCommand;
 import picocli.AutoComplete;
 import picocli.CommandLine;
@@ -42,7 +44,9 @@ import picocli.CommandLine.ScopeType;
     usageHelpWidth = 100,
     // To add a command, add one line here.
     subcommands = {
+      DevCommand.class,
       ClusterCommand.class,
+      StoreCommand.class,
       WorkerCommand.class,
       CertificatesCommand.class,
       DeployCommand.class,

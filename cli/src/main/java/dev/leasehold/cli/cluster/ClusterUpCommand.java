@@ -93,15 +93,15 @@ final class ClusterUpCommand implements Callable<Integer> {
 
   private LocalCluster reopenCluster() throws IOException {
     LocalCluster cluster = LocalCluster.open(dataDirectory);
-    requireUnchanged("--shards", shardCount, cluster.getShardCount());
-    requireUnchanged("--stores", storeCount, cluster.getStores().size());
+    warnIfIgnored("--shards", shardCount, cluster.getShardCount());
+    warnIfIgnored("--stores", storeCount, cluster.getStores().size());
     if (firstPort != null && firstPort != 0) {
-      requireUnchanged("--port", firstPort, cluster.getNodes().getFirst().port());
+      warnIfIgnored("--port", firstPort, cluster.getNodes().getFirst().port());
     }
     while (workerCount != null && cluster.getWorkers().size() < workerCount) {
       cluster.addNode(NodeRole.WORKER);
     }
-    requireUnchanged("--workers", workerCount, cluster.getWorkers().size());
+    warnIfIgnored("--workers", workerCount, cluster.getWorkers().size());
     return cluster;
   }
 
@@ -113,12 +113,11 @@ final class ClusterUpCommand implements Callable<Integer> {
             ? "All nodes are already running."
             : "Starting " + startedNodes.size() + " of " + cluster.getNodes().size() + " nodes...");
     try {
-      cluster.waitUntilReady();
+      cluster.waitUntilServing(startedNodes);
       AdminClient client = cluster.createAdminClient();
       int activeRelease = client.get("/v1/admin/releases").path("activeRelease").asInt();
       if (activeRelease == 0 && worldDirectory != null) {
         client.deploy(worldDirectory);
-        cluster.waitUntilReady();
       } else if (activeRelease == 0) {
         progress.println("The cluster has no scripts yet; add them with 'leasehold deploy WORLD'.");
       } else if (worldDirectory != null) {
@@ -134,11 +133,13 @@ final class ClusterUpCommand implements Callable<Integer> {
     }
   }
 
-  private void requireUnchanged(String option, @Nullable Integer requested, int existing) {
+  private void warnIfIgnored(String option, @Nullable Integer requested, int existing) {
     if (requested != null && requested != existing) {
-      throw new IllegalArgumentException(
-          "%s is %d, but the cluster in %s has %d; omit the option to keep that value"
-              .formatted(option, requested, dataDirectory, existing));
+      output
+          .getErrorWriter()
+          .println(
+              "warning: %s %d is ignored; the existing cluster keeps %d"
+                  .formatted(option, requested, existing));
     }
   }
 }

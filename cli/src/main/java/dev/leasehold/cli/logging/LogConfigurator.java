@@ -53,7 +53,10 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
     root.detachAndStopAllAppenders();
     root.addAppender(appender);
-    root.setLevel(Level.toLevel(System.getenv("LEASEHOLD_LIBRARY_LOG_LEVEL"), Level.WARN));
+    String libraryLevel = System.getenv("LEASEHOLD_LIBRARY_LOG_LEVEL");
+    root.setLevel(Level.toLevel(libraryLevel, Level.WARN));
+    // JRaft warns about every failed request to a dead peer. The store logs the events that matter.
+    context.getLogger("com.alipay.sofa.jraft").setLevel(Level.toLevel(libraryLevel, Level.OFF));
     context
         .getLogger("dev.leasehold")
         .setLevel(Level.toLevel(System.getenv("LEASEHOLD_LOG_LEVEL"), defaultLevel));

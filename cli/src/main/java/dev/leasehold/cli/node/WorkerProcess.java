@@ -22,7 +22,6 @@ import dev.leasehold.protocol.release.Release;
 import dev.leasehold.script.InvalidReleaseException;
 import dev.leasehold.script.ScriptEngine;
 import dev.leasehold.transport.ClusterRouter;
-import dev.leasehold.transport.Network;
 import dev.leasehold.transport.control.ControlClient;
 import dev.leasehold.transport.control.NodeAgent;
 import dev.leasehold.transport.netty.NettyEventLoop;
@@ -66,8 +65,8 @@ final class WorkerProcess implements NodeAgent, AutoCloseable {
    */
   WorkerProcess(NodeOptions node, WorkerOptions options, ScriptLog scriptLog) throws IOException {
     this.scriptLog = scriptLog;
-    NettyNetwork sockets = node.createNetwork();
-    InetSocketAddress address = sockets.resolveAddress(node.host + ":" + options.port);
+    NettyNetwork network = node.createNetwork();
+    InetSocketAddress address = network.resolveAddress(node.host + ":" + options.port);
     if (options.gameDirectory != null && !address.getAddress().isLoopbackAddress()) {
       throw new IllegalArgumentException(
           "--game-dir issues tokens to anyone, so --host ("
@@ -78,7 +77,7 @@ final class WorkerProcess implements NodeAgent, AutoCloseable {
       throw new IllegalArgumentException(
           "--gateway-threads (" + options.gatewayThreadCount + ") must be at least 1");
     }
-    Network network = new RedirectedNetwork(sockets, node.redirections);
+
     List<String> storeAddresses = List.copyOf(node.stores.values());
     Function<String, ClusterRouter> routers =
         threadName -> new ClusterRouter(new NettyEventLoop(threadName), network, storeAddresses);
@@ -121,7 +120,7 @@ final class WorkerProcess implements NodeAgent, AutoCloseable {
 
     ClusterAccess cluster = new ClusterAccess(control);
     deployer = new Deployer(cluster, WorkerProcess::compileRelease);
-    StoreRoutes.register(routes, sockets, controlRouter);
+    StoreRoutes.register(routes, network, controlRouter);
     ProbeRoutes.register(routes, this::isReady, metrics.getRegistry());
     AdminRoutes.register(routes, cluster, deployer, gateway::callObject);
     DataRoutes.register(routes, cluster, gateway::callObject);

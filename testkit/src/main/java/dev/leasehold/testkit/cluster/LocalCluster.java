@@ -308,6 +308,27 @@ public final class LocalCluster implements AutoCloseable {
     completeBootstrap();
   }
 
+  /**
+   * Waits until {@code startedNodes} and at least one worker are ready. Other workers get 5 s to
+   * reconnect, so a paused or drained one does not make it fail.
+   */
+  public void waitUntilServing(List<LocalNode> startedNodes)
+      throws IOException, InterruptedException {
+    waitUntilReady(startedNodes);
+    for (long startNanos = System.nanoTime(); ; Thread.sleep(100)) {
+      List<CompletableFuture<Boolean>> probes =
+          getWorkers().stream().map(worker -> probe(worker, "/readyz")).toList();
+      long readyCount = probes.stream().filter(CompletableFuture::join).count();
+      long elapsedSeconds = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
+      if (readyCount == probes.size() || (readyCount > 0 && elapsedSeconds >= 5)) {
+        completeBootstrap();
+        return;
+      } else if (elapsedSeconds >= 60) {
+        throw createStartFailure(getWorkers().getFirst(), "is not ready after 60 s");
+      }
+    }
+  }
+
   /** Waits until the node {@code name} is ready. */
   public void waitUntilReady(String name) throws IOException, InterruptedException {
     waitUntilReady(List.of(getNode(name)));

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.protocol.control.NodeRole;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +55,14 @@ final class LocalStatus {
     try {
       return (ObjectNode) cluster.createAdminClient().get("/v1/admin/status");
     } catch (IOException e) {
-      ObjectNode status = JsonNodeFactory.instance.objectNode().put("error", e.getMessage());
+      ObjectNode status =
+          JsonNodeFactory.instance
+              .objectNode()
+              .put(
+                  "error",
+                  e instanceof NoSuchFileException
+                      ? "the cluster has no admin token yet"
+                      : e.getMessage());
       ArrayNode shards = status.putArray("shards");
       for (int id = 0; id < cluster.getShardCount(); id++) {
         shards.addObject().put("id", id).putNull("leader").putArray("replicas");

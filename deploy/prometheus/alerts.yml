@@ -1,0 +1,49 @@
+# These rules expect every node to be scraped under job="leasehold". See docs/operations.md.
+groups:
+  - name: leasehold
+    rules:
+      - alert: LeaseholdNodeDown
+        expr: up{job="leasehold"} == 0
+        for: 1m
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: LeaseholdGroupWithoutLeader
+        expr: max by (group) (leasehold_replication_leader) == 0
+        for: 15s
+        annotations:
+          summary: "{{ $labels.group }} has no leader and commits nothing."
+      - alert: LeaseholdGroupUnderReplicated
+        expr: sum by (group) (leasehold_replication_current) < 3
+        for: 5m
+        annotations:
+          summary: "{{ $labels.group }} has only {{ $value }} up-to-date replicas."
+      - alert: LeaseholdReplicationLag
+        expr: leasehold_replication_lag_entries > 5000
+        for: 2m
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value }} entries behind in {{ $labels.group }}."
+      - alert: LeaseholdSlowCalls
+        expr: histogram_quantile(0.99, sum by (le) (rate(leasehold_gateway_call_latency_seconds_bucket[2m]))) > 0.1
+        for: 5m
+        annotations:
+          summary: "The p99 call latency is {{ $value | humanizeDuration }}."
+      - alert: LeaseholdLateTicks
+        expr: histogram_quantile(0.99, sum by (le) (rate(leasehold_tick_lateness_seconds_bucket[2m]))) > 0.5
+        for: 5m
+        annotations:
+          summary: "The p99 tick lateness is {{ $value | humanizeDuration }}. See 'leasehold top'."
+      - alert: LeaseholdLeasesKeepExpiring
+        expr: sum(rate(leasehold_registrations_expired_total[2m])) > 0
+        for: 10m
+        annotations:
+          summary: "Live workers keep losing their leases. Look for pauses or packet loss."
+      - alert: LeaseholdInputBacklog
+        expr: leasehold_shard_queued_inputs > 50000
+        for: 2m
+        annotations:
+          summary: "{{ $value }} calls and messages wait on {{ $labels.instance }}."
+      - alert: LeaseholdScriptErrors
+        expr: sum by (release) (rate(leasehold_script_errors_total[2m])) > 1
+        for: 2m
+        annotations:
+          summary: "Handlers of release {{ $labels.release }} are failing. See 'leasehold logs --errors'."
