@@ -21,9 +21,11 @@ import dev.leasehold.cli.bench.BenchCommand;
 import dev.leasehold.cli.bench.DemoCommand;
 import dev.leasehold.cli.cluster.ClusterCommand;
 import dev.leasehold.cli.data.AuditCommand;
+import dev.leasehold.cli.data.BackupCommand;
 import dev.leasehold.cli.data.ExportCommand;
 import dev.leasehold.cli.data.HistoryCommand;
 import dev.leasehold.cli.data.ImportCommand;
+import dev.leasehold.cli.data.RestoreCommand;
 import dev.leasehold.cli.node.CertificatesCommand;
 import dev.leasehold.cli.node.DevCommand;
 import dev.leasehold.cli.node.StoreCommand;
@@ -68,6 +70,8 @@ import picocli.CommandLine.ScopeType;
       NodeCommands.class,
       ImportCommand.class,
       ExportCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       AuditCommand.class,
       HistoryCommand.class,
       ChaosCommand.class,

@@ -8,6 +8,7 @@ import dev.leasehold.testkit.cluster.ClusterSize;
 import dev.leasehold.testkit.cluster.LocalCluster;
 import dev.leasehold.testkit.cluster.LocalNode;
 import dev.leasehold.testkit.cluster.WorldFiles;
+import dev.leasehold.testkit.data.Restorer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
@@ -73,7 +74,8 @@ final class ClusterUpCommand implements Callable<Integer> {
         new ClusterSize(
             Objects.requireNonNullElse(workerCount, 3),
             Objects.requireNonNullElse(storeCount, 3),
-            Objects.requireNonNullElse(shardCount, ClusterSize.getDefaultShardCount()));
+            Restorer.selectShardCount(
+                dataDirectory, shardCount, ClusterSize.getDefaultShardCount()));
     try (FileChannel _ = DirectoryLock.acquire(dataDirectory)) {
       LocalCluster cluster =
           LocalCluster.exists(dataDirectory)
@@ -83,6 +85,7 @@ final class ClusterUpCommand implements Callable<Integer> {
       if (worldDirectory != null) {
         cluster.serveGameOf(worldDirectory);
       }
+      Restorer.seedStagedBackup(cluster, output.getErrorWriter()::println);
       startCluster(cluster);
       JsonNode status = cluster.getStatus();
       output.print(

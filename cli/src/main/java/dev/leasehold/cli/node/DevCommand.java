@@ -12,6 +12,7 @@ import dev.leasehold.testkit.cluster.LocalCluster;
 import dev.leasehold.testkit.cluster.LocalNode;
 import dev.leasehold.testkit.cluster.Ports;
 import dev.leasehold.testkit.cluster.WorldFiles;
+import dev.leasehold.testkit.data.Restorer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
@@ -102,7 +103,8 @@ public final class DevCommand implements Callable<Integer> {
     LocalCluster cluster =
         LocalCluster.exists(directory)
             ? LocalCluster.open(directory)
-            : LocalCluster.create(directory, new ClusterSize(1, 1, 1), 0);
+            : LocalCluster.create(
+                directory, new ClusterSize(1, 1, Restorer.selectShardCount(directory, null, 1)), 0);
     if (cluster.getNodes().size() != 2) {
       throw new IOException(
           directory
@@ -112,6 +114,7 @@ public final class DevCommand implements Callable<Integer> {
     }
     cluster.setWorkerPort(cluster.getWorkers().getFirst().name(), apiPort);
     cluster.serveGameOf(worldDirectory);
+    Restorer.seedStagedBackup(cluster, _ -> {});
     return cluster;
   }
 

@@ -1,6 +1,8 @@
 package dev.leasehold.testkit.data;
 
 import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.store.storage.DurableFiles;
+import dev.leasehold.testkit.cluster.PrivateFiles;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -47,6 +49,20 @@ public final class BackupReader {
         entries.forEach(entry -> consumer.accept(entry.key(), entry.value()));
       } while (!entries.isEmpty());
     }
+  }
+
+  /**
+   * Copies the backup to the new directory {@code target}. Like the original, the copy gets its
+   * manifest last.
+   */
+  void copyTo(Path target) throws IOException {
+    PrivateFiles.createDirectories(target);
+    for (int groupId : manifest.listGroupIds()) {
+      String name = BackupManifest.getFileName(groupId);
+      DurableFiles.syncPath(Files.copy(directory.resolve(name), target.resolve(name)));
+    }
+    manifest.writeTo(target);
+    DurableFiles.syncPath(target);
   }
 
   private void verifyFile(String name) throws IOException {

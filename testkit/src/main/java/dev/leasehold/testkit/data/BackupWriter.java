@@ -2,6 +2,7 @@ package dev.leasehold.testkit.data;
 
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.store.storage.DurableFiles;
 import dev.leasehold.testkit.cluster.AdminClient;
 import dev.leasehold.testkit.cluster.PrivateFiles;
 import java.io.DataOutputStream;
@@ -52,8 +53,8 @@ public final class BackupWriter {
       copyGroup.runOnShard(Frame.CONTROL_GROUP_ID);
       new BackupManifest(BackupManifest.FORMAT_VERSION, time, cut.getShardCount(), files)
           .writeTo(directory);
-      syncDirectory(directory);
-      syncDirectory(directory.resolve(".."));
+      DurableFiles.syncPath(directory);
+      DurableFiles.syncPath(directory.resolve(".."));
       return new Result(
           time,
           cut.getShardCount(),
@@ -103,12 +104,6 @@ public final class BackupWriter {
         }
         afterKey = page.entries().getLast().key();
       }
-    }
-  }
-
-  private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
     }
   }
 }

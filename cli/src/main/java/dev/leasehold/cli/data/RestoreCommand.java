@@ -1,0 +1,82 @@
+package dev.leasehold.cli.data;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.leasehold.cli.OutputOptions;
+import dev.leasehold.testkit.data.BackupManifest;
+import dev.leasehold.testkit.data.BackupReader;
+import dev.leasehold.testkit.data.BackupWriter;
+import dev.leasehold.testkit.data.Restorer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "restore",
+    description = "Verify a backup and make it the data of a new cluster.",
+    footer =
+        "%nThen start a local cluster with 'cluster up --data-dir NEW'. With --name and --stores, NEW becomes the data directory of one store node of a fleet instead.")
+public final class RestoreCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "DIR", description = "A directory written by 'backup'.")
+  private Path backupDirectory = Path.of("");
+
+  @Option(
+      names = "--data-dir",
+      required = true,
+      paramLabel = "NEW",
+      description = "A new or empty directory.")
+  private Path dataDirectory = Path.of("");
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "For a fleet: the store node that will use NEW.")
+  private @Nullable String name;
+
+  @Option(
+      names = "--stores",
+      split = ",",
+      paramLabel = "NAME=HOST:PORT",
+      description = "For a fleet: the store nodes of the new cluster.")
+  private Map<String, String> stores = new LinkedHashMap<>();
+
+  @Mixin private final OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    if ((name == null) != stores.isEmpty()) {
+      throw new IllegalArgumentException("give both --name and --stores, or neither");
+    }
+    BackupWriter.requireEmptyDirectory(dataDirectory);
+    BackupReader backup = new BackupReader(backupDirectory);
+    BackupManifest manifest = backup.getManifest();
+    ObjectNode result =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("time", manifest.time())
+            .put("shardCount", manifest.shardCount());
+    String nextStep;
+    if (name == null) {
+      Restorer.stageBackup(backup, dataDirectory);
+      nextStep = "Start it with 'leasehold cluster up --data-dir " + dataDirectory + "'.";
+    } else {
+      String clusterId = UUID.randomUUID().toString();
+      Restorer.seedStore(
+          backup, dataDirectory, clusterId, name, stores, output.getErrorWriter()::println);
+      result.put("clusterId", clusterId);
+      nextStep =
+          "Create new credentials, and start every store node with --cluster-id %s --shards %d, without --bootstrap."
+              .formatted(clusterId, manifest.shardCount());
+    }
+    output.print(result, "Restored the backup of " + manifest.time() + ". " + nextStep);
+    return 0;
+  }
+}
