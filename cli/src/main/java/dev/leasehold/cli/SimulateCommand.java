@@ -1,5 +1,6 @@
 package dev.leasehold.cli;
 
+import ch.qos.logback.classic.Level;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.testkit.simulation.SimulatedWorld;
 import dev.leasehold.testkit.simulation.Simulation;
@@ -17,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -72,6 +74,11 @@ final class SimulateCommand implements Callable<Integer> {
     if (seedCount < 1 || threadCount < 1) {
       throw new IllegalArgumentException(
           "--count (%d) and --threads (%d) must be positive".formatted(seedCount, threadCount));
+    }
+    if (seedCount > 1) {
+      // Every injected fault causes warnings. They help only when one seed is replayed.
+      ((ch.qos.logback.classic.Logger) LoggerFactory.getLogger("dev.leasehold"))
+          .setLevel(Level.ERROR);
     }
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
       for (Future<?> thread :

@@ -59,9 +59,13 @@ public sealed interface WorkerMessage extends Message {
   record Renew(long registrationId, long sendTimeNanos, int loadPermille)
       implements WorkerMessage {}
 
-  /** Leader to lease loop: a quorum confirmed the renewal. */
+  /**
+   * Leader to lease loop: a quorum confirmed the renewal. {@code storeTimeMillis} is a wall-clock
+   * time that a majority of the replicas has reached, or 0.
+   */
   @Tag(14)
-  record Renewed(long registrationId, long sendTimeNanos) implements WorkerMessage {}
+  record Renewed(long registrationId, long sendTimeNanos, long storeTimeMillis)
+      implements WorkerMessage {}
 
   /**
    * Executor to leader: adds to the credit for grants. Return what each {@link Grant} used (1

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +37,7 @@ final class LeaseMonitor {
   private final LeaderTerm term;
   private final WorkerSessions sessions;
   private final Map<Long, LeaseTimer> timers = new HashMap<>();
-  private List<Runnable> renewalReplies = new ArrayList<>();
+  private List<LongConsumer> renewalReplies = new ArrayList<>();
   private long lastCheckNanos;
   private boolean hasSuspectedItself;
 
@@ -91,9 +92,10 @@ final class LeaseMonitor {
       session.loadPermille = renewal.loadPermille();
     }
     renewalReplies.add(
-        () ->
+        timeMillis ->
             link.send(
-                new WorkerMessage.Renewed(renewal.registrationId(), renewal.sendTimeNanos())));
+                new WorkerMessage.Renewed(
+                    renewal.registrationId(), renewal.sendTimeNanos(), timeMillis)));
     if (isUrgent) {
       confirmRenewals();
     }
@@ -112,9 +114,14 @@ final class LeaseMonitor {
     if (renewalReplies.isEmpty()) {
       return;
     }
-    List<Runnable> replies = renewalReplies;
+    List<LongConsumer> replies = renewalReplies;
     renewalReplies = new ArrayList<>();
-    term.log.confirmLeadership(term.bindToTerm(() -> replies.forEach(Runnable::run)));
+    term.log.confirmLeadership(
+        term.bindToTerm(
+            () -> {
+              long timeMillis = term.log.getMajorityTimeMillis();
+              replies.forEach(reply -> reply.accept(timeMillis));
+            }));
   }
 
   private void checkLeases() {

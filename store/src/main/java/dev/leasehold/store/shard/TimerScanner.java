@@ -21,19 +21,25 @@ final class TimerScanner {
       new TreeSet<>(
           Comparator.comparingLong(DueTimer::timeMillis).thenComparing(DueTimer::objectId));
 
+  /**
+   * The time at the latest check. A slow local clock must not delay timers; a fast one only
+   * activates objects early.
+   */
+  private long nowMillis;
+
   private record DueTimer(long timeMillis, String objectId) {}
 
   TimerScanner(LeaderTerm term, Placement placement) {
     this.term = term;
     this.placement = placement;
+    activateDueObjects();
     scanTimers();
     term.scheduleRepeating(SCAN_INTERVAL_MILLIS, this::scanTimers);
     term.scheduleRepeating(CHECK_INTERVAL_MILLIS, this::activateDueObjects);
   }
 
   void addUnowned(StoredObject object) {
-    if (object.wakeTimeMillis != 0
-        && object.wakeTimeMillis < term.loop.getTimeMillis() + HORIZON_MILLIS) {
+    if (object.wakeTimeMillis != 0 && object.wakeTimeMillis < nowMillis + HORIZON_MILLIS) {
       timers.add(new DueTimer(object.wakeTimeMillis, object.id));
     }
   }
@@ -42,7 +48,7 @@ final class TimerScanner {
     term.state.objects.getUnownedWithTimers().forEach(this::addUnowned);
     byte[] endKey =
         StorageKeys.encodeTimedKey(
-            StorageKeys.TIMER, term.loop.getTimeMillis() + HORIZON_MILLIS, StorageKeys.EMPTY);
+            StorageKeys.TIMER, nowMillis + HORIZON_MILLIS, StorageKeys.EMPTY);
     term.readInBackground(
         term.state.objects.getView(),
         view -> {
@@ -62,7 +68,8 @@ final class TimerScanner {
   }
 
   private void activateDueObjects() {
-    long dueMillis = term.loop.getTimeMillis() + CHECK_INTERVAL_MILLIS;
+    nowMillis = Math.max(term.loop.getTimeMillis(), term.log.getMajorityTimeMillis());
+    long dueMillis = nowMillis + CHECK_INTERVAL_MILLIS;
     while (!timers.isEmpty() && timers.getFirst().timeMillis() <= dueMillis) {
       DueTimer timer = timers.removeFirst();
       StoredObject object = term.state.objects.load(timer.objectId());

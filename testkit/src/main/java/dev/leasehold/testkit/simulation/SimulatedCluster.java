@@ -23,7 +23,6 @@ import dev.leasehold.store.shard.ShardContext;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import dev.leasehold.worker.executor.WorkerMetrics;
-import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,7 +45,6 @@ import java.util.stream.IntStream;
  */
 public final class SimulatedCluster {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
-  private static final MeterRegistry NO_METERS = new CompositeMeterRegistry();
 
   final Scheduler scheduler = new Scheduler();
   final SplittableRandom random;
@@ -57,7 +55,7 @@ public final class SimulatedCluster {
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
   private final SimulatedWorld world;
   private final Options options;
-  private final WorkerMetrics workerMetrics = new WorkerMetrics(NO_METERS);
+  private final WorkerMetrics workerMetrics = new WorkerMetrics(new CompositeMeterRegistry());
   private final List<ScriptLogEntry> scriptLog = new ArrayList<>();
   private final ClusterRouter operatorRouter;
   private WorldSettings settings = WorldSettings.INITIAL;

@@ -45,15 +45,21 @@ class MutationTest {
   }
 
   @Test
-  void detectsSkippedEpochCheck() throws Exception {
+  void detectsRepliesThatSkipTheEpochCheck() throws Exception {
     assertDetected(
         Check.P1,
         SHARD + "CommandApplier.java",
         Map.of(
-            "!holdsLease(registration, object, record.epoch())",
-            "false",
-            "record.version() != object.version + 1",
-            "false"));
+            "if (object == null || !holdsLease(",
+            """
+  if (object != null && !holdsLease(registration, object, record.epoch())) {
+    if (record.input() instanceof TurnInput.Call call && !record.replies().isEmpty()) {
+      state.calls.startCall(new CallIdentity(object.id, call.key()), call.digest());
+      saveReply(object, call, record.replies().get(0));
+    }
+  }
+  if (object == null || !holdsLease(
+  """));
   }
 
   @Test
@@ -85,8 +91,7 @@ class MutationTest {
         Check.P3,
         WORKER + "executor/ScheduleRunner.java",
         Map.of(
-            "activation.tickNumber++;",
-            "if (activation.version % 16 != 0 && ++activation.tickNumber > 0)"));
+            "activation.tickNumber++;", "if (nowMillis % 7 != 0 && ++activation.tickNumber > 0)"));
   }
 
   @Test
