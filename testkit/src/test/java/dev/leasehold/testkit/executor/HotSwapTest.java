@@ -1,0 +1,101 @@
+package dev.leasehold.testkit.executor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.protocol.shard.Quarantine;
+import dev.leasehold.protocol.shard.ShardRequest;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class HotSwapTest extends ExecutorTestBase {
+  @Test
+  void migrationWaitsForAnOldHandlerWhoseCallCycleIsAdmitted() {
+    CompletableFuture<ObjectReply> oldHandler = startLongHandler();
+    cluster.waitFor(cluster.deployNextRelease());
+    assertThat(oldHandler).isNotDone();
+    assertThat(call("actor/a", "append", "{'entry':'new'}").asInt()).isEqualTo(2);
+    assertThat(awaitResult(oldHandler)).hasToString("[1]");
+    assertThat(getEntries("actor/a")).containsExactly("migrated-2", "new");
+  }
+
+  @Test
+  void oldHandlerFinishesOnAWorkerThatStartedAfterTheSwap() {
+    startLongHandler();
+    cluster.waitFor(cluster.deployNextRelease());
+    restartWorkers(Duration.ofSeconds(2));
+    assertThat(cluster.listObjects(ShardRequest.ObjectFilter.OPEN_WORK)).isNotEmpty();
+    cluster.waitUntilIdle();
+    assertThat(cluster.getScriptLog()).isEmpty();
+    assertThat(getEntries("actor/a")).containsExactly("migrated-2");
+  }
+
+  @Test
+  void cancellingTheOldHandlerLetsTheMigrationRun() {
+    CompletableFuture<ObjectReply> oldHandler = startLongHandler();
+    cluster.waitFor(cluster.deployNextRelease());
+    var handler =
+        awaitResult(
+                cluster.submitRequest(
+                    "actor/a", GatewayMessage.CallMode.READ, new ObjectRequest.ListHandlers()))
+            .get(0);
+    assertThat(handler.get("method").asText()).isEqualTo("callThroughPeer");
+    awaitResult(
+        cluster.submitRequest(
+            "actor/a",
+            GatewayMessage.CallMode.WRITE,
+            new ObjectRequest.CancelHandler(handler.get("handlerId").asLong())));
+    assertThat(awaitFailure(oldHandler).message()).contains("cancelled");
+    assertThat(getEntries("actor/a")).containsExactly("migrated-2");
+  }
+
+  @Test
+  void correctedReleaseHealsAFailedMigration() {
+    call("actor/a", "append", "{'entry':'old'}");
+    call(
+        "actor/a",
+        "setTimer",
+        "{'name':'t','delayMs':2000,'method':'append','args':{'entry':'timer'}}");
+    cluster.waitFor(cluster.deployNextRelease());
+    cluster.waitFor(cluster.deployNextRelease());
+    assertThat(awaitFailure(submitCall("actor/a", "append", "{'entry':'refused'}")).message())
+        .contains("cannot be migrated", "defective migration", "actor.js:");
+    cluster.runFor(Duration.ofSeconds(40));
+    cluster.waitFor(cluster.deployNextRelease());
+    cluster.runFor(Duration.ofSeconds(6));
+    assertThat(getEntries("actor/a")).containsExactly("old", "migrated-2", "migrated-3", "timer");
+  }
+
+  @Test
+  void quarantinedHandlerResumesWhenTheNextReleaseLiftsTheQuarantine() {
+    call("actor/c", "append", "{'entry':'c'}");
+    call(
+        "actor/c",
+        "send",
+        "{'target':'actor/a','method':'call','args':{'target':'actor/b','method':'callThroughPeer','args':{'peer':'actor/c','count':50}}}");
+    cluster.runFor(Duration.ofMillis(50));
+    cluster.sendRequest(
+        ObjectIds.getShardId("actor/a", SHARD_COUNT),
+        new ShardRequest.SetQuarantine("actor/a", new Quarantine(1, "under test")));
+    assertThat(awaitFailure(submitCall("actor/a", "append", "{'entry':'refused'}")).message())
+        .contains("quarantined", "under test");
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(inspect("actor/a").get("suspendedHandlerCount").asInt()).isOne();
+    cluster.waitFor(cluster.deployNextRelease());
+    cluster.waitUntilIdle();
+    assertThat(listDeadLetters()).isEmpty();
+    assertThat(getEntries("actor/a")).containsExactly("migrated-2");
+  }
+
+  private CompletableFuture<ObjectReply> startLongHandler() {
+    call("actor/b", "append", "{'entry':'b'}");
+    CompletableFuture<ObjectReply> reply =
+        submitCall("actor/a", "callThroughPeer", "{'peer':'actor/b','count':150}");
+    cluster.runFor(Duration.ofMillis(50));
+    return reply;
+  }
+}

@@ -1,0 +1,122 @@
+package dev.leasehold.testkit.executor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.protocol.shard.ShardRequest;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class TicksAndTimersTest extends ExecutorTestBase {
+  @Test
+  void ticksMissedDuringAFailoverCatchUpWithoutACaller() {
+    call("actor/a", "startTicks", "{'tickTarget':'actor/b'}");
+    cluster.runFor(Duration.ofSeconds(6));
+    restartWorkers(Duration.ofSeconds(8));
+    cluster.runFor(Duration.ofSeconds(16));
+    changeSettings(true, List.of());
+    cluster.waitUntilIdle();
+    assertThat(getTickValues("actor/a", "number"))
+        .isEqualTo(LongStream.rangeClosed(1, 15).boxed().toList());
+    assertThat(getTickValues("actor/a", "elapsedMs"))
+        .allMatch(elapsed -> elapsed >= 1_000)
+        .last()
+        .matches(elapsed -> Math.abs(elapsed - 2_000) < 5);
+    assertThat(getEntries("actor/b")).hasSize(15);
+  }
+
+  @Test
+  void longStopCausesNoTickStorm() {
+    List<String> ids = IntStream.range(0, 200).mapToObj(index -> "actor/" + index).toList();
+    ids.stream().map(id -> submitCall(id, "startTicks", "{}")).toList().forEach(this::awaitResult);
+    cluster.runFor(Duration.ofSeconds(3));
+    restartWorkers(Duration.ofSeconds(90));
+    cluster.runFor(Duration.ofSeconds(7));
+    Map<Long, Integer> firstTickCounts = new HashMap<>();
+    for (String id : ids) {
+      List<Long> elapsed = getTickValues(id, "elapsedMs");
+      int resumedIndex = elapsed.indexOf(Collections.max(elapsed));
+      assertThat(elapsed.get(resumedIndex)).isBetween(90_000L, 95_000L);
+      assertThat(elapsed.subList(resumedIndex + 1, elapsed.size()))
+          .isNotEmpty()
+          .allMatch(value -> Math.abs(value - 2_000) < 5);
+      firstTickCounts.merge(getTickValues(id, "time").get(resumedIndex) / 200, 1, Integer::sum);
+    }
+    assertThat(firstTickCounts.values()).allMatch(count -> count < 40);
+  }
+
+  @Test
+  void pausedTicksAreSkippedAndKeepConsecutiveNumbers() {
+    call("actor/a", "startTicks", "{}");
+    cluster.runFor(Duration.ofSeconds(4));
+    changeSettings(true, List.of());
+    cluster.runFor(Duration.ofSeconds(10));
+    changeSettings(false, List.of());
+    cluster.runFor(Duration.ofSeconds(4));
+    assertThat(getTickValues("actor/a", "number")).containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void throwingTickKeepsItsNumberUntilACorrectedRelease() {
+    call("actor/a", "startTicks", "{'tickThrows':true}");
+    cluster.runFor(Duration.ofSeconds(6));
+    assertThat(cluster.getScriptLog())
+        .hasSize(3)
+        .allMatch(
+            entry ->
+                entry.message().contains("defective tick")
+                    && entry.message().contains("actor.js:"));
+    cluster.waitFor(cluster.deployNextRelease());
+    cluster.runFor(Duration.ofSeconds(4));
+    assertThat(getTickValues("actor/a", "number")).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void timerFiresOnceOnAnInactiveObject() {
+    for (String name : List.of("kept", "kept", "cancelled")) {
+      call(
+          "actor/a",
+          "setTimer",
+          "{'name':'%s','delayMs':20000,'method':'append','args':{'entry':'%s'}}"
+              .formatted(name, name));
+    }
+    call("actor/a", "cancelTimer", "{'name':'cancelled'}");
+    call(
+        "actor/a",
+        "setTimer",
+        "{'name':'log','delayMs':20000,'method':'log','args':{'text':'fired'}}");
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.listObjects(ShardRequest.ObjectFilter.ACTIVE)).isEmpty();
+    cluster.runFor(Duration.ofMillis(9_900));
+    assertThat(cluster.getScriptLog()).isEmpty();
+    cluster.runFor(Duration.ofMillis(200));
+    assertThat(cluster.getScriptLog()).hasSize(1);
+    restartWorkers(Duration.ofSeconds(3));
+    assertThat(getEntries("actor/a")).containsExactly("kept");
+  }
+
+  @Test
+  void drainedWorkerHandsOverItsTickingObjects() {
+    IntStream.range(0, 20)
+        .mapToObj(index -> submitCall("actor/" + index, "startTicks", "{}"))
+        .toList()
+        .forEach(this::awaitResult);
+    cluster.waitFor(cluster.drainWorker("worker-1"));
+    cluster.runFor(Duration.ofMillis(100));
+    assertThat(cluster.listObjects(ShardRequest.ObjectFilter.ACTIVE))
+        .hasSize(20)
+        .allMatch(object -> "worker-0".equals(object.workerName()));
+  }
+
+  private List<Long> getTickValues(String objectId, String field) {
+    return call(objectId, "getTicks", "{}")
+        .valueStream()
+        .map(tick -> tick.get(field).asLong())
+        .toList();
+  }
+}

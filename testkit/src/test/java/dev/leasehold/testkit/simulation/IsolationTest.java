@@ -1,0 +1,72 @@
+package dev.leasehold.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.worker.executor.ExecutorLimits;
+import dev.leasehold.worker.executor.WorkerMetrics;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class IsolationTest {
+  private static final String SCRIPT =
+      """
+      import { defineObject } from "leasehold";
+      export default defineObject({
+        tick(ctx) { if (ctx.id === "orc/7" && ctx.tickNumber === 3) console.log("crash"); },
+        methods: { touch() {} },
+      });
+      """;
+
+  private int deathCount;
+
+  @Test
+  void onlyTheObjectThatKeepsKillingItsWorkerIsQuarantined() {
+    try (SimulatedWorld world = new SimulatedWorld(List.of(Map.of("scripts/orc.js", SCRIPT)))) {
+      SimulatedCluster cluster =
+          new SimulatedCluster(
+              1, world, new SimulatedCluster.Options(3, 3, 1, 500_000, ExecutorLimits.DEFAULT));
+      IntStream.range(0, 300)
+          .mapToObj(index -> cluster.submitCall("orc/" + index, "touch", "{}"))
+          .toList()
+          .forEach(cluster::waitFor);
+      cluster.waitFor(cluster.drainWorker("worker-0"));
+      startCrashingWorker(cluster, world);
+      cluster.runFor(Duration.ofSeconds(40));
+
+      assertThat(deathCount).isEqualTo(4);
+      assertThat(cluster.listObjects(ShardRequest.ObjectFilter.QUARANTINED))
+          .extracting(object -> object.header().objectId())
+          .containsExactly("orc/7");
+      assertThat(cluster.listObjects(ShardRequest.ObjectFilter.ALL))
+          .filteredOn(object -> object.header().tickNumber() >= 20)
+          .hasSize(299);
+    }
+  }
+
+  /**
+   * Starts a worker that dies within any turn that writes to the console, and restarts 3 s later.
+   */
+  private void startCrashingWorker(SimulatedCluster cluster, SimulatedWorld world) {
+    SimulatedProcess process = new SimulatedProcess("worker-1", cluster.scheduler, 0);
+    new SimulatedWorker(
+        process,
+        () -> new ClusterRouter(process, cluster.network, cluster.storeNames),
+        cluster.random.split(),
+        world,
+        ExecutorLimits.DEFAULT,
+        new WorkerMetrics(new SimpleMeterRegistry()),
+        _ -> {
+          deathCount++;
+          process.kill();
+          cluster.network.closeConnections(process);
+          cluster.scheduler.schedule(
+              3 * Scheduler.SECOND, () -> startCrashingWorker(cluster, world));
+        });
+  }
+}

@@ -1,0 +1,78 @@
+// The executor tests deploy this script as four releases. They replace the number below.
+import { defineObject, refuse, SortedMap } from "leasehold";
+
+/** 1: stateVersion 1. 2: stateVersion 2. 3: a migration to 3 that throws. 4: its correction. */
+const RELEASE = Number("1");
+
+const migrations = {
+  2(state) {
+    state.entries.push("migrated-2");
+  },
+  3(state) {
+    state.entries.push("migrated-3");
+    if (RELEASE === 3) throw new Error("defective migration");
+  },
+};
+const stateVersion = Math.min(RELEASE, 3);
+
+export default defineObject({
+  stateVersion,
+  migrations: Object.fromEntries(Object.entries(migrations).slice(0, stateVersion - 1)),
+
+  init(ctx, { multiplies }) {
+    ctx.stopTicks();
+    if (multiplies) ctx.send(ctx.id, "createTwo");
+    return { entries: [], ticks: [], table: new SortedMap(), tickThrows: false, tickTarget: null };
+  },
+
+  async tick(ctx) {
+    ctx.state.ticks.push({ number: ctx.tickNumber, elapsedMs: ctx.elapsedMs, time: Date.now() });
+    if (ctx.state.tickThrows && RELEASE === 1) throw new Error("defective tick");
+    if (ctx.state.tickTarget) await ctx.call(ctx.state.tickTarget, "append", { entry: "tick" });
+  },
+
+  methods: {
+    append(ctx, { entry }) {
+      ctx.state.entries.push(entry);
+      return RELEASE;
+    },
+    fail: () => refuse("requested"),
+    startTicks(ctx, options) {
+      Object.assign(ctx.state, options);
+      ctx.startTicks();
+    },
+    setTimer: (ctx, { name, delayMs, method, args }) => ctx.setTimer(name, delayMs, method, args),
+    cancelTimer: (ctx, { name }) => ctx.cancelTimer(name),
+    send: (ctx, { target, method, args }) => ctx.send(target, method, args),
+    call: (ctx, { target, method, args }) => ctx.call(target, method, args),
+    recurse: (ctx, { depth }) => (depth ? ctx.call(ctx.id, "recurse", { depth: depth - 1 }) : 0),
+
+    /** Calls itself through `peer`, `count` times, and returns the releases that answered. */
+    async callThroughPeer(ctx, { peer, count }) {
+      const releases = new Set();
+      for (let index = 0; index < count; index++) {
+        releases.add(await ctx.call(peer, "call", { target: ctx.id, method: "getRelease" }));
+      }
+      return [...releases];
+    },
+    async createAndSend(ctx, { id }) {
+      const created = ctx.create(id, {});
+      ctx.send(id, "append", { entry: "first" });
+      await created;
+    },
+    destroy: (ctx) => ctx.destroy(),
+    fillTable(ctx, { from, count, value }) {
+      for (let key = from; key < from + count; key++) ctx.state.table.set(`${key}`, { value });
+    },
+    sendTwice: (ctx) => ctx.send(["actor/left", "actor/right"], "sendTwice"),
+    createTwo: (ctx) => Promise.all([0, 1].map((digit) => ctx.create(ctx.id + digit, { multiplies: true }))),
+    log: (ctx, { text }) => console.log(text),
+  },
+
+  queries: {
+    getRelease: () => RELEASE,
+    getEntries: (ctx) => ctx.state.entries,
+    getTicks: (ctx) => ctx.state.ticks,
+    query: (ctx, { target, method }) => ctx.call(target, method, { entry: "from a query" }),
+  },
+});
