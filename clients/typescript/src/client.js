@@ -8,12 +8,14 @@ import { PendingCall } from "./pending-call.js";
  * @typedef {object} ActiveSubscription
  * @property {string} object
  * @property {number | undefined} after The last event ID that was reported.
+ * @property {number} retryCount
  * @property {SubscribeOptions} listener
  * @property {((error?: Error) => void) | undefined} settleStart Set until the start is confirmed.
  */
 
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2000;
+const STABLE_CONNECTION_MS = 5000;
 
 /**
  * Keeps calls and subscriptions alive across connections. It uses one worker at a time, and moves
@@ -31,7 +33,8 @@ export class LeaseholdClient {
   #isClosed = false;
   #urlIndex = 0;
   #tokenRefusalCount = 0;
-  /** Connections abandoned since a worker last served a request; sets the reconnect backoff. */
+  #authenticatedAtMs = 0;
+  /** Connections abandoned since the last stable one. */
   #failureCount = 0;
   #lastFailure = "no response";
   /** @type {ReturnType<typeof setTimeout> | undefined} */
@@ -84,6 +87,7 @@ export class LeaseholdClient {
       const subscription = {
         object,
         after: listener.after,
+        retryCount: 0,
         listener,
         settleStart: (error) => {
           clearTimeout(timer);
@@ -128,6 +132,7 @@ export class LeaseholdClient {
   #replaceConnection(description) {
     const { urls, onStatus } = this.#options;
     const url = urls[this.#urlIndex];
+    this.#failureCount = this.#countRecentFailures() + 1;
     if (this.#isAuthenticated) queueMicrotask(() => onStatus?.({ connected: false, url }));
     this.#connection?.close();
     this.#connection = undefined;
@@ -139,7 +144,7 @@ export class LeaseholdClient {
     }
     this.#urlIndex = (this.#urlIndex + 1) % urls.length;
     // Every worker is tried once before the first delay.
-    const retryCount = ++this.#failureCount - urls.length;
+    const retryCount = this.#failureCount - urls.length;
     this.#reconnectTimer = setTimeout(() => this.#connect(), retryCount < 0 ? 0 : computeBackoffMs(retryCount));
   }
 
@@ -163,6 +168,7 @@ export class LeaseholdClient {
       return;
     }
     this.#isAuthenticated = true;
+    this.#authenticatedAtMs = performance.now();
     this.#tokenRefusalCount = 0;
     this.#serverClockOffsetMs = result.serverTime - performance.now();
     this.#subscriptions.forEach((subscription) => this.#sendSubscription(subscription));
@@ -179,7 +185,6 @@ export class LeaseholdClient {
       if (error) {
         this.#handleCallError(call, error);
       } else {
-        this.#failureCount = 0;
         call.resolve({ result, version });
       }
     });
@@ -192,15 +197,12 @@ export class LeaseholdClient {
   #handleCallError(call, problem) {
     call.lastProblem = problem;
     call.possiblyExecuted ||= problem.code === "outcome_unknown";
-    if (problem.code === "unauthenticated") {
-      // The token has expired. The next connection gets a new one, or fails the call.
+    if (this.#requiresNewConnection(problem)) {
       this.#replaceConnection(problem.detail);
     } else if (problem.code === "call_id_expired") {
       call.abandon(problem);
     } else if (!isRetryable(problem)) {
       call.fail(problem);
-    } else if (problem.reason === "gateway_unavailable" && this.#options.urls.length > 1) {
-      this.#replaceConnection(problem.detail);
     } else {
       setTimeout(() => this.#sendCall(call), computeBackoffMs(call.retryCount++));
     }
@@ -214,7 +216,7 @@ export class LeaseholdClient {
       if (error) {
         this.#handleSubscriptionError(subscription, error);
       } else {
-        this.#failureCount = 0;
+        subscription.retryCount = 0;
         subscription.after = result.after;
         subscription.settleStart?.();
       }
@@ -242,8 +244,34 @@ export class LeaseholdClient {
    * @param {Problem} problem
    */
   #handleSubscriptionError(subscription, problem) {
-    if (isRetryable(problem) || problem.code === "unauthenticated") this.#replaceConnection(problem.detail);
-    else this.#failSubscription(subscription, problem);
+    if (this.#requiresNewConnection(problem)) {
+      this.#replaceConnection(problem.detail);
+    } else if (isRetryable(problem)) {
+      const connection = this.#connection;
+      setTimeout(() => {
+        const isActive = this.#subscriptions.get(subscription.object) === subscription;
+        if (isActive && connection === this.#connection) this.#sendSubscription(subscription);
+      }, computeBackoffMs(subscription.retryCount++));
+    } else {
+      this.#failSubscription(subscription, problem);
+    }
+  }
+
+  /**
+   * A new connection brings a new token and another worker. If every worker has just reported
+   * itself unavailable, the fault is in a shard, and staying keeps the other shards' calls running.
+   *
+   * @param {Problem} problem
+   */
+  #requiresNewConnection(problem) {
+    const isWorkerUnavailable = isRetryable(problem) && problem.reason === "gateway_unavailable";
+    const hasUntriedWorker = this.#countRecentFailures() < this.#options.urls.length - 1;
+    return problem.code === "unauthenticated" || (isWorkerUnavailable && hasUntriedWorker);
+  }
+
+  #countRecentFailures() {
+    const isStable = this.#isAuthenticated && performance.now() - this.#authenticatedAtMs > STABLE_CONNECTION_MS;
+    return isStable ? 0 : this.#failureCount;
   }
 
   /**

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Session implements Connection.Listener {
   private static final long MIN_BACKOFF_MILLIS = 50;
   private static final long MAX_BACKOFF_MILLIS = 2000;
+  private static final long STABLE_CONNECTION_MILLIS = 5000;
 
   record Settings(List<URI> gateways, Supplier<String> tokenSupplier, Duration pingInterval) {}
 
@@ -44,8 +45,10 @@ final class Session implements Connection.Listener {
   private int gatewayIndex;
   private int tokenRefusalCount;
 
-  /** Connections abandoned since a gateway last served a request; sets the reconnect backoff. */
+  /** Connections abandoned since the last stable one. */
   private int failureCount;
+
+  private long authenticatedAtMillis;
 
   private String lastFailure = "no response";
 
@@ -98,7 +101,7 @@ final class Session implements Connection.Listener {
                 subscription, new LeaseholdException(ErrorCode.UNAVAILABLE, message, null));
           }
         });
-    sendSubscription(subscription);
+    sendSubscription(subscription, 0);
   }
 
   void removeSubscription(Subscription subscription) {
@@ -157,12 +160,13 @@ final class Session implements Connection.Listener {
       subscription.enqueueNotification(
           new Notification.Gap(gap.path("from").asLong(), gap.path("to").asLong()));
     } else if (message.has("error")) {
-      handleSubscriptionError(subscription, message.path("error"));
+      handleSubscriptionError(subscription, 0, message.path("error"));
     }
   }
 
   @Override
   public void onFailure(String description) {
+    failureCount = countRecentFailures() + 1;
     Objects.requireNonNull(connection).close();
     connection = null;
     authenticated = false;
@@ -173,7 +177,7 @@ final class Session implements Connection.Listener {
     }
     int gatewayCount = settings.gateways().size();
     gatewayIndex = (gatewayIndex + 1) % gatewayCount;
-    failureCount++;
+
     // Every gateway is tried once before the first delay.
     schedule(
         failureCount < gatewayCount ? 0 : computeBackoffMillis(failureCount - gatewayCount),
@@ -192,9 +196,10 @@ final class Session implements Connection.Listener {
       return;
     }
     authenticated = true;
+    authenticatedAtMillis = getMonotonicMillis();
     tokenRefusalCount = 0;
     serverClockOffsetMillis = response.at("/result/serverTime").asLong() - getMonotonicMillis();
-    subscriptions.values().forEach(this::sendSubscription);
+    subscriptions.values().forEach(subscription -> sendSubscription(subscription, 0));
     calls.forEach(call -> sendCall(call, 0));
   }
 
@@ -209,7 +214,7 @@ final class Session implements Connection.Listener {
   private void handleCallResponse(PendingCall call, int retryCount, JsonNode response) {
     call.inFlight = false;
     if (!response.has("error")) {
-      failureCount = 0;
+
       call.outcome.complete(
           new CallResult(response.path("result"), response.path("version").asLong()));
       return;
@@ -220,13 +225,11 @@ final class Session implements Connection.Listener {
     call.lastErrorCode = error.getCode();
     call.lastErrorMessage = message;
     call.possiblyExecuted |= error.getCode() == ErrorCode.OUTCOME_UNKNOWN;
-    if (isGatewayUnavailable(response.path("error")) && settings.gateways().size() > 1) {
+    if (requiresNewConnection(response.path("error"))) {
       onFailure(message);
     } else if (error.getCode().isRetryable()) {
       schedule(computeBackoffMillis(retryCount), () -> sendCall(call, retryCount + 1));
-    } else if (error.getCode() == ErrorCode.UNAUTHENTICATED) {
-      // The token has expired. The next connection gets a new one, or fails the call.
-      onFailure(message);
+
     } else if (error.getCode() == ErrorCode.CALL_ID_EXPIRED) {
       call.abandon(error.getCode(), message);
     } else {
@@ -234,25 +237,36 @@ final class Session implements Connection.Listener {
     }
   }
 
-  private void sendSubscription(Subscription subscription) {
+  private void sendSubscription(Subscription subscription, int retryCount) {
     if (connection != null && authenticated) {
       connection.sendRequest(
           subscription.createRequest(),
           response -> {
             if (response.has("error")) {
-              handleSubscriptionError(subscription, response.path("error"));
+              handleSubscriptionError(subscription, retryCount, response.path("error"));
             } else {
-              failureCount = 0;
+
               subscription.confirmStart(response.at("/result/after").asLong());
             }
           });
     }
   }
 
-  private void handleSubscriptionError(Subscription subscription, JsonNode problem) {
+  private void handleSubscriptionError(
+      Subscription subscription, int retryCount, JsonNode problem) {
     LeaseholdException error = LeaseholdException.fromProblem(problem, null);
-    if (error.getCode().isRetryable() || error.getCode() == ErrorCode.UNAUTHENTICATED) {
+    if (requiresNewConnection(problem)) {
       onFailure(LeaseholdException.describeProblem(problem));
+    } else if (error.getCode().isRetryable()) {
+      Connection current = Objects.requireNonNull(connection);
+      schedule(
+          computeBackoffMillis(retryCount),
+          () -> {
+            if (current.equals(connection)
+                && subscription.equals(subscriptions.get(subscription.objectId))) {
+              sendSubscription(subscription, retryCount + 1);
+            }
+          });
     } else {
       failSubscription(subscription, error);
     }
@@ -274,10 +288,22 @@ final class Session implements Connection.Listener {
     return executor.schedule(task, delayMillis, MILLISECONDS);
   }
 
-  /** An unavailable object is unavailable through every gateway, so only this reason fails over. */
-  private static boolean isGatewayUnavailable(JsonNode problem) {
-    return ErrorCode.parse(problem.path("code").asText()).isRetryable()
-        && problem.path("reason").asText().equals("gateway_unavailable");
+  /**
+   * A new connection brings a new token and another gateway. If every gateway has just reported
+   * itself unavailable, the fault is in a shard, and staying keeps the other shards' calls running.
+   */
+  private boolean requiresNewConnection(JsonNode problem) {
+    ErrorCode code = ErrorCode.parse(problem.path("code").asText());
+    return code == ErrorCode.UNAUTHENTICATED
+        || (code.isRetryable()
+            && problem.path("reason").asText().equals("gateway_unavailable")
+            && countRecentFailures() < settings.gateways().size() - 1);
+  }
+
+  private int countRecentFailures() {
+    return authenticated && getMonotonicMillis() - authenticatedAtMillis > STABLE_CONNECTION_MILLIS
+        ? 0
+        : failureCount;
   }
 
   private static String describeTimeout(Duration timeout, String lastError) {

@@ -38,7 +38,7 @@ final class TestGateway implements AutoCloseable {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             null,
             100,
-            1000,
+            65_536,
             MAX_BUFFERED_BYTES);
     server =
         new GatewayServer(

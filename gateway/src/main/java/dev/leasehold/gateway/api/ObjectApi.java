@@ -73,7 +73,10 @@ public final class ObjectApi {
     admitRequest(principal, invocation.arguments().json().length, startNanos);
     String caller = invocation.caller() == null ? principal.subject() : invocation.caller();
     String callId = invocation.callId() == null ? createCallId() : invocation.callId();
+    int timeoutMillis = (int) invocation.timeoutMillis();
     if (principal.role() == Role.PLAYER) {
+      // With the rate limit, this bounds a player's share of the pending calls.
+      timeoutMillis = Math.min(timeoutMillis, Call.DEFAULT_TIMEOUT_MILLIS);
       if (!caller.equals(principal.subject())) {
         throw new ApiException(ErrorCode.FORBIDDEN, "a player cannot act for another caller");
       }
@@ -86,7 +89,7 @@ public final class ObjectApi {
             invocation.method(),
             invocation.arguments(),
             new CallKey(caller, callId),
-            (int) invocation.timeoutMillis()),
+            timeoutMillis),
         reply -> {
           metrics.countReply(reply);
           metrics.recordLatency(loop.getNanoTime() - startNanos);
@@ -109,6 +112,8 @@ public final class ObjectApi {
         new Subscription(principal.role(), principal.subject(), objectId, afterNumber, subscriber);
     if (principal.role() == Role.PLAYER) {
       quotas.acquireSubscription(principal.subject());
+      subscription.setReplayObserver(
+          byteCount -> quotas.chargeReplay(principal.subject(), byteCount));
       subscription.addEndAction(() -> quotas.releaseSubscription(principal.subject()));
     }
     return subscription;

@@ -16,7 +16,7 @@ public final class PlayerQuotas {
   /** A player who has been idle may use this much of the rate at once. */
   private static final long BURST_NANOS = 4_000_000_000L;
 
-  /** A request counts once more for each such part of its arguments. */
+  /** A request counts once more for each such part of its arguments or replayed events. */
   private static final int BYTES_PER_REQUEST = 8 << 10;
 
   private static final long MAX_CALL_ID_SKEW_MILLIS = 300_000;
@@ -49,7 +49,7 @@ public final class PlayerQuotas {
 
   /** Charges one request with {@code byteCount} bytes of arguments. A refused one costs nothing. */
   public void chargeRequest(String subject, int byteCount, long nowNanos) {
-    long costNanos = (1 + byteCount / BYTES_PER_REQUEST) * 1_000_000_000L / requestsPerSecond;
+    long costNanos = computeCostNanos(1 + byteCount / BYTES_PER_REQUEST);
     refillTimesNanos.compute(
         subject,
         (_, refillNanos) -> {
@@ -63,6 +63,16 @@ public final class PlayerQuotas {
           }
           return nowNanos + debtNanos + costNanos;
         });
+  }
+
+  /** Adds the cost of replayed events to a subscribe request that was already charged. */
+  public void chargeReplay(String subject, int byteCount) {
+    long costNanos = computeCostNanos(byteCount / BYTES_PER_REQUEST);
+    refillTimesNanos.computeIfPresent(subject, (_, refillNanos) -> refillNanos + costNanos);
+  }
+
+  private long computeCostNanos(int requestCount) {
+    return requestCount * 1_000_000_000L / requestsPerSecond;
   }
 
   /** Forgets the players whose allowance is full. */

@@ -73,7 +73,9 @@ final class ShardSubscriptions {
   void handleSubscribed(GatewayMessage.Subscribed response) {
     List<Subscription> subscriptions = requests.remove(response.requestId());
     if (subscriptions != null) {
-      subscriptions.forEach(subscription -> subscription.start(response.eventCount()));
+      int replayBytes =
+          response.retained().stream().mapToInt(event -> event.payload().length).sum();
+      subscriptions.forEach(subscription -> subscription.start(response.eventCount(), replayBytes));
       response.retained().forEach(event -> offerEvent(event, subscriptions));
       subscriptions.forEach(subscription -> subscription.skipTo(response.eventCount()));
     }

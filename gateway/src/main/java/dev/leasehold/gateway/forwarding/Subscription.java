@@ -5,6 +5,7 @@ import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.protocol.object.ObjectReply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One subscriber's position in one object's events. */
@@ -25,6 +26,7 @@ public final class Subscription {
   private final Subscriber subscriber;
   private final List<Runnable> endActions = new ArrayList<>(2);
   private Phase phase = Phase.STARTING;
+  private @Nullable IntConsumer replayObserver;
 
   /** The last number reported, or the starting position. */
   private long position;
@@ -45,6 +47,11 @@ public final class Subscription {
   /** Runs {@code action} when the subscription is cancelled or fails. */
   public void addEndAction(Runnable action) {
     endActions.add(action);
+  }
+
+  /** Reports the size of the retained events that the shard sent for this subscription's start. */
+  public void setReplayObserver(IntConsumer observer) {
+    replayObserver = observer;
   }
 
   /** Ends the subscription; the subscriber gets no further callback. */
@@ -78,7 +85,12 @@ public final class Subscription {
     return world.findSubscriptionRefusal(role, subject, objectId);
   }
 
-  void start(long eventCount) {
+  void start(long eventCount, int replayBytes) {
+    // Also after a cancellation, which would otherwise make a replay free.
+    if (replayObserver != null) {
+      replayObserver.accept(replayBytes);
+      replayObserver = null;
+    }
     if (phase == Phase.STARTING) {
       phase = Phase.STARTED;
       position = position == FROM_NOW ? eventCount : position;

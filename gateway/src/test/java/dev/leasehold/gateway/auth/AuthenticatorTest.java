@@ -81,7 +81,7 @@ class AuthenticatorTest {
         .hasMessageContaining("50 requests");
     quotas.chargeRequest("ann", 100, 20_000_000);
     quotas.chargeRequest("bob", 1 << 20, 0);
-    quotas.chargeRequest("bob", 1 << 20, 0);
+    quotas.chargeReplay("bob", 1 << 20);
     assertThatThrownBy(() -> quotas.chargeRequest("bob", 0, 0)).isInstanceOf(ApiException.class);
   }
 

@@ -64,7 +64,7 @@ export function showObjects(page, cursor) {
       Object: (object) => createPageLink("object", object.id),
       Worker: (object) => object.worker,
       Epoch: (object) => object.epoch,
-      Version: (object) => object.version,
+      Release: (object) => object.release,
       Tick: (object) => object.tickNumber,
     });
     updateChildren(page.findElement("#next-page"), next ? [createPageLink("objects", next, "Next page")] : []);

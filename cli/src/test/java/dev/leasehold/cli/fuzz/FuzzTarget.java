@@ -1,0 +1,12 @@
+package dev.leasehold.cli.fuzz;
+
+import java.util.List;
+
+/** One decoder, and the properties that must hold for every input. */
+public interface FuzzTarget {
+  /** Returns well-formed inputs to start mutating from. */
+  List<byte[]> createSeeds();
+
+  /** Returns whether the decoder accepted {@code input}, and throws if it misbehaved. */
+  boolean decodeInput(byte[] input) throws Exception;
+}

@@ -1,0 +1,31 @@
+import { defineObject, refuse } from "leasehold";
+
+export default defineObject({
+  init: () => ({ count: 0, notes: {} }),
+  tickIntervalMs: 500,
+  tick() {},
+  methods: {
+    add(ctx) {
+      ctx.state.count += 1;
+      ctx.emit("added", ctx.state.count);
+      return ctx.state.count;
+    },
+    // Puts `text` everywhere that the console shows a script's data.
+    async write(ctx, { text }) {
+      ctx.state.notes[text] = text;
+      ctx.balances.mint("gold", 1250);
+      ctx.emit(text, { text });
+      await ctx.create(`counter/${text}`, {}, { holder: ctx.id });
+      return text;
+    },
+    decline: () => refuse("too_far", { distance: 9 }),
+    fail(_ctx, { text }) {
+      throw new Error(text);
+    },
+  },
+  queries: {
+    getCount: (ctx) => ctx.state.count,
+    getCaller: (ctx) => ctx.caller,
+  },
+  playerAccess: { add: "any", getCaller: "self", events: "self" },
+});

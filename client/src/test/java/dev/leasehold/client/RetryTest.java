@@ -1,0 +1,156 @@
+package dev.leasehold.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Retry rules that are hard to provoke on a real cluster, against a scripted server. */
+class RetryTest {
+  private static final long SERVER_TIME_MILLIS = 0x0123_0000_0000L;
+
+  private final EventLoopGroup group =
+      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final List<String> callIds = new CopyOnWriteArrayList<>();
+  private final Queue<ObjectNode> errors = new LinkedBlockingQueue<>();
+  private LeaseholdClient client;
+
+  @BeforeEach
+  void connect() {
+    Channel listener =
+        new ServerBootstrap()
+            .group(group)
+            .channel(NioServerSocketChannel.class)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    connectionCount.incrementAndGet();
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new HttpServerCodec(),
+                            new HttpObjectAggregator(1024),
+                            new WebSocketServerProtocolHandler("/v1/ws"),
+                            new ScriptedHandler());
+                  }
+                })
+            .bind("127.0.0.1", 0)
+            .syncUninterruptibly()
+            .channel();
+    URI url =
+        URI.create("http://127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort());
+    client = LeaseholdClient.builder(List.of(url, url), () -> "token").build();
+  }
+
+  @AfterEach
+  void disconnect() {
+    client.close();
+    group.shutdownGracefully();
+  }
+
+  @Test
+  void repeatsOneCallIdDatedByServer() {
+    queueErrors(null, "overloaded", "outcome_unknown", "unavailable");
+    client.call("orc/1", "hit", null);
+    assertThat(callIds).hasSize(4).containsOnly(callIds.getFirst());
+    assertThat(callIds.getFirst()).matches("012300..-....-7...-[89ab]...-.{12}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"outcome_unknown, OUTCOME_UNKNOWN", "overloaded, CALL_ID_EXPIRED"})
+  void reportsUnknownOutcomeOnlyIfAttemptMayHaveRun(String firstCode, ErrorCode expected) {
+    queueErrors(null, firstCode, "call_id_expired");
+    assertThatThrownBy(() -> client.call("orc/1", "hit", null))
+        .isInstanceOfSatisfying(
+            LeaseholdException.class, error -> assertThat(error.getCode()).isEqualTo(expected));
+  }
+
+  @Test
+  void stopsSwitchingWhenAllGatewaysAreUnavailable() {
+    queueErrors("gateway_unavailable", "unavailable", "unavailable", "unavailable");
+    client.call("orc/1", "hit", null);
+    queueErrors("gateway_unavailable", "unavailable", "unavailable");
+    client.subscribe("orc/1", _ -> {});
+    assertThat(connectionCount).hasValue(2);
+  }
+
+  @Test
+  void replacesSlowListenersBacklogWithGap() throws Exception {
+    CompletableFuture<Void> unblocked = new CompletableFuture<>();
+    BlockingQueue<Notification> received = new LinkedBlockingQueue<>();
+    Subscription subscription =
+        client.subscribe(
+            "orc/1",
+            notification -> {
+              received.add(notification);
+              unblocked.join();
+            });
+    subscription.enqueueNotification(createEvent(1));
+    assertThat(received.take()).isEqualTo(createEvent(1));
+    LongStream.rangeClosed(2, 10_002)
+        .mapToObj(RetryTest::createEvent)
+        .forEach(subscription::enqueueNotification);
+    unblocked.complete(null);
+    assertThat(List.of(received.take(), received.take()))
+        .containsExactly(new Notification.Gap(2, 10_001), createEvent(10_002));
+  }
+
+  private static Notification createEvent(long eventId) {
+    return new Notification.Event(eventId, "hit", NullNode.instance);
+  }
+
+  private void queueErrors(String reason, String... codes) {
+    for (String code : codes) {
+      errors.add(Json.MAPPER.createObjectNode().put("code", code).put("reason", reason));
+    }
+  }
+
+  private final class ScriptedHandler extends SimpleChannelInboundHandler<TextWebSocketFrame> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, TextWebSocketFrame frame)
+        throws IOException {
+      JsonNode request = Json.MAPPER.readTree(frame.text());
+      ObjectNode response = Json.MAPPER.createObjectNode().set("id", request.get("id"));
+      callIds.addAll(request.findValuesAsText("callId"));
+      if (request.has("object") && !errors.isEmpty()) {
+        response.set("error", errors.remove());
+      } else {
+        response.putObject("result").put("serverTime", SERVER_TIME_MILLIS).put("after", 0);
+      }
+      context.writeAndFlush(new TextWebSocketFrame(response.toString()));
+    }
+  }
+}

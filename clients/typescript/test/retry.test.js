@@ -1,0 +1,79 @@
+// Retry rules that are hard to provoke on a real cluster, against a scripted server.
+/** @import { TestContext } from "node:test" */
+/** @import { AddressInfo } from "node:net" */
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { test } from "node:test";
+import { WebSocketServer } from "ws";
+import { LeaseholdClient } from "../src/index.js";
+
+const SERVER_TIME_MS = 0x0123_0000_0000;
+
+/**
+ * Returns a client with two URLs, both of which reach a server that answers with `createResponse`.
+ *
+ * @param {TestContext} context
+ * @param {(attemptNumber: number) => object} createResponse
+ */
+async function connectClient(context, createResponse) {
+  const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
+  const observed = { connectionCount: 0, requests: /** @type {any[]} */ ([]) };
+  server.on("connection", (socket) => {
+    observed.connectionCount += 1;
+    socket.on("message", (text) => {
+      const request = JSON.parse(String(text));
+      const isSessionRequest = request.op === "authenticate" || request.op === "ping";
+      const response = isSessionRequest
+        ? { result: { serverTime: SERVER_TIME_MS } }
+        : createResponse(observed.requests.push(request));
+      socket.send(JSON.stringify({ id: request.id, ...response }));
+    });
+  });
+  await once(server, "listening");
+  const url = `http://127.0.0.1:${/** @type {AddressInfo} */ (server.address()).port}`;
+  const client = new LeaseholdClient({ urls: [url, url], token: "token" });
+  context.after(() => {
+    client.close();
+    server.close();
+  });
+  return { client, observed };
+}
+
+test("repeats one call ID, dated by the server, with the original arguments", async (context) => {
+  const codes = ["overloaded", "outcome_unknown", "unavailable"];
+  const { client, observed } = await connectClient(context, (attempt) =>
+    attempt > 3 ? { result: 7, version: 1 } : { error: { code: codes[attempt - 1] } },
+  );
+  const args = { damage: 3 };
+  const outcome = client.call("orc/1", "hit", args);
+  args.damage = 4;
+  assert.deepEqual(await outcome, { result: 7, version: 1 });
+  const { callId } = observed.requests[0];
+  assert.match(callId, /^012300..-....-7...-[89ab]...-.{12}$/);
+  assert.deepEqual(
+    observed.requests.map((request) => [request.callId, request.args.damage]),
+    Array(4).fill([callId, 3]),
+  );
+});
+
+test("reports an unknown outcome only if an attempt may have run", async (context) => {
+  for (const [firstCode, expected] of [
+    ["outcome_unknown", "outcome_unknown"],
+    ["overloaded", "call_id_expired"],
+  ]) {
+    const { client } = await connectClient(context, (attempt) => ({
+      error: { code: attempt === 1 ? firstCode : "call_id_expired" },
+    }));
+    await assert.rejects(client.call("orc/1", "hit"), { code: expected });
+  }
+});
+
+test("stops switching workers when all of them are unavailable", async (context) => {
+  for (const isCall of [true, false]) {
+    const { client, observed } = await connectClient(context, (attempt) =>
+      attempt > 4 ? { result: { after: 0 } } : { error: { code: "unavailable", reason: "gateway_unavailable" } },
+    );
+    await (isCall ? client.call("orc/1", "hit") : client.subscribe("orc/1", { onEvent() {} }));
+    assert.equal(observed.connectionCount, 2);
+  }
+});
