@@ -33,18 +33,9 @@ import dev.leasehold.cli.node.WorkerCommand;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ScopeType;
 
 /** The {@code leasehold} command. Exits with 0 on success, 1 on failure and 2 on a usage error. */
 @Command(
-    name = "leasehold",
-    description = "Runs the scripted objects of a persistent world.",
-    version = "leasehold 0.1.0",
-    mixinStandardHelpOptions = true,
-    scope = ScopeType.INHERIT,
-    sortOptions = false,
-    usageHelpWidth = 100,
-    // To add a command, add one line here.
     subcommands = {
       DevCommand.class,
       ClusterCommand.class,
@@ -82,16 +73,34 @@ import picocli.CommandLine.ScopeType;
       CommandLine.HelpCommand.class,
       AutoComplete.GenerateCompletion.class,
     })
-public final class Main {
+public final class Main extends RootCommand {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(selectCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments));
   }
 
   /** Returns the command tree. Tests redirect its output and execute it in their own process. */
   public static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
+    return configure(new CommandLine(new Main()));
+  }
+
+  /**
+   * Builds only the subtree of {@code commandName} where that suffices, because reflection over all
+   * commands is slow.
+   */
+  private static CommandLine selectCommandLine(String commandName) {
+    for (Class<?> type : Main.class.getAnnotation(Command.class).subcommands()) {
+      boolean isOwnCommand = type.getName().startsWith(Main.class.getPackageName());
+      if (isOwnCommand && type.getAnnotation(Command.class).name().equals(commandName)) {
+        return configure(new CommandLine(new RootCommand()).addSubcommand(type));
+      }
+    }
+    return createCommandLine();
+  }
+
+  private static CommandLine configure(CommandLine commandLine) {
+    return commandLine
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(Failures::reportUsageError)

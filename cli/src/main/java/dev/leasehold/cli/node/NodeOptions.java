@@ -78,7 +78,7 @@ final class NodeOptions {
         : null;
   }
 
-  String formatUrl(boolean hasTls, int port) {
+  static String formatUrl(boolean hasTls, String host, int port) {
     boolean needsBrackets = host.contains(":") && !host.startsWith("[");
     return (hasTls ? "https://" : "http://")
         + (needsBrackets ? "[" + host + "]" : host)

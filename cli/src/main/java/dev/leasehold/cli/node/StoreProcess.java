@@ -48,10 +48,11 @@ final class StoreProcess implements NodeAgent, AutoCloseable {
     store = StoreNode.start(config, network, metrics.getRegistry(), StoreProcess::haltProcess);
 
     Routes routes = new Routes();
-    ProbeRoutes.register(routes, this::isReady, metrics.getRegistry());
+    ProbeRoutes.register(routes, store::isReady, metrics.getRegistry());
     SslContext sslContext = node.createSslContext();
     probes = HttpServer.serveRoutes(httpAddress, sslContext, routes);
-    url = node.formatUrl(sslContext != null, probes.getAddress().getPort());
+    String host = NettyNetwork.parseAddress(config.getAddress()).getHostString();
+    url = NodeOptions.formatUrl(sslContext != null, host, probes.getAddress().getPort());
 
     control =
         new ControlClient(
@@ -88,7 +89,7 @@ final class StoreProcess implements NodeAgent, AutoCloseable {
 
   @Override
   public NodeStatistics sampleStatistics() {
-    return metrics.sampleStatistics(isReady(), isDraining, 0);
+    return metrics.sampleStatistics(store.isReady(), isDraining, 0);
   }
 
   @Override
@@ -103,10 +104,6 @@ final class StoreProcess implements NodeAgent, AutoCloseable {
     control.close();
     probes.close();
     store.close();
-  }
-
-  private boolean isReady() {
-    return store.isReady();
   }
 
   /** Skips the shutdown hook, because a node with a failed disk or state machine cannot drain. */

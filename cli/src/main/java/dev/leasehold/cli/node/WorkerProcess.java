@@ -106,7 +106,7 @@ final class WorkerProcess implements NodeAgent, AutoCloseable {
     String url =
         Objects.requireNonNullElse(
             options.advertisedUrl,
-            node.formatUrl(sslContext != null, gateway.getAddress().getPort()));
+            NodeOptions.formatUrl(sslContext != null, node.host, gateway.getAddress().getPort()));
     info =
         new NodeInfo(
             node.name,

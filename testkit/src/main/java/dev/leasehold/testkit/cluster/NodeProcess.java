@@ -17,6 +17,7 @@ import java.util.Optional;
  */
 final class NodeProcess {
   private static final String MAIN_CLASS = "dev.leasehold.cli.Main";
+  private static final String STARTUP_CACHE = "startup.aot";
 
   private final LocalNode node;
   private final Path pidFile;
@@ -36,10 +37,19 @@ final class NodeProcess {
     return logFile;
   }
 
+  /**
+   * Uses the launcher's jars and start-up cache if it exported their directory, and otherwise this
+   * process's class path.
+   */
   void start(List<String> jvmOptions, List<String> arguments) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(marker);
+    String libraryDirectory = System.getenv("LEASEHOLD_LIBRARY_DIR");
+    if (libraryDirectory != null && Files.exists(Path.of(libraryDirectory, STARTUP_CACHE))) {
+      command.add("-XX:AOTCache=" + Path.of(libraryDirectory, STARTUP_CACHE));
+      command.add("-Xlog:aot*=off,cds*=off");
+    }
     command.addAll(jvmOptions);
     command.add(MAIN_CLASS);
     command.addAll(arguments);
@@ -50,7 +60,13 @@ final class NodeProcess {
             .redirectInput(new File("/dev/null"))
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
             .redirectErrorStream(true);
-    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder
+        .environment()
+        .put(
+            "CLASSPATH",
+            libraryDirectory == null
+                ? System.getProperty("java.class.path")
+                : libraryDirectory + "/*");
     PrivateFiles.write(pidFile, Long.toString(builder.start().pid()));
   }
 
