@@ -33,3 +33,9 @@ machine's leader and commits a barrier entry.
 
 ReadIndex in JRaft counts only the newest configuration, not both halves of a joint one. Voters change one at a time, so
 their majorities always intersect.
+
+## Bug: leadership was handed back to a paused node
+
+Pausing a leader's process showed two stalls of about 1 s each instead of one. The logs had the new leader stepping down
+640 ms after its election. The paused node's last status was still within its 2 s lifetime and said that its replica was
+up to date, so balancing began a transfer that could only time out. A successor must now have reported the current term.

@@ -355,7 +355,8 @@ public final class NodeCoordinator implements PeerTransport.Handler {
       case Rebalancing.TransferLeadership transfer -> {
         if (nowNanos - nextTransferNanos.getOrDefault(groupId, nowNanos) >= 0
             && (transfer.successorName() == null
-                || leader.findSuccessors().contains(transfer.successorName()))) {
+                || (leader.findSuccessors().contains(transfer.successorName())
+                    && !leader.hasPeerResigned(transfer.successorName())))) {
           nextTransferNanos.put(groupId, nowNanos + TRANSFER_RETRY_NANOS);
           leader.transferLeadership(transfer.successorName());
         }

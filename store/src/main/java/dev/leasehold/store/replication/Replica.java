@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -270,16 +271,17 @@ public final class Replica implements AutoCloseable {
    * can lead.
    */
   public void transferLeadership(@Nullable String preferredName) {
+    transferToAny(name -> preferredName == null || name.equals(preferredName));
+  }
+
+  private void transferToAny(Predicate<String> successorFilter) {
     executeOnGroupLoop(
         () -> {
           LeaderLog log = leaderLog;
           if (log == null || isChangingVoters) {
             return;
           }
-          List<String> successors =
-              findSuccessors().stream()
-                  .filter(name -> preferredName == null || name.equals(preferredName))
-                  .toList();
+          List<String> successors = findSuccessors().stream().filter(successorFilter).toList();
           if (successors.isEmpty()) {
             return;
           }
@@ -315,15 +317,23 @@ public final class Replica implements AutoCloseable {
                   status == null || !status.acceptsLeadership()
                       ? null
                       : status.findReplica(groupId);
-              return replica != null && replica.isCurrent() && !replica.hasResigned();
+              // A status from an earlier term may be the last one of a leader that has just failed.
+              return replica != null && replica.isCurrent() && replica.term() == getTerm();
             })
         .toList();
+  }
+
+  /** Returns whether the peer recently gave up this group's leadership. */
+  public boolean hasPeerResigned(String peerName) {
+    PeerMessage.NodeStatus status = context.transport().findStatus(peerName);
+    ReplicaStatus replica = status == null ? null : status.findReplica(groupId);
+    return replica != null && replica.hasResigned();
   }
 
   /** Hands leadership to any voter, and keeps leader balancing from returning it for 30 s. */
   public void resignLeadership() {
     resignedUntilNanos = System.nanoTime() + RESIGNATION_NANOS;
-    transferLeadership(null);
+    transferToAny(name -> !hasPeerResigned(name));
   }
 
   /**
