@@ -24,6 +24,10 @@ then compares its schedule with the wall clock. A planned tick more than one int
 the future, or more than 60 s in the past, restarts the schedule. The same wake-up serves timers,
 snapshot chunks and idle release, so an activation has one wheel entry and no timer object.
 
+That was not enough. Simulator seed 35 set a timer on a worker whose clock was 2 h ahead; the next
+owner fired it 2 h late. A wrong clock must not enter durable times at all. Each lease renewal now
+returns the time of the store's majority, and a worker that is more than 1 s off uses that instead.
+
 ## No storm after a stop
 
 A restarted schedule goes to the object's next phase slot (50 per interval, by hash of the ID), not

@@ -44,6 +44,9 @@ final class Activation {
   /** Why the object runs no script: a quarantine or a failed migration. */
   @Nullable ScriptFailure blockingFailure;
 
+  /** Whether the object was imported and has had no input since. Its records keep release 0. */
+  boolean isFreshImport;
+
   boolean isTickSuspended;
   long tickNotBeforeNanos;
   long lastUseNanos;
@@ -77,6 +80,7 @@ final class Activation {
     exists = (header.flags() & ObjectFlags.EXISTS) != 0;
     isDestroyed = (header.flags() & ObjectFlags.DESTROYED) != 0;
     isTicking = (header.flags() & ObjectFlags.TICKING) != 0;
+    isFreshImport = exists && release == 0;
     tickNotBeforeNanos = nowNanos;
     lastUseNanos = nowNanos;
     runnableSinceNanos = nowNanos;

@@ -10,7 +10,7 @@ record ExecutorServices(
     ChainBudget chainBudget,
     Isolation isolation) {
   static ExecutorServices create(ExecutorContext context) {
-    TurnClock clock = new TurnClock(context.getLoop());
+    TurnClock clock = new TurnClock(context.getLoop(), context.leaseRenewer().getClock());
     Scheduler scheduler = new Scheduler(context.getLoop(), clock);
     return new ExecutorServices(
         clock,

@@ -77,7 +77,11 @@ final class ScheduleRunner {
 
   private long getTimerDelayMillis(Activation activation) {
     ObjectTimer timer = activation.getSchedule().getEarliestTimer();
-    return timer == null || !activation.acceptsNewWork()
+    // An import pauses ticks. A timer could otherwise create an object that is still to be
+    // imported.
+    boolean awaitsImport =
+        activation.isFreshImport && activation.registration.getSettings().ticksPaused();
+    return timer == null || awaitsImport || !activation.acceptsNewWork()
         ? TimerWheel.NEVER
         : timer.dueTimeMillis() - clock.getWallTimeMillis();
   }
@@ -104,6 +108,7 @@ final class ScheduleRunner {
 
   private void runTimer(Activation activation, ObjectTimer timer) {
     turn.begin(activation);
+    activation.isFreshImport = false;
     activation.getSchedule().removeTimer(timer.name());
     inputs.invokeMethod(
         timer.method(),

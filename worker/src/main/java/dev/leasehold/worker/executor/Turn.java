@@ -59,6 +59,7 @@ final class Turn {
 
   void consumeInput(TurnInput consumed) {
     input = consumed;
+    getActivation().isFreshImport = false;
   }
 
   /** Adds the turn's running time to {@code method}, unless another function runs after it. */
@@ -173,13 +174,14 @@ final class Turn {
         log.writeRecordData(data, scratch, continuesSnapshot)
             | target.getStatusFlags()
             | actionFlags;
+    target.isFreshImport &= !log.hasOpenWork();
     target.recordVersion++;
     target.registration.appendRecord(
         new TurnRecord(
             target.objectId,
             target.epoch,
             target.recordVersion,
-            target.release,
+            target.isFreshImport ? 0 : target.release,
             input,
             flags,
             log.getWakeTimeMillis(),

@@ -1,17 +1,20 @@
 package dev.leasehold.worker.executor;
 
 import dev.leasehold.transport.EventLoop;
+import dev.leasehold.worker.lease.ClusterClock;
 
 /** The loop's clocks, read once for each turn. */
 final class TurnClock {
   static final long NANOS_PER_MILLI = 1_000_000;
 
   private final EventLoop loop;
+  private final ClusterClock clusterClock;
   private final long originNanos;
   private long nanoTime;
   private long wallTimeMillis;
 
-  TurnClock(EventLoop loop) {
+  TurnClock(EventLoop loop, ClusterClock clusterClock) {
+    this.clusterClock = clusterClock;
     this.loop = loop;
     originNanos = loop.getNanoTime();
     refresh();
@@ -19,7 +22,7 @@ final class TurnClock {
 
   void refresh() {
     nanoTime = loop.getNanoTime();
-    wallTimeMillis = loop.getTimeMillis();
+    wallTimeMillis = clusterClock.correctTime(loop.getTimeMillis(), nanoTime);
   }
 
   long getNanoTime() {

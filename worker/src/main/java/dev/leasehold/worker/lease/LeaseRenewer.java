@@ -24,6 +24,7 @@ public final class LeaseRenewer implements AutoCloseable {
   private final EventLoop loop;
   private final Map<Integer, Link> links = new HashMap<>();
   private final Map<Integer, List<RegistrationLease>> leasesByShard = new TreeMap<>();
+  private final ClusterClock clock = new ClusterClock();
   private volatile boolean isClosed;
 
   /** Takes over {@code router}, which must not have been started. */
@@ -35,6 +36,10 @@ public final class LeaseRenewer implements AutoCloseable {
   public void start() {
     router.start(_ -> new LeaderListener());
     loop.execute(this::renewLeases);
+  }
+
+  public ClusterClock getClock() {
+    return clock;
   }
 
   /** Begins to renew {@code lease}. Callable from any thread. */
@@ -93,6 +98,7 @@ public final class LeaseRenewer implements AutoCloseable {
       for (RegistrationLease lease : getLeases(shardId)) {
         if (message instanceof WorkerMessage.Renewed renewed
             && renewed.registrationId() == lease.getRegistrationId()) {
+          clock.addSample(renewed.storeTimeMillis(), loop.getNanoTime());
           // Counted from the send time, so a late reply cannot extend the lease.
           lease.extendDeadline(
               renewed.sendTimeNanos() + WorkerMessage.LEASE_DURATION_NANOS - MARGIN_NANOS);

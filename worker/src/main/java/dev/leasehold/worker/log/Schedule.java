@@ -2,6 +2,7 @@ package dev.leasehold.worker.log;
 
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.worker.lease.ClusterClock;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,7 +20,7 @@ public final class Schedule {
   static final int PHASE_SLOT_COUNT = 50;
 
   /** The clock skew between workers that delays a tick without restarting the schedule. */
-  private static final long MAX_CLOCK_SKEW_MILLIS = 1_000;
+  private static final long MAX_CLOCK_SKEW_MILLIS = 2 * ClusterClock.TOLERANCE_MILLIS;
 
   private static final Comparator<ObjectTimer> DUE_ORDER =
       Comparator.comparingLong(ObjectTimer::dueTimeMillis).thenComparing(ObjectTimer::name);
