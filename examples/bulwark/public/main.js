@@ -29,11 +29,20 @@ function showError(error) {
   appendLog(describeError(error), "error");
 }
 
-/** @param {Session} session @param {string} line */
-async function submitCommand(session, line) {
+let lastCommand = Promise.resolve();
+
+/**
+ * Runs commands in the order typed, so that each sees the effect of the one before.
+ *
+ * @param {Session} session
+ * @param {string} line
+ */
+function submitCommand(session, line) {
   appendLog(`> ${line}`, "echo");
-  const text = await runCommand(session, line).catch(showError);
-  if (text) appendLog(text);
+  lastCommand = lastCommand.then(async () => {
+    const text = await runCommand(session, line).catch(showError);
+    if (text) appendLog(text);
+  });
 }
 
 /** @param {Session} session */

@@ -10,7 +10,7 @@ import dev.leasehold.testkit.bench.WorldBenchmark;
 import dev.leasehold.testkit.bench.WorldOptions;
 import dev.leasehold.testkit.bench.WorldReport;
 import dev.leasehold.testkit.bench.WorldSummary;
-import dev.leasehold.testkit.bench.target.TargetCluster;
+import dev.leasehold.testkit.bench.access.TargetCluster;
 import dev.leasehold.testkit.cluster.ClusterSize;
 import java.io.IOException;
 import java.nio.file.Path;

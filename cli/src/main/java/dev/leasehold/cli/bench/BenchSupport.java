@@ -2,8 +2,8 @@ package dev.leasehold.cli.bench;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.cli.OutputOptions;
+import dev.leasehold.testkit.bench.access.TargetCluster;
 import dev.leasehold.testkit.bench.feature.OperationReport;
-import dev.leasehold.testkit.bench.target.TargetCluster;
 import dev.leasehold.testkit.cluster.ClusterSize;
 import dev.leasehold.testkit.cluster.LocalCluster;
 import java.io.IOException;

@@ -2,12 +2,12 @@ package dev.leasehold.testkit.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.testkit.bench.access.TargetCluster;
 import dev.leasehold.testkit.bench.load.Parallel;
 import dev.leasehold.testkit.bench.load.Waiting;
 import dev.leasehold.testkit.bench.measure.ClusterSampler;
 import dev.leasehold.testkit.bench.measure.Quantity;
 import dev.leasehold.testkit.bench.measure.Sample;
-import dev.leasehold.testkit.bench.target.TargetCluster;
 import dev.leasehold.testkit.bench.world.WorldLayout;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package dev.leasehold.testkit.bench;
 
-import dev.leasehold.testkit.bench.target.ClusterApi;
+import dev.leasehold.testkit.bench.access.ClusterApi;
 import java.time.Duration;
 
 /** The interval between resuming and pausing ticks, and the tick counts that it permits. */

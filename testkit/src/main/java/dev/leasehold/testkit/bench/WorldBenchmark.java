@@ -1,5 +1,7 @@
 package dev.leasehold.testkit.bench;
 
+import dev.leasehold.testkit.bench.access.ClusterApi;
+import dev.leasehold.testkit.bench.access.TargetCluster;
 import dev.leasehold.testkit.bench.load.LatencySummary;
 import dev.leasehold.testkit.bench.load.LoadGenerator;
 import dev.leasehold.testkit.bench.load.Parallel;
@@ -9,8 +11,6 @@ import dev.leasehold.testkit.bench.measure.ClusterSampler;
 import dev.leasehold.testkit.bench.measure.ClusterUsage;
 import dev.leasehold.testkit.bench.measure.Sample;
 import dev.leasehold.testkit.bench.measure.TimelineRecorder;
-import dev.leasehold.testkit.bench.target.ClusterApi;
-import dev.leasehold.testkit.bench.target.TargetCluster;
 import dev.leasehold.testkit.bench.world.SimulatedPlayer;
 import dev.leasehold.testkit.bench.world.WorldLayout;
 import dev.leasehold.testkit.bench.world.WorldModel;

@@ -2,8 +2,8 @@ package dev.leasehold.testkit.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import dev.leasehold.testkit.bench.target.BulkImport;
-import dev.leasehold.testkit.bench.target.TargetCluster;
+import dev.leasehold.testkit.bench.access.BulkImport;
+import dev.leasehold.testkit.bench.access.TargetCluster;
 import dev.leasehold.testkit.bench.world.WorldGenerator;
 import dev.leasehold.testkit.bench.world.WorldLayout;
 import dev.leasehold.testkit.cluster.AdminException;

@@ -1,6 +1,8 @@
 package dev.leasehold.testkit.bench.feature;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.testkit.bench.access.ClusterApi;
+import dev.leasehold.testkit.bench.access.TargetCluster;
 import dev.leasehold.testkit.bench.load.LatencySummary;
 import dev.leasehold.testkit.bench.load.Parallel;
 import dev.leasehold.testkit.bench.load.Violations;
@@ -9,8 +11,6 @@ import dev.leasehold.testkit.bench.load.ZipfDistribution;
 import dev.leasehold.testkit.bench.measure.ClusterSampler;
 import dev.leasehold.testkit.bench.measure.ClusterUsage;
 import dev.leasehold.testkit.bench.measure.Sample;
-import dev.leasehold.testkit.bench.target.ClusterApi;
-import dev.leasehold.testkit.bench.target.TargetCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

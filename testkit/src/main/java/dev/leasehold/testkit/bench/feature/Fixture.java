@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.client.LeaseholdClient;
-import dev.leasehold.testkit.bench.target.BulkImport;
-import dev.leasehold.testkit.bench.target.TargetCluster;
+import dev.leasehold.testkit.bench.access.BulkImport;
+import dev.leasehold.testkit.bench.access.TargetCluster;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package dev.leasehold.testkit.bench.feature;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.leasehold.testkit.bench.target.ClusterApi;
+import dev.leasehold.testkit.bench.access.ClusterApi;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;

@@ -2,8 +2,8 @@ package dev.leasehold.testkit.bench.feature;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.leasehold.testkit.bench.access.ClusterApi;
 import dev.leasehold.testkit.bench.load.Parallel;
-import dev.leasehold.testkit.bench.target.ClusterApi;
 import dev.leasehold.testkit.cluster.AdminClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;

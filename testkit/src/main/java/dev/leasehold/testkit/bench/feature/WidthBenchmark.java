@@ -1,13 +1,13 @@
 package dev.leasehold.testkit.bench.feature;
 
 import dev.leasehold.client.LeaseholdClient;
+import dev.leasehold.testkit.bench.access.ClusterApi;
+import dev.leasehold.testkit.bench.access.TargetCluster;
 import dev.leasehold.testkit.bench.load.LatencySummary;
 import dev.leasehold.testkit.bench.load.Violations;
 import dev.leasehold.testkit.bench.measure.ClusterSampler;
 import dev.leasehold.testkit.bench.measure.ClusterUsage;
 import dev.leasehold.testkit.bench.measure.Sample;
-import dev.leasehold.testkit.bench.target.ClusterApi;
-import dev.leasehold.testkit.bench.target.TargetCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.leasehold.testkit.bench.measure;
 
-import dev.leasehold.testkit.bench.target.TargetCluster;
+import dev.leasehold.testkit.bench.access.TargetCluster;
 import dev.leasehold.testkit.cluster.AdminClient;
 import java.io.IOException;
 import java.net.http.HttpClient;

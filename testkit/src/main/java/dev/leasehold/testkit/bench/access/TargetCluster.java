@@ -1,4 +1,4 @@
-package dev.leasehold.testkit.bench.target;
+package dev.leasehold.testkit.bench.access;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.protocol.control.NodeRole;

@@ -1,4 +1,4 @@
-package dev.leasehold.testkit.bench.target;
+package dev.leasehold.testkit.bench.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

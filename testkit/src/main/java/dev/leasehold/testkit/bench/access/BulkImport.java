@@ -1,4 +1,4 @@
-package dev.leasehold.testkit.bench.target;
+package dev.leasehold.testkit.bench.access;
 
 import dev.leasehold.testkit.data.ImportSource;
 import dev.leasehold.testkit.data.Importer;
