@@ -60,7 +60,7 @@ final class DataClusterTest {
     for (String script : List.of("scripts/vault.js", "scripts/clock.js")) {
       Files.copy(DATA_WORLD.resolve(script), world.resolve(script));
     }
-    cluster = LocalCluster.start(directory.resolve("original"), new ClusterSize(2, 3, 3), world);
+    cluster = LocalCluster.start(directory.resolve("original"), new ClusterSize(1, 1, 3), world);
     client = cluster.createAdminClient();
   }
 
@@ -212,6 +212,7 @@ final class DataClusterTest {
     startup.requireSuccess();
     client = cluster.createAdminClient();
 
+    runCommand("audit").requireSuccess();
     stopTraders();
     client.setTicksPaused(true);
     client.waitUntilIdle(TIMEOUT);

@@ -26,7 +26,10 @@ public final class AuditCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     AuditReport report =
-        Auditor.auditWorld(cluster.createAdminClient(), output.getErrorWriter()::println);
+        CutRetries.runWithRetries(
+            output,
+            () ->
+                Auditor.auditWorld(cluster.createAdminClient(), output.getErrorWriter()::println));
     List<String> lines = new ArrayList<>();
     lines.add(
         "%d objects, %d items, %d open exchanges"

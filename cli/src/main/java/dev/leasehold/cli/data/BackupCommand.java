@@ -26,8 +26,11 @@ public final class BackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     BackupWriter.Result result =
-        BackupWriter.writeBackup(
-            cluster.createAdminClient(), directory, output.getErrorWriter()::println);
+        CutRetries.runWithRetries(
+            output,
+            () ->
+                BackupWriter.writeBackup(
+                    cluster.createAdminClient(), directory, output.getErrorWriter()::println));
     output.print(
         new ObjectMapper().valueToTree(result),
         "Wrote %d bytes of %d shards to %s. The cut delayed messages by at most %d ms."

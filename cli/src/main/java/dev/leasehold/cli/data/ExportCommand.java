@@ -44,7 +44,7 @@ public final class ExportCommand implements Callable<Integer> {
       errors.println(
           "warning: the world is not idle. Items and balances will be consistent, but open messages and handlers are not exported.");
     }
-    AuditReport report = writeFile(client);
+    AuditReport report = CutRetries.runWithRetries(output, () -> writeFile(client));
     if (!report.ok()) {
       errors.println(
           "warning: the world has "

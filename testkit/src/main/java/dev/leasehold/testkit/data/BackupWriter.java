@@ -4,6 +4,7 @@ import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.storage.DurableFiles;
 import dev.leasehold.testkit.cluster.AdminClient;
+import dev.leasehold.testkit.cluster.AdminException;
 import dev.leasehold.testkit.cluster.PrivateFiles;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -40,14 +42,21 @@ public final class BackupWriter {
     requireEmptyDirectory(directory);
     Progress progress = new Progress(progressListener, "Wrote", "bytes");
     Map<String, BackupManifest.FileSummary> files = new ConcurrentSkipListMap<>();
+    Set<Path> createdFiles = ConcurrentHashMap.newKeySet();
     try (WorldCut cut = new WorldCut(client)) {
       String time = Instant.now().toString();
       PrivateFiles.createDirectories(directory);
       WorldCut.ShardTask copyGroup =
-          groupId ->
-              files.put(
-                  BackupManifest.getFileName(groupId),
-                  writeGroup(cut, groupId, directory, progress));
+          groupId -> {
+            String name = BackupManifest.getFileName(groupId);
+            Path file =
+                Files.createFile(
+                    directory.resolve(name),
+                    PosixFilePermissions.asFileAttribute(
+                        PosixFilePermissions.fromString("rw-------")));
+            createdFiles.add(file);
+            files.put(name, writeGroup(cut, groupId, file, progress));
+          };
       cut.runOnAllShards(copyGroup);
       // The control group is read after the cut, so it has every release that an object names.
       copyGroup.runOnShard(Frame.CONTROL_GROUP_ID);
@@ -60,6 +69,11 @@ public final class BackupWriter {
           cut.getShardCount(),
           files.values().stream().mapToLong(BackupManifest.FileSummary::byteCount).sum(),
           cut.getHoldMillis());
+    } catch (AdminException error) {
+      for (Path file : createdFiles) {
+        Files.delete(file);
+      }
+      throw error;
     }
   }
 
@@ -79,15 +93,10 @@ public final class BackupWriter {
   }
 
   private static BackupManifest.FileSummary writeGroup(
-      WorldCut cut, int groupId, Path directory, Progress progress)
+      WorldCut cut, int groupId, Path path, Progress progress)
       throws IOException, InterruptedException {
     MessageDigest digest = BackupManifest.createDigest();
-    try (FileChannel file =
-            FileChannel.open(
-                directory.resolve(BackupManifest.getFileName(groupId)),
-                Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
-                PosixFilePermissions.asFileAttribute(
-                    PosixFilePermissions.fromString("rw-------")));
+    try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE);
         DataOutputStream output =
             new DataOutputStream(new DigestOutputStream(Channels.newOutputStream(file), digest))) {
       byte[] afterKey = new byte[0];

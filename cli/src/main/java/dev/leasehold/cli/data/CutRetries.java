@@ -1,0 +1,38 @@
+package dev.leasehold.cli.data;
+
+import dev.leasehold.cli.OutputOptions;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.testkit.cluster.AdminException;
+import java.io.IOException;
+
+/**
+ * Restarts a command whose cut was lost. Only a shard's leader has the cut, and leaders also move
+ * for balance.
+ */
+final class CutRetries {
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
+  /** Takes and reads a cut, and leaves nothing behind if it fails. */
+  interface Attempt<T> {
+    T run() throws IOException, InterruptedException;
+  }
+
+  private CutRetries() {}
+
+  static <T> T runWithRetries(OutputOptions output, Attempt<T> attempt)
+      throws IOException, InterruptedException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return attempt.run();
+      } catch (AdminException error) {
+        if (error.getStatus() != ErrorCode.UNAVAILABLE.getHttpStatus()
+            || attemptCount == MAX_ATTEMPT_COUNT) {
+          throw error;
+        }
+        output
+            .getErrorWriter()
+            .println("Starting again with a new cut after this error: " + error.getMessage());
+      }
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package dev.leasehold.testkit.exchange;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.testkit.simulation.SimulatedCluster;
+import dev.leasehold.testkit.simulation.SimulatedWorld;
+import dev.leasehold.worker.executor.ExecutorLimits;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Exchanges as scripts see them, on a simulated cluster. JSON in these tests uses single quotes.
+ */
+final class ExchangeScriptsTest {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static SimulatedWorld world;
+
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          1, world, new SimulatedCluster.Options(3, 3, 2, 500_000, ExecutorLimits.DEFAULT));
+
+  @BeforeAll
+  static void loadWorld() throws IOException {
+    try (var source = ExchangeScriptsTest.class.getResourceAsStream("/exchange/box.js")) {
+      world =
+          new SimulatedWorld(
+              List.of(Map.of("scripts/box.js", new String(source.readAllBytes(), UTF_8))));
+    }
+  }
+
+  @BeforeEach
+  void createObjects() throws IOException {
+    callMethod("box/buyer", "mint", "{'amount':10}");
+    callMethod("box/shop", "create", "{'id':'box/sword','holder':'box/shop'}");
+  }
+
+  @Test
+  void racingPurchasesSellAnItemOnce() throws IOException {
+    var purchases =
+        IntStream.range(0, 5)
+            .mapToObj(_ -> submitCall("box/shop", "sellOldest", "{'buyer':'box/buyer'}"))
+            .toList();
+
+    assertThat(
+            purchases.stream()
+                .map(cluster::waitFor)
+                .map(
+                    reply ->
+                        reply instanceof ObjectReply.Failure failure ? failure.reason() : "ok"))
+        .containsExactlyInAnyOrder("ok", "sold_out", "sold_out", "sold_out", "sold_out");
+    assertObject(
+        "box/shop",
+        "{'initialHolder':null,'hooks':['received box/sword','gave box/sword','received 3'],'saleCount':1,'items':[],'gold':2}");
+    assertObject(
+        "box/buyer",
+        "{'initialHolder':null,'hooks':['received box/sword','gave 3'],'saleCount':0,'items':['box/sword'],'gold':7}");
+  }
+
+  @Test
+  void refusalsLeaveNoTrace() throws IOException {
+    assertRefusal("box/shop", "sellOldest", "{'buyer':'box/buyer','failsInCommit':true}", "closed");
+    assertRefusal("box/shop", "sellOldest", "{'buyer':'box/absent'}", "no_such_object");
+    assertRefusal("box/shop", "sellOldest", "{'buyer':'unknown/1'}", "no_such_object");
+    String move = "{'moves':[{'item':'box/sword','from':'box/shop','to':'box/buyer','data':'%s'}]}";
+    assertRefusal("box/buyer", "exchange", move.replace("%s", "bound"), "rejected");
+    assertRefusal("box/shop", "exchange", move.replace("%s", "heavy"), "too_heavy");
+    assertRefusal(
+        "box/shop",
+        "exchange",
+        "{'requires':[{'item':'box/sword','holder':'box/buyer'}]}",
+        "not_holder");
+    for (String amount : List.of("-1", "1.5", "1e300")) {
+      assertRefusal(
+          "box/shop",
+          "exchange",
+          "{'transfers':[{'currency':'gold','from':'box/buyer','to':'box/shop','amount':"
+              + amount
+              + "}]}",
+          "invalid_move");
+    }
+    assertRefusal(
+        "box/shop",
+        "create",
+        "{'id':'box/new','args':{'isInvalid':true},'holder':'box/buyer'}",
+        "bad_arguments");
+
+    assertObject(
+        "box/shop",
+        "{'initialHolder':null,'hooks':['received box/sword'],'saleCount':0,'items':['box/sword'],'gold':0}");
+    assertObject(
+        "box/buyer", "{'initialHolder':null,'hooks':[],'saleCount':0,'items':[],'gold':10}");
+    assertThat(cluster.listObjects(ShardRequest.ObjectFilter.ALL)).hasSize(3);
+  }
+
+  @Test
+  void failedHookDoesNotUndoTheExchange() throws IOException {
+    JsonNode result =
+        callMethod(
+            "box/sword",
+            "exchange",
+            "{'moves':[{'item':'box/sword','from':'box/shop','to':'box/buyer','data':'throw'}]}");
+
+    assertThat(result.at("/moves/0/moveCount").asInt()).isOne();
+    assertObject(
+        "box/buyer",
+        "{'initialHolder':null,'hooks':[],'saleCount':0,'items':['box/sword'],'gold':10}");
+  }
+
+  @Test
+  void destroyedItemLeavesItsHolderAndItsIdIsNotReused() throws IOException {
+    callMethod("box/shop", "create", "{'id':'box/gem','holder':'box/sword'}");
+    assertThat(callMethod("box/gem", "describe", "{}").path("initialHolder").asText())
+        .isEqualTo("box/sword");
+    assertRefusal("box/sword", "destroy", "{}", "not_empty");
+
+    callMethod("box/gem", "destroy", "{}");
+
+    assertThat(callMethod("box/sword", "describe", "{}").path("items")).isEmpty();
+    assertRefusal("box/shop", "create", "{'id':'box/gem'}", "already_exists");
+  }
+
+  @Test
+  void oneHandlerRunsAThousandExchangesAcrossARestart() throws IOException {
+    callMethod("box/buyer", "mint", "{'amount':890}");
+    var payments = submitCall("box/buyer", "payConcurrently", "{'to':'box/shop','count':1000}");
+    while (cluster.listObjects(ShardRequest.ObjectFilter.OPEN_WORK).isEmpty()) {
+      assertThat(payments).isNotDone();
+    }
+    assertThat(payments).isNotDone();
+    for (String worker : List.of("worker-0", "worker-1")) {
+      cluster.killNode(worker);
+      cluster.startNode(worker);
+    }
+
+    assertThat(awaitResult(payments).asInt()).isEqualTo(900);
+    assertThat(callMethod("box/shop", "describe", "{}").path("gold").asInt()).isEqualTo(900);
+  }
+
+  private CompletableFuture<ObjectReply> submitCall(
+      String objectId, String method, String arguments) {
+    return cluster.submitCall(objectId, method, arguments.replace('\'', '"'));
+  }
+
+  private JsonNode callMethod(String objectId, String method, String arguments) throws IOException {
+    return awaitResult(submitCall(objectId, method, arguments));
+  }
+
+  private JsonNode awaitResult(CompletableFuture<ObjectReply> pending) throws IOException {
+    ObjectReply reply = cluster.waitFor(pending);
+    assertThat(reply).isInstanceOf(ObjectReply.Success.class);
+    return JSON.readTree(((ObjectReply.Success) reply).result());
+  }
+
+  private void assertRefusal(
+      String objectId, String method, String arguments, String expectedReason) {
+    assertThat(cluster.waitFor(submitCall(objectId, method, arguments)))
+        .hasFieldOrPropertyWithValue("reason", expectedReason);
+  }
+
+  private void assertObject(String objectId, String expectedJson) throws IOException {
+    cluster.waitUntilIdle();
+    assertThat(callMethod(objectId, "describe", "{}"))
+        .isEqualTo(JSON.readTree(expectedJson.replace('\'', '"')));
+  }
+}
