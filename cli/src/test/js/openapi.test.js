@@ -23,6 +23,9 @@ test("a client generated from the served document compiles and works", async () 
     [1, 1, "too_far"],
   );
   for (const [name, body] of Object.entries(bodies)) {
-    assert.deepEqual(Object.keys(body).sort(), Object.keys(description.components.schemas[name].properties).sort());
+    const { properties, required } = description.components.schemas[name];
+    const undocumented = Object.keys(body).filter((member) => !(member in properties));
+    const missing = required.filter((member) => !(member in body));
+    assert.deepEqual({ undocumented, missing }, { undocumented: [], missing: [] });
   }
 });

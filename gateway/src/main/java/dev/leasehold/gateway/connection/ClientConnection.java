@@ -70,6 +70,12 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     return written;
   }
 
+  /** Counts the memory that decoded input takes beyond its size on the wire. */
+  public void addInputOverhead(int byteCount) {
+    inputBytes += byteCount;
+    recordGrowth(byteCount);
+  }
+
   /** Records that the input received so far is no longer buffered. */
   public void markInputConsumed() {
     inputBytes = 0;
@@ -82,7 +88,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private long getUnsentBytes() {
     ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
-    return buffer == null ? 0 : buffer.totalPendingWriteBytes();
+    return buffer == null ? 0 : buffer.totalPendingWriteBytes() - buffer.currentProgress();
   }
 
   /** Returns the time since the last input, rounded up to {@link #TIMER_SECONDS}. */

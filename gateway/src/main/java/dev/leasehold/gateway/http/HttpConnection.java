@@ -37,6 +37,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** The time in which a connection must begin a request, and then must complete it. */
   private static final int REQUEST_TIMEOUT_SECONDS = 120;
 
+  /** An estimate. A pipelined request of 18 bytes becomes two parts and a header table. */
+  private static final int DECODED_PART_BYTES = 256;
+
   private sealed interface State {}
 
   /** Waits for a request head, and discards the rest of a refused request's body. */
@@ -62,6 +65,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (message instanceof HttpObject part && context.channel().isActive()) {
       input.add(part);
+      connection.addInputOverhead(DECODED_PART_BYTES);
       processInput();
     } else {
       ReferenceCountUtil.release(message);

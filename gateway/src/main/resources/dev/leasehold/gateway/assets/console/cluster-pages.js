@@ -1,7 +1,8 @@
 /** @import { Page } from "./page.js" */
 import { createElement, createPageLink, renderDescriptionList, renderTable, updateChildren } from "./dom.js";
-import { PLOT_WINDOW_MS, renderPlot } from "./plot.js";
+import { renderPlot } from "./plot.js";
 
+const PLOT_WINDOW_MS = 120_000;
 const MAX_LISTED_RELEASES = 10;
 
 /** @type {{ timeMillis: number }[]} Outside the page, so that the plots survive navigation. */

@@ -49,6 +49,7 @@ export function showObject(page, objectId) {
  * @param {any} object
  */
 function renderObject(page, object) {
+  page.setError("object", object.blockedReason);
   const items = [...object.reserved, ...object.inventory];
   renderDescriptionList(page.findElement("#lease"), {
     Owner: object.worker,
@@ -56,6 +57,8 @@ function renderObject(page, object) {
     Version: object.version,
     Release: object.release,
     Tick: object.tickNumber,
+    Timers: object.timers.length,
+    "Suspended handlers": object.suspendedHandlerCount,
     Holder: object.holder && createPageLink("object", object.holder),
     Items: items.length > MAX_ROW_COUNT ? `${items.length} (${MAX_ROW_COUNT} listed)` : items.length,
   });

@@ -1,6 +1,6 @@
 import { createElement, formatContent } from "./dom.js";
 
-export const PLOT_WINDOW_MS = 120_000;
+const MIN_WINDOW_MS = 15_000;
 const AREA = { left: 48, right: 396, top: 8, bottom: 128 };
 const axisFormat = new Intl.NumberFormat("en-US", { notation: "compact" });
 
@@ -13,13 +13,14 @@ const axisFormat = new Intl.NumberFormat("en-US", { notation: "compact" });
  */
 export function renderPlot(container, samples, series) {
   const latest = samples[samples.length - 1];
+  const windowMs = Math.max(MIN_WINDOW_MS, latest.timeMillis - samples[0].timeMillis);
   const getters = Object.values(series);
   const axisMaximum = roundUpAxis(
     Math.max(1, ...getters.flatMap((getValue) => samples.map((sample) => getValue(sample) ?? 0))),
   );
   /** @param {number} timeMillis */
   const computeX = (timeMillis) =>
-    AREA.right - ((latest.timeMillis - timeMillis) / PLOT_WINDOW_MS) * (AREA.right - AREA.left);
+    AREA.right - ((latest.timeMillis - timeMillis) / windowMs) * (AREA.right - AREA.left);
   /** @param {number} value */
   const computeY = (value) => AREA.bottom - (value / axisMaximum) * (AREA.bottom - AREA.top);
 
@@ -32,7 +33,7 @@ export function renderPlot(container, samples, series) {
     );
   }
   plot.append(
-    createSvgElement("text", { x: AREA.left, y: AREA.bottom + 15 }, `${PLOT_WINDOW_MS / 1000} s ago`),
+    createSvgElement("text", { x: AREA.left, y: AREA.bottom + 15 }, `${Math.round(windowMs / 1000)} s ago`),
     createSvgElement("text", { x: AREA.right, y: AREA.bottom + 15, "text-anchor": "end" }, "now"),
   );
   getters.forEach((getValue, seriesIndex) => {
