@@ -43,8 +43,9 @@ final class WorkerScenarios {
     Ownership victim = run.findLargestOwner(run.listCounterIds());
     LocalNode gateway = run.nodes.getNode(victim.worker());
     long initialRejectedCount = run.cluster.sumShardCounter("rejectedRecordCount");
-    // The worker's last writes stay in the network, so stale writes exist when it resumes.
-    run.nodes.getStores().forEach(store -> run.proxy.block(victim.worker(), store.name()));
+    // The worker has unacknowledged writes when it stops, and is not told of its expiry. It
+    // therefore sends those writes, by then stale, again when it resumes.
+    run.cluster.isolateNode(victim.worker());
     Thread.sleep(400);
     long pauseMillis = System.currentTimeMillis();
     long resumeMillis;
@@ -84,6 +85,7 @@ final class WorkerScenarios {
             Thread.sleep(Math.max(0, pauseMillis + 10_100 - System.currentTimeMillis()));
           });
       resumeMillis = System.currentTimeMillis();
+      run.proxy.resetConnections(victim.worker());
       run.proxy.unblockAll();
       reads.awaitCompletion();
     }
