@@ -58,6 +58,9 @@ public final class DevCommand implements Callable<Integer> {
           "Directory for data and admin.token. Default: WORLD/.leasehold, or ./.leasehold without WORLD.")
   private @Nullable Path dataDirectory;
 
+  @Option(names = "--exit-when-ready", hidden = true, description = "For bin/create-startup-cache.")
+  private boolean exitWhenReady;
+
   @CommandLine.Spec private CommandLine.Model.@Nullable CommandSpec specification;
 
   @Override
@@ -87,7 +90,9 @@ public final class DevCommand implements Callable<Integer> {
           "Ready. Watching "
               + worldDirectory.resolve("scripts").normalize()
               + "; press Ctrl+C to stop.");
-      watcher.watchScripts();
+      if (!exitWhenReady) {
+        watcher.watchScripts();
+      }
     }
     return 0;
   }
