@@ -38,7 +38,7 @@ export default defineObject({
       while (outcomes.length < count) {
         outcomes.push(...(await Promise.allSettled(Array.from({ length: 50 }, () => ctx.exchange(plan)))));
       }
-      return outcomes.filter((outcome) => outcome.status === "fulfilled").length;
+      ctx.state.paidCount = outcomes.filter((outcome) => outcome.status === "fulfilled").length;
     },
   },
   queries: {

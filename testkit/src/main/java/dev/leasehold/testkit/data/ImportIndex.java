@@ -22,11 +22,11 @@ final class ImportIndex {
     private final String sourceName;
     private final long lineNumber;
 
-    /** The length of the longest chain of items below this object. */
-    int height;
-
-    /** The object, or an item below it, has timers, which may fire as soon as it is written. */
-    boolean awaitsOtherObjects;
+    /**
+     * The length of the longest chain of items below this object. Objects are written in ascending
+     * order of stage, so an inventory never lists an item that does not exist yet.
+     */
+    int stage;
 
     Spool.@Nullable Slice spooledLine;
     private int unrankedItemCount;
@@ -35,15 +35,6 @@ final class ImportIndex {
       this.line = line;
       this.sourceName = sourceName;
       this.lineNumber = lineNumber;
-      this.awaitsOtherObjects = line.hasTimers();
-    }
-
-    /**
-     * Objects are written in ascending order of stage, so an inventory never lists an item that
-     * does not exist yet.
-     */
-    long getStage() {
-      return (awaitsOtherObjects ? 1L << Integer.SIZE : 0) + height;
     }
 
     IOException createError(String cause) {
@@ -100,8 +91,7 @@ final class ImportIndex {
       Entry item = ranked.remove();
       Entry holder = entries.get(item.line.holder());
       if (holder != null) {
-        holder.height = Math.max(holder.height, item.height + 1);
-        holder.awaitsOtherObjects |= item.awaitsOtherObjects;
+        holder.stage = Math.max(holder.stage, item.stage + 1);
         if (--holder.unrankedItemCount == 0) {
           ranked.add(holder);
         }

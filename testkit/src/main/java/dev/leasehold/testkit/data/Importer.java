@@ -112,11 +112,12 @@ public final class Importer {
   public Result writeObjects() throws IOException, InterruptedException {
     Progress progress =
         new Progress(progressListener, "Imported", "of " + index.size() + " objects");
-    Map<Long, List<Entry>> laterStages =
+    Map<Integer, List<Entry>> laterStages =
         unwrittenBatches.values().stream()
             .flatMap(batch -> batch.entries().stream())
-            .filter(entry -> entry.getStage() > 0)
-            .collect(Collectors.groupingBy(Entry::getStage, TreeMap::new, Collectors.toList()));
+            .filter(entry -> entry.stage > 0)
+            .collect(
+                Collectors.groupingBy(entry -> entry.stage, TreeMap::new, Collectors.toList()));
     try (Spool spool = new Spool()) {
       readBatches(
           () -> true, (key, lines) -> sendLines(selectFirstStage(key, lines, spool), progress));
@@ -172,7 +173,7 @@ public final class Importer {
     for (int lineIndex = 0; lineIndex < lines.size(); lineIndex++) {
       Entry entry = checked.entries().get(lineIndex);
       byte[] json = lines.get(lineIndex).json();
-      if (entry.getStage() == 0) {
+      if (entry.stage == 0) {
         selected.add(createBatchLine(entry, json));
       } else {
         entry.spooledLine = spool.appendValue(json);

@@ -143,7 +143,9 @@ final class ExchangeScriptsTest {
       cluster.startNode(worker);
     }
 
-    assertThat(awaitResult(payments).asInt()).isEqualTo(900);
+    // The reply is lost with the gateway, so the handler must finish without a caller.
+    cluster.waitUntilIdle();
+    assertThat(callMethod("box/buyer", "describe", "{}").path("paidCount").asInt()).isEqualTo(900);
     assertThat(callMethod("box/shop", "describe", "{}").path("gold").asInt()).isEqualTo(900);
   }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record CheckedBatch(List<Line> lines, @Nullable String error) {
 
-  public record Line(String id, @Nullable String holder, long moveCount, boolean hasTimers) {}
+  public record Line(String id, @Nullable String holder, long moveCount) {}
 
   /** Converts each line as the import will, and discards the result. */
   public static CheckedBatch checkLines(ImportBatch batch, ReleaseManifest manifest) {
@@ -22,8 +22,7 @@ public record CheckedBatch(List<Line> lines, @Nullable String error) {
       try {
         ObjectLine object = ObjectLineParser.parseLine(line.json());
         object.buildObject(manifest, List.of(), false);
-        checked.add(
-            new Line(object.id(), object.holder(), object.moveCount(), !object.timers().isEmpty()));
+        checked.add(new Line(object.id(), object.holder(), object.moveCount()));
       } catch (IllegalArgumentException error) {
         return new CheckedBatch(checked, String.valueOf(error.getMessage()));
       }
