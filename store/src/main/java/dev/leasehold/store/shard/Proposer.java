@@ -16,11 +16,26 @@ import org.jspecify.annotations.Nullable;
 final class Proposer extends LeaderTerm.BufferedOutput {
   private static final int MAX_ENTRY_BYTES = 2 << 20;
 
+  /**
+   * The least time between two entries of a busy shard. An entry costs a sync and about ten thread
+   * wake-ups on each replica, and a frame to every worker, whatever its size. See
+   * journal/commit-pacing.md.
+   */
+  private static final long ROUND_INTERVAL_NANOS =
+      Long.getLong("leasehold.commitIntervalMicros", 2_000) * 1_000;
+
+  /**
+   * A shard that was idle may start this many rounds at once, so a lone chain of calls never waits.
+   */
+  private static final int BURST_ROUND_COUNT = 16;
+
   private final LeaderTerm term;
   private final ArrayDeque<Proposal> pending = new ArrayDeque<>();
   private List<Runnable> confirmations = new ArrayList<>();
   private @Nullable ProposedEntry inFlight;
   private boolean isConfirming;
+  private boolean isWaiting;
+  private long nextRoundNanos;
 
   private record Proposal(Command command, Consumer<ShardResponse> callback) {}
 
@@ -29,6 +44,7 @@ final class Proposer extends LeaderTerm.BufferedOutput {
 
   Proposer(LeaderTerm term) {
     this.term = term;
+    nextRoundNanos = term.loop.getNanoTime() - BURST_ROUND_COUNT * ROUND_INTERVAL_NANOS;
   }
 
   void propose(Command command) {
@@ -70,12 +86,13 @@ final class Proposer extends LeaderTerm.BufferedOutput {
 
   @Override
   void flush() {
-    if (inFlight != null) {
+    boolean hasWork = !pending.isEmpty() || (!confirmations.isEmpty() && !isConfirming);
+    if (inFlight != null || isWaiting || !hasWork || !tryStartRound()) {
       return;
     }
     if (!pending.isEmpty()) {
       proposeEntry();
-    } else if (!confirmations.isEmpty() && !isConfirming) {
+    } else {
       isConfirming = true;
       List<Runnable> callbacks = takeConfirmations();
       term.log.confirmLeadership(
@@ -86,6 +103,27 @@ final class Proposer extends LeaderTerm.BufferedOutput {
                 term.requestFlush(this);
               }));
     }
+  }
+
+  /** Returns false, and flushes again later, if the shard has used up its rounds. */
+  private boolean tryStartRound() {
+    long now = term.loop.getNanoTime();
+    long delayNanos = nextRoundNanos - now;
+    if (delayNanos > 0) {
+      isWaiting = true;
+      term.schedule(
+          delayNanos,
+          () -> {
+            isWaiting = false;
+            flush();
+          });
+      return false;
+    }
+    nextRoundNanos =
+        now
+            + Math.max(delayNanos, -BURST_ROUND_COUNT * ROUND_INTERVAL_NANOS)
+            + ROUND_INTERVAL_NANOS;
+    return true;
   }
 
   private void proposeEntry() {
