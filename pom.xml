@@ -27,6 +27,7 @@
     <graal.version>25.0.3</graal.version>
     <jackson.version>2.23.0</jackson.version>
     <micrometer.version>1.18.0</micrometer.version>
+    <netty.version>4.2.21.Final</netty.version>
   </properties>
 
   <dependencyManagement>
@@ -34,9 +35,17 @@
       <dependency>
         <groupId>io.netty</groupId>
         <artifactId>netty-bom</artifactId>
-        <version>4.2.21.Final</version>
+        <version>${netty.version}</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <!-- The BOM gives this artifact runtime scope, but the code names its classes. -->
+      <dependency>
+        <groupId>io.netty</groupId>
+        <artifactId>netty-transport-native-epoll</artifactId>
+        <version>${netty.version}</version>
+        <classifier>linux-x86_64</classifier>
+        <scope>compile</scope>
       </dependency>
       <dependency>
         <groupId>org.junit</groupId>
