@@ -54,5 +54,7 @@ tracked. Events are skipped for a connection with 2 MiB unsent, and reported as 
   request. Replayed bytes now count against its rate limit.
 - **Long timeouts.** With `timeoutMs` of 300 s, seven players could have held all 100,000 pending calls. A player's timeout
   is now at most 10 s.
-- **Plain HTTP off loopback.** Only node connections checked for TLS, so a worker with `--host 0.0.0.0` and a local store
-  accepted tokens in clear text. Found while checking `docs/security.md` against the code.
+- **Decoded input was not counted.** An 18-byte pipelined request becomes several hundred bytes of objects, so the budget
+  undercounted them. Each queued part now counts 256 bytes more.
+- **A slow download looked stalled.** Netty's count of pending bytes falls only when a whole buffer is sent, so a large
+  response that took over 30 s would have been cut off. The buffer's progress is now subtracted. This one has no test.

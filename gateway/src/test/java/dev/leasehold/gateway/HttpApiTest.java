@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.leasehold.gateway.http.RouteResponse;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.auth.Role;
+import java.io.EOFException;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -125,6 +126,19 @@ class HttpApiTest {
   }
 
   @Test
+  void evictsClientsThatQueueManyTinyRequests() throws Exception {
+    byte[] requests =
+        (RawClient.formatRequest("GET /v1/objects/orc/1/events", token, null)
+                + "GET / HTTP/1.1\r\n\r\n".repeat(90))
+            .getBytes(UTF_8);
+    for (int index = 0; index < 450; index++) {
+      gateway.connect().writeBytes(requests);
+    }
+    TestGateway.waitUntil(() -> gateway.readMetric("evictions") > 0);
+    assertThat(client.sendRequest(ECHO, token, "1").status()).isEqualTo(200);
+  }
+
+  @Test
   void streamsEventsAndReportsGap() throws Exception {
     gateway.store.emitEvent("old", "1");
     gateway.store.emitEvent("old", "2");
@@ -163,6 +177,6 @@ class HttpApiTest {
     assertThat(List.of(client.readChunk(), client.readChunk())).containsExactly("abc", "");
     client.sendRequest("POST /copy/failure", adminToken, "abc");
     assertThat(client.readChunk()).isEqualTo("abc");
-    assertThatThrownBy(client::readChunk).isInstanceOf(java.io.EOFException.class);
+    assertThatThrownBy(client::readChunk).isInstanceOf(EOFException.class);
   }
 }

@@ -10,9 +10,11 @@ import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -33,10 +35,14 @@ final class TestGateway implements AutoCloseable {
   private final List<RawClient> clients = new ArrayList<>();
 
   TestGateway() throws Exception {
+    this(null);
+  }
+
+  TestGateway(SslContext sslContext) throws Exception {
     GatewayConfig config =
         new GatewayConfig(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            null,
+            sslContext,
             100,
             65_536,
             MAX_BUFFERED_BYTES);
@@ -65,7 +71,8 @@ final class TestGateway implements AutoCloseable {
   }
 
   RawClient connect() throws IOException {
-    clients.add(new RawClient(server.getAddress()));
+    clients.add(
+        new RawClient(new Socket(server.getAddress().getAddress(), server.getAddress().getPort())));
     return clients.getLast();
   }
 
