@@ -9,19 +9,20 @@ import dev.leasehold.script.js.Values;
 /** Converts between thrown script values and {@link ScriptFailure}. */
 final class Failures {
   static final int MAX_DETAILS_BYTES = 1 << 20;
+  private static final int MAX_CHAINED_MESSAGE_LENGTH = 1500;
   private static final PropertyKey MESSAGE = new PropertyKey("message");
   private static final PropertyKey REASON = new PropertyKey("reason");
   private static final PropertyKey DETAILS = new PropertyKey("details");
 
   private final ScriptJson json;
   private final Object createCallError;
-  private final Object isRefusal;
+  private final Object getCallErrorCode;
   private final Object formatValue;
 
   Failures(ScriptJson json, Object runtimeExports) {
     this.json = json;
     createCallError = Values.getProperty(runtimeExports, new PropertyKey("createCallError"));
-    isRefusal = Values.getProperty(runtimeExports, new PropertyKey("isRefusal"));
+    getCallErrorCode = Values.getProperty(runtimeExports, new PropertyKey("getCallErrorCode"));
     formatValue = Values.getProperty(runtimeExports, new PropertyKey("formatValue"));
   }
 
@@ -53,7 +54,8 @@ final class Failures {
    * a script error.
    */
   ScriptFailure toFailure(Step step, Object thrown, Object stackSource) {
-    if (Values.callFunction(isRefusal, Values.UNDEFINED, thrown).equals(true)) {
+    String code = Values.asString(Values.callFunction(getCallErrorCode, Values.UNDEFINED, thrown));
+    if (ErrorCode.REFUSED.getWireName().equals(code)) {
       Object details = Values.getProperty(thrown, DETAILS);
       return new ScriptFailure(
           ErrorCode.REFUSED,
@@ -62,8 +64,13 @@ final class Failures {
           Values.isAbsent(details) ? null : step.stringify("details", details, MAX_DETAILS_BYTES));
     }
     String stack = ScriptErrors.formatStack(stackSource);
+    // A callee's error keeps its message, and gets one frame from each caller.
+    String message = formatValue(code == null ? thrown : Values.getProperty(thrown, MESSAGE));
+    if (code != null && message.length() > MAX_CHAINED_MESSAGE_LENGTH) {
+      return ScriptFailure.createScriptError(message);
+    }
     return ScriptFailure.createScriptError(
-        formatValue(thrown) + (stack.isEmpty() ? step.describeLocation() : stack));
+        message + (stack.isEmpty() ? step.describeLocation() : stack));
   }
 
   String formatValue(Object value) {

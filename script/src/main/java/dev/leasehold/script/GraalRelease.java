@@ -8,6 +8,7 @@ import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.ReleaseError;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.script.js.ContainerFunctions;
+import dev.leasehold.script.js.Execution;
 import dev.leasehold.script.js.ModuleLoader;
 import dev.leasehold.script.js.Promises;
 import dev.leasehold.script.js.PropertyKey;
@@ -36,7 +37,7 @@ final class GraalRelease implements LoadedRelease {
   private static final ScriptLimits VALIDATION_LIMITS =
       new ScriptLimits(Duration.ofSeconds(2), ScriptLimits.DEFAULT.allocatedBytes());
 
-  final Realm realm = new Realm();
+  final Realm realm;
   final ScriptJson json;
   final Promises promises;
   final ViewFactory viewFactory;
@@ -61,12 +62,13 @@ final class GraalRelease implements LoadedRelease {
     this.release = release;
     this.watchdog = watchdog;
     this.onClose = onClose;
+    realm = new Realm(release.sources().values());
     boolean loaded = false;
     realm.enter();
     try {
       json = new ScriptJson(realm);
       promises = new Promises(realm);
-      viewFactory = new ViewFactory(realm, release.sources().values());
+      viewFactory = new ViewFactory(realm);
       contextObject = ContextObject.create(realm, this::getCurrentStep);
       List<Object> definitions = new ArrayList<>();
       ModuleLoader loader = new ModuleLoader(realm, release.sources());
@@ -186,14 +188,14 @@ final class GraalRelease implements LoadedRelease {
         }
       } catch (ModuleLoader.ModuleException error) {
         errors.add(error.getError());
-      } catch (LimitExceededError | OutOfMemoryError | StackOverflowError error) {
+      } catch (Execution.StoppedError | OutOfMemoryError | StackOverflowError error) {
         errors.add(
             new ReleaseError(
                 path,
                 0,
                 "",
                 "The module's top-level code was stopped: "
-                    + (error instanceof LimitExceededError ? error.getMessage() : error)));
+                    + (error instanceof Execution.StoppedError ? error.getMessage() : error)));
         break;
       } finally {
         if (loadWatchdog != null) {

@@ -335,7 +335,7 @@ final class LoggedInstance implements ScriptInstance {
     if (delta == null) {
       delta = new ByteWriter(64);
     }
-    SavedLog.ENTRY_CODEC.write(delta, entry);
+    LogEntryCodec.writeEntry(delta, entry);
     if (savedLog != null) {
       savedLog.entries.add(entry);
     }

@@ -2,7 +2,6 @@ package dev.leasehold.script;
 
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
-import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.script.state.StateTree;
 import java.util.ArrayList;
@@ -17,7 +16,6 @@ import java.util.function.BiPredicate;
  * version.
  */
 final class SavedLog {
-  static final Codec<LogEntry> ENTRY_CODEC = Codec.of(LogEntry.class);
 
   /** The first delta of an object; it applies to an empty state. */
   static final int FIRST_DELTA = 0x10;
@@ -50,7 +48,7 @@ final class SavedLog {
       if (type == FIRST_DELTA || type == DELTA) {
         hasBase |= type == FIRST_DELTA;
         while (hasBase && input.hasRemaining()) {
-          entries.add(ENTRY_CODEC.read(input));
+          entries.add(LogEntryCodec.readEntry(input));
         }
         continue;
       } else if (type == FIRST_CHUNK) {

@@ -3,6 +3,7 @@ package dev.leasehold.script;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.custody.Legs;
+import dev.leasehold.script.js.Execution;
 import dev.leasehold.script.js.Promises;
 import dev.leasehold.script.js.PropertyKey;
 import dev.leasehold.script.js.ScriptErrors;
@@ -89,7 +90,7 @@ final class Step {
     try {
       continuation.views.beginStep(transaction, readOnlyScope);
       runWatched();
-    } catch (LimitExceededError error) {
+    } catch (Execution.StoppedError error) {
       limitExceeded = true;
       abort(error.getMessage());
     } catch (OutOfMemoryError _) {
@@ -152,6 +153,7 @@ final class Step {
         prepareChanges();
       }
     } catch (RuntimeException error) {
+      Execution.checkStopped(release.realm);
       Object thrown = ScriptErrors.getThrownValue(error);
       if (thrown == null) {
         throw error;

@@ -1,7 +1,7 @@
 package dev.leasehold.script;
 
+import dev.leasehold.script.js.Execution;
 import dev.leasehold.script.js.Realm;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -10,12 +10,13 @@ import org.jspecify.annotations.Nullable;
  * Measurement begins when the watchdog sees the same step twice, so an ordinary step reads no
  * clock.
  */
+@SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
 final class Watchdog implements AutoCloseable {
   private static final long IDLE_POLL_MILLIS = 20;
   private static final long MEASURING_POLL_MILLIS = 2;
 
-  /** The CPU time that a step gets to react to being stopped. */
-  private static final long STOP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  /** The CPU time that a step gets to react to being stopped, as a multiple of the CPU limit. */
+  private static final int STOP_TIMEOUT_FACTOR = 3;
 
   private final ScriptLimits limits;
   private final Consumer<String> onUninterruptible;
@@ -23,18 +24,7 @@ final class Watchdog implements AutoCloseable {
       new java.util.concurrent.atomic.AtomicReference<>();
   private final Thread thread;
 
-  private static final class Watch {
-    final Thread thread = Thread.currentThread();
-    final Realm realm;
-    final String subject;
-    final boolean hasExtendedLimits;
-
-    Watch(Realm realm, String subject, boolean hasExtendedLimits) {
-      this.realm = realm;
-      this.subject = subject;
-      this.hasExtendedLimits = hasExtendedLimits;
-    }
-  }
+  private record Watch(Execution execution, String subject, boolean hasExtendedLimits) {}
 
   Watchdog(ScriptLimits limits, Consumer<String> onUninterruptible) {
     this.limits = limits;
@@ -43,11 +33,15 @@ final class Watchdog implements AutoCloseable {
   }
 
   void beginWatch(Realm realm, String subject, boolean hasExtendedLimits) {
-    current.setRelease(new Watch(realm, subject, hasExtendedLimits));
+    current.setRelease(new Watch(new Execution(realm), subject, hasExtendedLimits));
   }
 
   void endWatch() {
-    current.setRelease(null);
+    Watch watch = current.getPlain();
+    if (watch != null) {
+      watch.execution.end();
+      current.setRelease(null);
+    }
   }
 
   private void pollSteps() {
@@ -65,7 +59,7 @@ final class Watchdog implements AutoCloseable {
   }
 
   private void superviseStep(Watch watch) throws InterruptedException {
-    StepMeter meter = new StepMeter(watch.thread, limits, watch.hasExtendedLimits);
+    StepMeter meter = new StepMeter(watch.execution.getThread(), limits, watch.hasExtendedLimits);
     while (current.get() == watch) {
       String violation = meter.findViolation();
       if (violation != null) {
@@ -79,17 +73,11 @@ final class Watchdog implements AutoCloseable {
   /** Repeats the request, because it is lost if the stack overflows while the step handles it. */
   private void stopStep(Watch watch, StepMeter meter, String violation)
       throws InterruptedException {
-    long deadlineNanos = meter.getCpuNanos() + STOP_TIMEOUT_NANOS;
+    long deadlineNanos = meter.getCpuNanos() + STOP_TIMEOUT_FACTOR * limits.cpuTime().toNanos();
     boolean isReported = false;
     while (current.get() == watch) {
       if (meter.getCpuNanos() < deadlineNanos) {
-        watch.realm.submitAction(
-            watch.thread,
-            location -> {
-              if (current.get() == watch) {
-                throw new LimitExceededError(violation.concat(location));
-              }
-            });
+        watch.execution.stop(violation);
       } else if (!isReported) {
         isReported = true;
         onUninterruptible.accept(watch.subject);

@@ -3,10 +3,12 @@ package dev.leasehold.script.js;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.oracle.js.parser.ParserException;
+import com.oracle.truffle.api.exception.AbstractTruffleException;
 import com.oracle.truffle.api.source.Source;
 import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.lang.JavaScriptLanguage;
-import com.oracle.truffle.js.runtime.GraalJSException;
+import com.oracle.truffle.js.parser.JavaScriptTranslator;
 import com.oracle.truffle.js.runtime.JSException;
 import com.oracle.truffle.js.runtime.JSRuntime;
 import com.oracle.truffle.js.runtime.Strings;
@@ -42,7 +44,6 @@ public final class ModuleLoader {
   private final Realm realm;
   private final Map<String, String> sources;
   private final Map<String, JSModuleRecord> modules = new LinkedHashMap<>();
-  private boolean sealed;
 
   /** A module could not be loaded. */
   public static final class ModuleException extends RuntimeException {
@@ -97,7 +98,8 @@ public final class ModuleLoader {
       realm.jsRealm.getAgent().processAllPromises(false);
       JSPromise.throwIfRejected(evaluation, realm.jsRealm);
       return module.getModuleNamespace(false);
-    } catch (GraalJSException error) {
+    } catch (AbstractTruffleException error) {
+      Execution.checkStopped(realm);
       List<ScriptErrors.Frame> frames = ScriptErrors.listFrames(error);
       String message = String.valueOf(error.getMessage());
       throw frames.isEmpty()
@@ -108,7 +110,7 @@ public final class ModuleLoader {
 
   /** Ends loading, and freezes the built-ins and everything that the modules can reach. */
   public SharedData seal() {
-    sealed = true;
+
     SharedData data = new SharedData(realm, sources.values());
     modules.values().forEach(module -> data.excludeScope(module.getEnvironment()));
     modules.forEach(
@@ -136,13 +138,15 @@ public final class ModuleLoader {
     try {
       module =
           new JSModuleRecord(
-              realm.context.getEvaluator().parseModule(realm.context, source),
+              JavaScriptTranslator.translateModule(
+                  new InterruptibleNodeFactory(realm), realm.context, source),
               (referrer, request) ->
                   resolveImport(referrer.getSource().getName(), request.specifier().toString()));
-    } catch (JSException error) {
+    } catch (ParserException | JSException error) {
       // The parser's message is "path:line:column problem", then the source line and a marker.
       Matcher parts =
-          Pattern.compile(Pattern.quote(path) + ":(\\d+):\\d+ (.*)").matcher(error.getRawMessage());
+          Pattern.compile(Pattern.quote(path) + ":(\\d+):\\d+ (.*)")
+              .matcher(String.valueOf(error.getMessage()));
       throw parts.find()
           ? createError(path, Integer.parseInt(parts.group(1)), "SyntaxError: " + parts.group(2))
           : createError(path, 0, String.valueOf(error.getMessage()));
@@ -158,9 +162,7 @@ public final class ModuleLoader {
   }
 
   private JSModuleRecord resolveImport(String referrer, String specifier) {
-    if (sealed) {
-      throw Values.createTypeError("import() is not supported; use an import declaration");
-    } else if (specifier.equals(API_MODULE)) {
+    if (specifier.equals(API_MODULE)) {
       return compileModule(API_MODULE);
     }
     List<String> segments = new ArrayList<>();

@@ -48,19 +48,4 @@ class NodeView extends JSNonProxyObject {
    * InvalidValueException}.
    */
   void flush() {}
-
-  @Override
-  public final boolean preventExtensions(boolean doThrow) {
-    throw createUnsupportedError();
-  }
-
-  @Override
-  public final boolean setIntegrityLevel(boolean freeze, boolean doThrow) {
-    throw createUnsupportedError();
-  }
-
-  @Override
-  public final boolean testIntegrityLevel(boolean frozen) {
-    return false;
-  }
 }

@@ -3,7 +3,6 @@ package dev.leasehold.script.js;
 import static java.util.Objects.requireNonNull;
 
 import com.oracle.truffle.api.CompilerDirectives.TruffleBoundary;
-import com.oracle.truffle.api.ThreadLocalAction;
 import com.oracle.truffle.api.frame.VirtualFrame;
 import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.lang.JavaScriptLanguage;
@@ -23,6 +22,7 @@ import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.JSObjectUtil;
 import com.oracle.truffle.js.runtime.objects.PropertyProxy;
 import com.oracle.truffle.js.runtime.objects.Undefined;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -64,6 +64,8 @@ public final class Realm implements AutoCloseable {
   final JSRealm jsRealm;
   final JSContext context;
   final NodeParent nodeParent;
+  final PlainObjects plainObjects;
+  @Nullable Execution execution;
 
   /** The parent of Truffle nodes that Java code executes directly. */
   static final class NodeParent extends JavaScriptRootNode {
@@ -81,7 +83,9 @@ public final class Realm implements AutoCloseable {
     }
   }
 
-  public Realm() {
+  /** Creates a context for the given source texts. */
+  public Realm(Collection<String> sources) {
+    plainObjects = new PlainObjects(this, sources);
     var builder =
         org.graalvm.polyglot.Context.newBuilder("js")
             .allowExperimentalOptions(true)
@@ -94,6 +98,7 @@ public final class Realm implements AutoCloseable {
     polyglotContext = builder.build();
     jsRealm = JavaScriptLanguage.getJSRealm(polyglotContext);
     context = jsRealm.getContext();
+    context.setImportModuleDynamicallyCallback((_, _, _) -> null);
     enter();
     try {
       nodeParent = new NodeParent(context);
@@ -109,28 +114,6 @@ public final class Realm implements AutoCloseable {
 
   public void leave() {
     polyglotContext.leave();
-  }
-
-  /**
-   * Runs {@code action} on {@code thread} at the script's next loop iteration or function return.
-   * It gets the location as a stack frame, or an empty string, and may throw.
-   */
-  public void submitAction(Thread thread, Consumer<String> action) {
-    jsRealm
-        .getEnv()
-        .submitThreadLocal(
-            new Thread[] {thread},
-            new ThreadLocalAction(true, false) {
-              @Override
-              protected void perform(Access access) {
-                String location =
-                    access.getLocation() == null
-                        ? null
-                        : ScriptErrors.formatLocation(
-                            access.getLocation().getEncapsulatingSourceSection());
-                action.accept(location == null ? "" : "\n    at " + location);
-              }
-            });
   }
 
   public JSObject createObject() {

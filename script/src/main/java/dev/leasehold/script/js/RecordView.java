@@ -96,7 +96,7 @@ final class RecordView extends NodeView {
     Set<String> kept = new HashSet<>();
     if (getPrototypeOf() != views.factory.realm.jsRealm.getObjectPrototype() || !isExtensible()) {
       throw new InvalidValueException(
-          "was made non-extensible or given another prototype, which cannot be saved");
+          "was frozen, sealed or given another prototype, which cannot be saved");
     }
     for (Property property : getShape().getPropertyList()) {
       if (!(property.getKey() instanceof TruffleString key)

@@ -2,9 +2,6 @@ package dev.leasehold.script.js;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.runtime.BigInt;
 import com.oracle.truffle.js.runtime.Errors;
@@ -16,21 +13,16 @@ import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
 import com.oracle.truffle.js.runtime.builtins.JSTypedArrayObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.JSOrdinaryObject;
-import com.oracle.truffle.js.runtime.objects.Null;
 import com.oracle.truffle.js.runtime.objects.Undefined;
-import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.script.state.Constant;
 import dev.leasehold.script.state.InvalidValueException;
+import dev.leasehold.script.state.JsonReader;
 import dev.leasehold.script.state.ObjectNode;
-import dev.leasehold.script.state.StateJsonReader;
 import dev.leasehold.script.state.StateJsonWriter;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Converts arguments, results and event data between script values and UTF-8 JSON. */
-@SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
+@SuppressWarnings("ReferenceEquality") // Script values have identity.
 public final class ScriptJson {
   private static final byte[] NULL_JSON = "null".getBytes(UTF_8);
 
@@ -42,39 +34,11 @@ public final class ScriptJson {
 
   /** Parses {@code json}; an empty array gives {@code {}}. */
   public Object parse(byte[] json) {
-    try (JsonParser parser = StateJsonReader.createParser(json)) {
-      return parser.nextToken() == null ? realm.createObject() : readValue(parser);
-    } catch (IOException error) {
-      throw Errors.createError("Invalid JSON: " + error.getMessage(), error);
+    try {
+      return json.length == 0 ? realm.createObject() : new ValueReader(json).readDocument();
+    } catch (IllegalArgumentException error) {
+      throw Errors.createError(error.getMessage(), error);
     }
-  }
-
-  private Object readValue(JsonParser parser) throws IOException {
-    return switch (parser.currentToken()) {
-      case START_OBJECT -> {
-        JSObject object = realm.createObject();
-        for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
-          parser.nextToken();
-          JSObject.set(object, Strings.fromJavaString(key), readValue(parser));
-        }
-        yield object;
-      }
-      case START_ARRAY -> {
-        List<Object> elements = new ArrayList<>();
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
-          elements.add(readValue(parser));
-        }
-        yield realm.createArray(elements.toArray());
-      }
-      case VALUE_STRING -> Values.fromString(parser.getText());
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> {
-        Number number = parser.getNumberValue();
-        yield number instanceof Integer ? number : (Object) number.doubleValue();
-      }
-      case VALUE_TRUE -> true;
-      case VALUE_FALSE -> false;
-      default -> Null.instance;
-    };
   }
 
   /**
@@ -83,66 +47,67 @@ public final class ScriptJson {
    * the path in the error message.
    */
   public byte[] stringify(String name, Object value, ViewTable views, int maxBytes) {
-    if (Values.isAbsent(value)) {
+    if (Values.isAbsent(value) && maxBytes >= NULL_JSON.length) {
       return NULL_JSON;
     }
-    ByteWriter output = new ByteWriter(64);
-    OutputStream stream =
-        new OutputStream() {
-          @Override
-          public void write(int next) {
-            output.writeByte(next);
-          }
-
-          @Override
-          public void write(byte[] bytes, int offset, int length) {
-            if (output.size() + length > maxBytes) {
-              throw Values.createRangeError(
-                  "The JSON text of " + name + " is larger than " + maxBytes + " bytes");
-            }
-            output.writeRaw(bytes, offset, length);
-          }
-        };
+    ValueWriter writer = new ValueWriter(views, maxBytes);
     try {
-      JsonGenerator generator = StateJsonReader.JSON.createGenerator(stream);
-      new ValueWriter(generator, views).writeValue(value);
-      generator.close();
+      writer.writeValue(value);
     } catch (InvalidValueException error) {
       throw Values.createTypeError(error.prependPath(name).getMessage());
-    } catch (IOException error) {
-      throw new UncheckedIOException(error);
     }
-    return output.toByteArray();
+    return writer.toByteArray();
   }
 
-  private static final class ValueWriter extends StateJsonWriter {
+  private final class ValueReader extends JsonReader {
+    ValueReader(byte[] json) {
+      super(json);
+    }
+
+    @Override
+    protected Object readObject() {
+      JSObject object = realm.createObject();
+      PlainObjects.Transition transition = realm.plainObjects.rootTransition;
+      for (String key = readFirstKey(); key != null; key = readNextKey()) {
+        transition = realm.plainObjects.addProperty(object, transition, key, readValue());
+      }
+      return object;
+    }
+
+    @Override
+    protected Object createArray(Object[] elements) {
+      return realm.createArray(elements);
+    }
+
+    @Override
+    protected Object createString(@Nullable String text) {
+      return Values.fromString(text);
+    }
+  }
+
+  private final class ValueWriter extends StateJsonWriter {
     private final ViewTable views;
 
-    ValueWriter(JsonGenerator generator, ViewTable views) {
-      super(generator);
+    ValueWriter(ViewTable views, int maxBytes) {
+      super(maxBytes);
       this.views = views;
     }
 
     @Override
-    public void writeValue(Object value) throws IOException {
+    public void writeValue(Object value) {
       if (value instanceof TruffleString text) {
-        generator.writeString(Strings.toJavaString(text));
+        writeString(Strings.toJavaString(text));
       } else if (value instanceof JSObject object) {
         writeScriptObject(object);
-      } else if (Values.isAbsent(value)) {
-        generator.writeNull();
       } else if (value instanceof Symbol || value instanceof BigInt) {
         throw createTypeError(value);
       } else {
-        super.writeValue(
-            value instanceof Number number && !(value instanceof Integer)
-                ? (Object) number.doubleValue()
-                : value);
+        super.writeValue(Values.isAbsent(value) ? Constant.NULL : value);
       }
     }
 
     @Override
-    protected void writeObject(ObjectNode object) throws IOException {
+    protected void writeObject(ObjectNode object) {
       if (views.findView(object) instanceof RecordView view && view.hasKeyChanges()) {
         writeOwnProperties(view);
       } else {
@@ -151,15 +116,19 @@ public final class ScriptJson {
     }
 
     @Override
-    protected void writeProperty(String key, Object value) throws IOException {
+    protected void writeProperty(String key, Object value) {
       if (value != Undefined.instance) {
         super.writeProperty(key, value);
       }
     }
 
-    private void writeScriptObject(JSObject object) throws IOException {
+    private void writeScriptObject(JSObject object) {
       NodeView view = NodeView.findView(object);
-      if (view != null) {
+      PlainObjects.Field[] fields =
+          object instanceof JSOrdinaryObject ? realm.plainObjects.findFields(object) : null;
+      if (fields != null) {
+        writeFields(object, fields);
+      } else if (view != null) {
         super.writeValue(view.node);
       } else if (object instanceof JSArrayObject) {
         writeElements(object, JSArray.arrayGetLength(object));
@@ -174,20 +143,34 @@ public final class ScriptJson {
       }
     }
 
-    private void writeElements(JSObject array, long length) throws IOException {
-      generator.writeStartArray();
-      for (long index = 0; index < length; index++) {
-        writeEntry(null, (int) index, JSObject.get(array, index));
+    private void writeFields(JSObject object, PlainObjects.Field[] fields) {
+      writeByte('{');
+      for (PlainObjects.Field field : fields) {
+        Object value = field.getValue(object);
+        if (value != Undefined.instance) {
+          writeSeparator();
+          writeBytes(field.jsonKey());
+          writeEntry(field.name(), 0, value);
+        }
       }
-      generator.writeEndArray();
+      writeByte('}');
     }
 
-    private void writeOwnProperties(JSObject object) throws IOException {
-      generator.writeStartObject();
+    private void writeElements(JSObject array, long length) {
+      writeByte('[');
+      for (long index = 0; index < length; index++) {
+        writeSeparator();
+        writeEntry(null, (int) index, JSObject.get(array, index));
+      }
+      writeByte(']');
+    }
+
+    private void writeOwnProperties(JSObject object) {
+      writeByte('{');
       for (TruffleString key : JSObject.enumerableOwnNames(object)) {
         writeProperty(Strings.toJavaString(key), JSObject.get(object, key));
       }
-      generator.writeEndObject();
+      writeByte('}');
     }
 
     private static InvalidValueException createTypeError(Object value) {

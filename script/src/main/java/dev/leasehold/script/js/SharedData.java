@@ -124,7 +124,7 @@ public final class SharedData {
       String variable = String.valueOf(scope.getFrameDescriptor().getSlotName(slot));
       for (Object value = queue.poll(); value != null; value = queue.poll()) {
         if (value instanceof MaterializedFrame frame) {
-          visitClosureScope(frame);
+          visitClosureScope(frame, watchVariables);
         } else {
           freezeObject((JSObject) value, variable);
         }
@@ -138,9 +138,9 @@ public final class SharedData {
     }
   }
 
-  private void visitClosureScope(MaterializedFrame scope) {
+  private void visitClosureScope(MaterializedFrame scope, boolean watchVariables) {
     for (int slot = 0; slot < scope.getFrameDescriptor().getNumberOfSlots(); slot++) {
-      visitSlot(scope, slot, true);
+      visitSlot(scope, slot, watchVariables);
     }
     for (Object argument : scope.getArguments()) {
       enqueueValue(argument);

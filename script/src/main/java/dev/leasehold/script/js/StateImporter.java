@@ -101,6 +101,20 @@ public final class StateImporter implements UnaryOperator<Object> {
   }
 
   private Node copyObject(JSObject object) {
+    PlainObjects.Field[] fields = realm.plainObjects.findFields(object);
+    if (fields == null) {
+      return copyGenerically(object);
+    }
+    String[] keys = new String[fields.length];
+    Object[] values = new Object[fields.length];
+    for (int index = 0; index < fields.length; index++) {
+      keys[index] = fields[index].name();
+      values[index] = fields[index].getValue(object);
+    }
+    return new ObjectNode(keys, values);
+  }
+
+  private Node copyGenerically(JSObject object) {
     if (object instanceof JSArrayObject array
         && array.getPrototypeOf() == realm.jsRealm.getArrayPrototype()) {
       return copyArray(array);

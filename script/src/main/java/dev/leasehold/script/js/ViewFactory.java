@@ -12,18 +12,13 @@ import dev.leasehold.script.state.KeyTable;
 import dev.leasehold.script.state.Node;
 import dev.leasehold.script.state.ObjectNode;
 import dev.leasehold.script.state.SortedMapNode;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the views of state nodes in one realm, and caches their shapes. */
 public final class ViewFactory {
   private static final int MAX_RECORD_SHAPE_COUNT = 4096;
-  private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z_$][\\w$]*");
 
   final Realm realm;
   final JSObject sortedMapPrototype;
@@ -33,10 +28,9 @@ public final class ViewFactory {
   private final Shape emptyShape;
   private final Shape sortedMapShape;
   private final Shape bytesShape;
-  private final Set<String> sourceIdentifiers = new HashSet<>();
   private final Map<KeyTable, Shape> recordShapes = new HashMap<>();
 
-  public ViewFactory(Realm realm, Collection<String> sources) {
+  public ViewFactory(Realm realm) {
     this.realm = realm;
     objectPrototype = realm.jsRealm.getObjectPrototype();
     dictionaryHandler = DictionaryTraps.createHandler(realm);
@@ -45,9 +39,6 @@ public final class ViewFactory {
     emptyShape = createEmptyShape(objectPrototype, 0);
     sortedMapShape = createEmptyShape(sortedMapPrototype, JSShape.NOT_EXTENSIBLE_FLAG);
     bytesShape = createEmptyShape(bytesPrototype, JSShape.NOT_EXTENSIBLE_FLAG);
-    for (String source : sources) {
-      IDENTIFIER.matcher(source).results().forEach(match -> sourceIdentifiers.add(match.group()));
-    }
   }
 
   private Shape createEmptyShape(JSDynamicObject prototype, int flags) {
@@ -99,7 +90,7 @@ public final class ViewFactory {
 
   private boolean hasKeyInSources(KeyTable keys) {
     for (int slot = 0; slot < keys.getSlotCount(); slot++) {
-      if (sourceIdentifiers.contains(keys.getKey(slot))) {
+      if (realm.plainObjects.isInSources(keys.getKey(slot))) {
         return true;
       }
     }

@@ -71,6 +71,7 @@ public final class ArrayNode extends Node {
 
   public void insertHoles(Transaction transaction, int index, int count) {
     Objects.checkIndex(index, size + 1);
+    transaction.countInsertion(this, count);
     Object[] holes = new Object[count];
     Arrays.setAll(holes, _ -> new Written());
     Change change = transaction.beginChange(this);

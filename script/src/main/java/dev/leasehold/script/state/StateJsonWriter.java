@@ -1,130 +1,133 @@
 package dev.leasehold.script.state;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.Map;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Base64;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Writes state values as JSON. A subclass adds script values. */
-public class StateJsonWriter {
+public class StateJsonWriter extends JsonWriter {
   static final String SORTED_MAP_KEY = "$sortedMap";
   static final String BYTES_KEY = "$bytes";
 
-  /**
-   * Wraps an object whose first key is one of these three, so that it is read back as an object.
-   */
+  /** Wraps an object that has one of these three keys, so that it is read back as an object. */
   static final String OBJECT_KEY = "$object";
 
-  protected final JsonGenerator generator;
+  private static final byte[] NULL = "null".getBytes(UTF_8);
+  private static final byte[] TRUE = "true".getBytes(UTF_8);
+  private static final byte[] FALSE = "false".getBytes(UTF_8);
+
   private int depth;
 
-  public StateJsonWriter(JsonGenerator generator) {
-    this.generator = generator;
+  protected StateJsonWriter(int maxBytes) {
+    super(maxBytes);
   }
 
   public static byte[] toJson(Object value) {
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    try (JsonGenerator generator = StateJsonReader.JSON.createGenerator(output)) {
-      new StateJsonWriter(generator).writeValue(value);
-    } catch (IOException error) {
-      throw new UncheckedIOException(error);
-    }
-    return output.toByteArray();
+    StateJsonWriter writer = new StateJsonWriter(Integer.MAX_VALUE);
+    writer.writeValue(value);
+    return writer.toByteArray();
   }
 
-  public void writeValue(Object value) throws IOException {
+  public void writeValue(Object value) {
     if (value instanceof Integer number) {
-      generator.writeNumber(number);
+      writeInteger(number);
     } else if (value instanceof String text) {
-      generator.writeString(text);
+      writeString(text);
     } else if (value instanceof Boolean flag) {
-      generator.writeBoolean(flag);
-    } else if (value instanceof Double number) {
-      writeDouble(number);
+      writeBytes(flag ? TRUE : FALSE);
+    } else if (value instanceof Number number) {
+      writeDouble(number.doubleValue());
     } else if (value instanceof Constant) {
-      generator.writeNull();
+      writeBytes(NULL);
     } else {
       switch ((Node) value) {
         case ObjectNode object -> writeObject(object);
         case ArrayNode array -> writeArray(array);
-        case SortedMapNode map -> writeSortedMap(map);
-        case BytesNode bytes -> {
-          generator.writeStartObject();
-          generator.writeBinaryField(BYTES_KEY, bytes.bytes);
-          generator.writeEndObject();
-        }
+        case SortedMapNode map -> writeWrapped(SORTED_MAP_KEY, () -> writePairs(map));
+        case BytesNode bytes ->
+            writeWrapped(
+                BYTES_KEY, () -> writeString(Base64.getEncoder().encodeToString(bytes.bytes)));
       }
     }
   }
 
-  private void writeDouble(double number) throws IOException {
+  private void writeDouble(double number) {
     if (!Double.isFinite(number)) {
       throw new InvalidValueException("is " + number + ", which is not a JSON value");
     } else if (number == Math.rint(number) && Math.abs(number) <= 0x1p53) {
-      generator.writeNumber((long) number);
+      writeInteger((long) number);
     } else {
-      generator.writeNumber(number);
+      writeBytes(Double.toString(number).getBytes(UTF_8));
     }
   }
 
-  protected void writeObject(ObjectNode object) throws IOException {
-    if (object.get(SORTED_MAP_KEY) == null
-        && object.get(BYTES_KEY) == null
-        && object.get(OBJECT_KEY) == null) {
+  private void writeWrapped(String key, Runnable valueWriter) {
+    writeByte('{');
+    writeKey(key);
+    valueWriter.run();
+    writeByte('}');
+  }
+
+  protected void writeObject(ObjectNode object) {
+    if (!hasValue(object, SORTED_MAP_KEY)
+        && !hasValue(object, BYTES_KEY)
+        && !hasValue(object, OBJECT_KEY)) {
       writeProperties(object);
-      return;
+    } else {
+      writeWrapped(OBJECT_KEY, () -> writeProperties(object));
     }
-    generator.writeStartObject();
-    generator.writeFieldName(OBJECT_KEY);
-    writeProperties(object);
-    generator.writeEndObject();
   }
 
-  protected final void writeProperties(ObjectNode object) throws IOException {
-    generator.writeStartObject();
+  private static boolean hasValue(ObjectNode object, String key) {
+    Object value = object.get(key);
+    return value != null && !value.equals(Constant.UNDEFINED);
+  }
+
+  protected final void writeProperties(ObjectNode object) {
+    writeByte('{');
     for (int slot = 0; slot < object.getKeys().getSlotCount(); slot++) {
       Object value = object.getSlot(slot);
       if (value != null) {
         writeProperty(object.getKeys().getKey(slot), value);
       }
     }
-    generator.writeEndObject();
+    writeByte('}');
   }
 
-  protected void writeProperty(String key, Object value) throws IOException {
+  protected void writeProperty(String key, Object value) {
     if (value != Constant.UNDEFINED) {
-      generator.writeFieldName(key);
+      writeKey(key);
       writeEntry(key, 0, value);
     }
   }
 
-  private void writeArray(ArrayNode array) throws IOException {
-    generator.writeStartArray();
+  private void writeArray(ArrayNode array) {
+    writeByte('[');
     for (int index = 0; index < array.size(); index++) {
+      writeSeparator();
       writeEntry(null, index, Objects.requireNonNullElse(array.get(index), Constant.NULL));
     }
-    generator.writeEndArray();
+    writeByte(']');
   }
 
-  private void writeSortedMap(SortedMapNode map) throws IOException {
-    generator.writeStartObject();
-    generator.writeArrayFieldStart(SORTED_MAP_KEY);
-    for (Map.Entry<String, Object> entry : map.entries.entrySet()) {
-      generator.writeStartArray();
-      generator.writeString(entry.getKey());
-      writeEntry(entry.getKey(), 0, entry.getValue());
-      generator.writeEndArray();
-    }
-    generator.writeEndArray();
-    generator.writeEndObject();
+  private void writePairs(SortedMapNode map) {
+    writeByte('[');
+    map.entries.forEach(
+        (key, value) -> {
+          writeSeparator();
+          writeByte('[');
+          writeString(key);
+          writeByte(',');
+          writeEntry(key, 0, value);
+          writeByte(']');
+        });
+    writeByte(']');
   }
 
   /** Writes the value of a container's entry, naming the entry in any error. */
-  protected final void writeEntry(@Nullable String key, int index, Object value)
-      throws IOException {
+  protected final void writeEntry(@Nullable String key, int index, Object value) {
     try {
       Linker.checkDepth(++depth);
       writeValue(value);

@@ -2,8 +2,11 @@ package dev.leasehold.script.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.codec.DecodingException;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one object. It is changed only through a {@link Transaction}, one at a time. */
@@ -41,9 +44,7 @@ public final class StateTree {
     if (snapshot.length > 0) {
       ValueDecoder decoder = new ValueDecoder(snapshot, nodesById);
       long nextNodeId = decoder.readLong();
-      Transaction transaction = new Transaction(tree);
-      tree.setState(transaction, decoder.readValue());
-      transaction.commitLoaded();
+      tree.loadChanges(transaction -> tree.setState(transaction, decoder.readValue()));
       tree.nextNodeId = nextNodeId;
     }
     return tree;
@@ -54,17 +55,34 @@ public final class StateTree {
    */
   public void applyDelta(byte[] delta) {
     ValueDecoder decoder = new ValueDecoder(delta, requireNonNull(nodesById));
-    Transaction transaction = new Transaction(this);
-    while (decoder.hasRemaining()) {
-      long nodeId = decoder.readLong();
-      if (nodeId == 0) {
-        decoder.readValue();
-      } else {
-        decoder.getNode(nodeId).applyOperations(transaction, decoder);
-      }
-    }
-    transaction.commitLoaded();
+    loadChanges(
+        transaction -> {
+          while (decoder.hasRemaining()) {
+            long nodeId = decoder.readLong();
+            if (nodeId == 0) {
+              decoder.readValue();
+            } else {
+              decoder.getNode(nodeId).applyOperations(transaction, decoder);
+            }
+          }
+        });
     nextNodeId = Math.max(nextNodeId, decoder.maxNodeId + 1);
+  }
+
+  private void loadChanges(Consumer<Transaction> reader) {
+    Transaction transaction = new Transaction(this);
+    try {
+      reader.accept(transaction);
+      // This links the nodes. The new ones have IDs from nextNodeId up, so they are not encoded
+      // again.
+      transaction.prepare(UnaryOperator.identity());
+    } catch (DecodingException error) {
+      throw error;
+    } catch (RuntimeException error) {
+      throw new DecodingException(
+          "The object log does not describe a valid state: " + error, error);
+    }
+    transaction.commit();
   }
 
   public void endLoad() {

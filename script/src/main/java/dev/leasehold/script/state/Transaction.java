@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 public final class Transaction {
   private static final byte[] NO_CHANGES = {};
   private static final int RESERVED_FRAME_COUNT = 96;
+  private static final int MAX_INSERTED_COUNT = 1_000_000;
 
   private final StateTree tree;
   private final long originalNextNodeId;
   private final List<Change> changes = new ArrayList<>(0);
   private final Linker linker = new Linker();
+  private int insertedCount;
 
   public Transaction(StateTree tree) {
     this.tree = tree;
@@ -51,6 +53,20 @@ public final class Transaction {
     node.changeIndex = changes.size();
     changes.add(change);
     return change;
+  }
+
+  /**
+   * Bounds the memory that the few bytes of an insertion can make the reader of a delta allocate.
+   */
+  void countInsertion(ArrayNode array, int count) {
+    if (count > MAX_INSERTED_COUNT - insertedCount) {
+      throw new InvalidValueException(
+              "cannot grow: a turn can insert at most "
+                  + MAX_INSERTED_COUNT
+                  + " elements into saved arrays")
+          .prependPath(array.findPath());
+    }
+    insertedCount += count;
   }
 
   void preserveEntry(SortedMapNode map, String key, @Nullable Object value) {
@@ -96,15 +112,6 @@ public final class Transaction {
     for (int index = 0; index < changes.size(); index++) {
       changes.get(index).finish();
     }
-  }
-
-  /**
-   * Commits decoded changes. Their nodes have IDs from {@code nextNodeId} up, so they are not
-   * encoded again.
-   */
-  void commitLoaded() {
-    prepare(UnaryOperator.identity());
-    commit();
   }
 
   /** Restores the state. The transaction is empty afterwards. */

@@ -127,6 +127,6 @@ export function createCallError(code, message, reason, details) {
   return new CallError(code, message, reason ?? undefined, details);
 }
 
-export function isRefusal(value) {
-  return value instanceof CallError && value.code === "refused";
+export function getCallErrorCode(value) {
+  return value instanceof CallError ? String(value.code) : null;
 }

@@ -1,0 +1,86 @@
+package dev.leasehold.script.js;
+
+import com.oracle.truffle.api.ThreadLocalAction;
+import org.jspecify.annotations.Nullable;
+
+/** One run of script code in a realm, which another thread can stop. */
+public final class Execution {
+  private final Thread thread = Thread.currentThread();
+  private final Realm realm;
+  volatile @Nullable StoppedError stopRequest;
+  private volatile boolean hasEnded;
+
+  /**
+   * Ends a stopped execution. GraalJS runs neither {@code catch} nor {@code finally} blocks for a
+   * Java error.
+   */
+  public static final class StoppedError extends Error {
+    private static final long serialVersionUID = 1;
+
+    StoppedError(String message) {
+      super(message, null, false, false);
+    }
+  }
+
+  /** Begins an execution on the calling thread. */
+  public Execution(Realm realm) {
+    this.realm = realm;
+    realm.execution = this;
+  }
+
+  /** Called by the executing thread. A later {@link #stop} has no effect. */
+  public void end() {
+    realm.execution = null;
+    hasEnded = true;
+    if (stopRequest != null) {
+      synchronized (this) {
+        Thread.interrupted();
+      }
+    }
+  }
+
+  /** Throws the error of the realm's execution, if that was stopped. */
+  public static void checkStopped(Realm realm) {
+    StoppedError error = realm.execution == null ? null : realm.execution.stopRequest;
+    if (error != null) {
+      throw error;
+    }
+  }
+
+  public Thread getThread() {
+    return thread;
+  }
+
+  /**
+   * Makes the script throw {@link StoppedError} at its next loop iteration, return, {@code catch}
+   * or {@code finally}.
+   */
+  public synchronized void stop(String reason) {
+    stopRequest = new StoppedError(reason);
+    if (hasEnded) {
+      return;
+    }
+    // The regular expression engine checks only the interrupt flag. Either end sees the request and
+    // clears the flag after this method, or the check above has returned.
+    thread.interrupt();
+    realm
+        .jsRealm
+        .getEnv()
+        .submitThreadLocal(
+            new Thread[] {thread},
+            new ThreadLocalAction(true, false) {
+              @Override
+              protected void perform(Access access) {
+                if (Execution.this.equals(realm.execution)) {
+                  var node = access.getLocation();
+                  String location =
+                      node == null
+                          ? null
+                          : ScriptErrors.formatLocation(node.getEncapsulatingSourceSection());
+                  throw new StoppedError(
+                      location == null ? reason : reason.concat("\n    at ").concat(location));
+                }
+              }
+            });
+  }
+}

@@ -1,0 +1,121 @@
+package dev.leasehold.script.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.HexFormat;
+
+/** Writes the tokens of UTF-8 JSON, up to a size limit. */
+public class JsonWriter {
+  static final String ESCAPED_CHARACTERS = "\"\\/\b\f\n\r\t";
+  static final String ESCAPE_LETTERS = "\"\\/bfnrt";
+
+  private final int maxBytes;
+  private byte[] buffer;
+  private int size;
+
+  JsonWriter(int maxBytes) {
+    this.maxBytes = maxBytes;
+    this.buffer = new byte[Math.min(64, maxBytes)];
+  }
+
+  /** Returns the bytes that {@link #writeKey} writes for the first key of an object. */
+  public static byte[] encodeKey(String key) {
+    JsonWriter writer = new JsonWriter(Integer.MAX_VALUE);
+    writer.writeString(key);
+    writer.writeByte(':');
+    return writer.toByteArray();
+  }
+
+  public final byte[] toByteArray() {
+    return Arrays.copyOf(buffer, size);
+  }
+
+  protected final void writeByte(char token) {
+    ensureCapacity(1);
+    buffer[size++] = (byte) token;
+  }
+
+  protected final void writeBytes(byte[] bytes) {
+    ensureCapacity(bytes.length);
+    System.arraycopy(bytes, 0, buffer, size, bytes.length);
+    size += bytes.length;
+  }
+
+  /** Writes a comma unless the container has just begun. */
+  protected final void writeSeparator() {
+    if (buffer[size - 1] != '{' && buffer[size - 1] != '[') {
+      writeByte(',');
+    }
+  }
+
+  final void writeKey(String key) {
+    writeSeparator();
+    writeString(key);
+    writeByte(':');
+  }
+
+  final void writeInteger(long number) {
+    if (number < 0) {
+      writeByte('-');
+    }
+    long magnitude = Math.abs(number);
+    int digitCount = 1;
+    for (long bound = 10; magnitude >= bound; bound *= 10) {
+      digitCount++;
+    }
+    ensureCapacity(digitCount);
+    size += digitCount;
+    for (int offset = 1; offset <= digitCount; offset++, magnitude /= 10) {
+      buffer[size - offset] = (byte) ('0' + magnitude % 10);
+    }
+  }
+
+  protected final void writeString(String text) {
+    writeByte('"');
+    int index = 0;
+    while (index < text.length()) {
+      ensureCapacity(text.length() - index);
+      int end = size;
+      for (; index < text.length() && isPlainAscii(text.charAt(index)); index++) {
+        buffer[end++] = (byte) text.charAt(index);
+      }
+      size = end;
+      if (index < text.length()) {
+        int codePoint = text.codePointAt(index);
+        writeBytes(escapeCodePoint(codePoint).getBytes(UTF_8));
+        index += Character.charCount(codePoint);
+      }
+    }
+    writeByte('"');
+  }
+
+  private static boolean isPlainAscii(char character) {
+    return character >= ' ' && character < 0x80 && character != '"' && character != '\\';
+  }
+
+  private static String escapeCodePoint(int codePoint) {
+    int index = ESCAPED_CHARACTERS.indexOf(codePoint);
+    if (index >= 0) {
+      return "\\" + ESCAPE_LETTERS.charAt(index);
+    } else if (codePoint < ' '
+        || (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE)) {
+      return "\\u" + HexFormat.of().withUpperCase().toHexDigits((char) codePoint);
+    }
+    return Character.toString(codePoint);
+  }
+
+  private void ensureCapacity(int byteCount) {
+    if (byteCount > buffer.length - size) {
+      growBuffer(byteCount);
+    }
+  }
+
+  private void growBuffer(int byteCount) {
+    if (byteCount > maxBytes - size) {
+      throw new InvalidValueException(
+          "makes the JSON text larger than the limit of " + maxBytes + " bytes");
+    }
+    buffer = Arrays.copyOf(buffer, Math.clamp(2L * buffer.length, size + byteCount, maxBytes));
+  }
+}

@@ -1,0 +1,310 @@
+package dev.leasehold.script;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.release.ReleaseManifest;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Measures the CPU cost of steps on the example world, without a store or network. Arguments: the
+ * world's directory, and the seconds per workload. See docs/scripts.md.
+ */
+public final class ScriptBenchmark {
+  private static final int ORC_COUNT = 12_000;
+  private static final int ROOM_COUNT = 1_200;
+  private static final int LISTING_COUNT = 100_000;
+  private static final int BATCH_SIZE = 100;
+  private static final com.sun.management.ThreadMXBean THREADS =
+      (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  private final Map<String, Actor> actors = new HashMap<>();
+  private final ArrayDeque<Runnable> messages = new ArrayDeque<>();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final ByteWriter log = new ByteWriter();
+  private final LoadedRelease release;
+  private long stepCount;
+  private long logBytes;
+  private int nextItemNumber = LISTING_COUNT;
+
+  private ScriptBenchmark(LoadedRelease release) {
+    this.release = release;
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    Path world = Path.of(arguments[0]);
+    Map<String, String> sources = new TreeMap<>();
+    try (Stream<Path> files = Files.walk(world.resolve("scripts"))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        sources.put(world.relativize(file).toString(), Files.readString(file));
+      }
+    }
+    try (ScriptEngine engine = ScriptEngine.create(ScriptLimits.DEFAULT, _ -> {})) {
+      var benchmark =
+          new ScriptBenchmark(
+              engine.loadRelease(new Release(1, sources, new ReleaseManifest(List.of()))));
+      System.out.printf("release loaded: %.2f s of process CPU%n", getProcessSeconds());
+      benchmark.runWorkloads(Double.parseDouble(arguments[1]));
+    }
+  }
+
+  private static double getProcessSeconds() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
+  }
+
+  private void runWorkloads(double seconds) {
+    List<Actor> orcs = createRoomsAndOrcs();
+    Runnable tick = () -> orcs.get(random.nextInt(ORC_COUNT)).start(Invocation.TICK, _ -> {});
+    for (int checkpoint : new int[] {100_000, 1_000_000}) {
+      while (stepCount < checkpoint) {
+        runBatch(tick);
+      }
+      System.out.printf("first %d steps: %.2f s of process CPU%n", checkpoint, getProcessSeconds());
+    }
+    measureWorkload("orc.tick with room.step", seconds, tick);
+    if (Boolean.getBoolean("leasehold.test.ticksOnly")) {
+      return;
+    }
+    measureWorkload(
+        "room.describe",
+        seconds,
+        () -> startCall("room/" + random.nextInt(ROOM_COUNT), "describe", "{}"));
+    createAuctionHouse();
+    measureWorkload(
+        "auction.search",
+        seconds,
+        () ->
+            startCall(
+                "auction/main",
+                "search",
+                "{'kind':'sword','minPrice':" + random.nextInt(1000) + "}"));
+    measureWorkload(
+        "auction.list and buyOut",
+        seconds,
+        () -> {
+          startCall(
+              "auction/main",
+              "buyOut",
+              "{'item':'item/sword-" + (nextItemNumber - LISTING_COUNT) + "','maxPrice':1000}");
+          startCall(
+              "auction/main",
+              "list",
+              "{'item':'item/sword-"
+                  + nextItemNumber++
+                  + "','buyout':"
+                  + random.nextInt(1000)
+                  + "}");
+        });
+  }
+
+  private List<Actor> createRoomsAndOrcs() {
+    for (int room = 0; room < ROOM_COUNT; room++) {
+      createActor(
+          "room/" + room,
+          "{'name':'Hall','description':'A hall','exits':{'east':{'room':'room/"
+              + (room + 1) % ROOM_COUNT
+              + "'}}}");
+    }
+    List<Actor> orcs = new ArrayList<>();
+    for (int orc = 0; orc < ORC_COUNT; orc++) {
+      orcs.add(
+          createActor(
+              "orc/" + orc,
+              "{'name':'Orc','chief':'orc/0','room':'room/" + orc % ROOM_COUNT + "'}"));
+      startCall("orc/" + orc, "spawn", "{}");
+    }
+    runBatch(() -> {});
+    return orcs;
+  }
+
+  private void createAuctionHouse() {
+    createActor("player/1", "{}").balance = 1000;
+    String listings =
+        IntStream.range(0, LISTING_COUNT)
+            .mapToObj(
+                index ->
+                    "['item/sword-"
+                        + index
+                        + "',{'seller':'player/2','buyout':"
+                        + index % 1000
+                        + ",'bid':0,'bidder':null,'endTime':4102444800000}]")
+            .collect(Collectors.joining(","));
+    String prices =
+        IntStream.range(0, LISTING_COUNT)
+            .mapToObj(
+                index ->
+                    "['sword:%09d:item/sword-%d','item/sword-%d']"
+                        .formatted(index % 1000, index, index))
+            .collect(Collectors.joining(","));
+    Actor house = createActor("auction/main", "{}");
+    house.instance.setStateJson(
+        encodeJson(
+            "{'tradeCount':0,'listings':{'$sortedMap':["
+                + listings
+                + "]},'priceIndex':{'$sortedMap':["
+                + prices
+                + "]}}"),
+        1);
+    house.saveStep(null);
+  }
+
+  /** Warms up for half of {@code seconds}, then measures. */
+  private void measureWorkload(String name, double seconds, Runnable startHandler) {
+    for (int half = 0; half < 2; half++) {
+      stepCount = 0;
+      logBytes = 0;
+      long startNanos = THREADS.getCurrentThreadCpuTime();
+      long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+      while (THREADS.getCurrentThreadCpuTime() - startNanos < seconds * 0.5e9) {
+        runBatch(startHandler);
+      }
+      if (half == 1) {
+        System.out.printf(
+            "%s: %.2f us, %d bytes allocated and %d logged per step%n",
+            name,
+            (THREADS.getCurrentThreadCpuTime() - startNanos) / 1e3 / stepCount,
+            (THREADS.getCurrentThreadAllocatedBytes() - startBytes) / stepCount,
+            logBytes / stepCount);
+      }
+    }
+  }
+
+  private void runBatch(Runnable startHandler) {
+    for (int index = 0; index < BATCH_SIZE; index++) {
+      startHandler.run();
+    }
+    for (Runnable message = messages.poll(); message != null; message = messages.poll()) {
+      message.run();
+    }
+  }
+
+  private Actor createActor(String objectId, String arguments) {
+    Actor actor = new Actor(objectId);
+    actors.put(objectId, actor);
+    actor.start(
+        new Invocation(HandlerKind.INIT, "init", encodeJson(arguments), null, null), _ -> {});
+    return actor;
+  }
+
+  private void startCall(String target, String method, String arguments) {
+    actors.get(target).start(createInvocation("player/1", method, encodeJson(arguments)), _ -> {});
+  }
+
+  private static Invocation createInvocation(String caller, String method, byte[] arguments) {
+    HandlerKind kind =
+        switch (method) {
+          case "describe", "findDestination", "getEnemy", "search", "getBudget" ->
+              HandlerKind.QUERY;
+          default -> HandlerKind.METHOD;
+        };
+    return new Invocation(kind, method, arguments, caller, null);
+  }
+
+  private static byte[] encodeJson(String text) {
+    return text.replace('\'', '"').getBytes(UTF_8);
+  }
+
+  private final class Actor extends TestHost {
+    final String objectId;
+    final ScriptInstance instance;
+    final Long2ObjectMap<Consumer<byte[]>> replyReceivers = new Long2ObjectOpenHashMap<>(1);
+
+    Actor(String objectId) {
+      this.objectId = objectId;
+      this.instance = ScriptInstance.createEmpty(objectId);
+    }
+
+    void start(Invocation invocation, Consumer<byte[]> replyReceiver) {
+      StepResult result = instance.start(release, invocation, this);
+      replyReceivers.put(result.handlerId(), replyReceiver);
+      finishStep(result);
+    }
+
+    void finishStep(StepResult result) {
+      saveStep(result.failure());
+      if (result.hasReply()) {
+        replyReceivers.remove(result.handlerId()).accept(result.result());
+      }
+    }
+
+    void saveStep(ScriptFailure failure) {
+      if (failure != null) {
+        throw new IllegalStateException(objectId + " failed: " + failure.message());
+      }
+      stepCount++;
+      if (instance.hasDelta()) {
+        instance.writeDelta(log);
+        logBytes += log.size();
+        log.truncate(0);
+      }
+    }
+
+    @Override
+    public long nextRandomSeed() {
+      return random.nextLong();
+    }
+
+    @Override
+    public void call(
+        long handlerId,
+        int operationIndex,
+        String target,
+        String method,
+        byte[] arguments,
+        boolean queryOnly) {
+      messages.add(
+          () ->
+              actors
+                  .get(target)
+                  .start(
+                      createInvocation(objectId, method, arguments),
+                      result ->
+                          messages.add(
+                              () ->
+                                  finishStep(
+                                      instance.resolve(handlerId, operationIndex, result, this)))));
+    }
+
+    @Override
+    public void send(List<String> targets, String method, byte[] arguments) {
+      messages.add(
+          () ->
+              actors
+                  .get(targets.getFirst())
+                  .start(createInvocation(objectId, method, arguments), _ -> {}));
+    }
+
+    @Override
+    public void exchange(long handlerId, int operationIndex) {
+      messages.add(
+          () -> {
+            saveStep(instance.runPlan(handlerId, operationIndex, this).failure());
+            saveStep(instance.runPlan(handlerId, operationIndex, this).failure());
+            saveStep(instance.runCommit(handlerId, operationIndex, this));
+            finishStep(
+                instance.resolve(
+                    handlerId,
+                    operationIndex,
+                    encodeJson("{'exchangeId':'1','moves':[],'transfers':[]}"),
+                    this));
+          });
+    }
+  }
+}
