@@ -51,6 +51,10 @@ public final class ByteReader {
   }
 
   public long readLong() {
+    return position < limit && buffer[position] >= 0 ? buffer[position++] : readVariableLength();
+  }
+
+  private long readVariableLength() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       int next = readByte();

@@ -50,6 +50,14 @@ public final class ByteWriter {
   }
 
   public void writeLong(long value) {
+    if ((value & ~0x7FL) == 0 && size < buffer.length) {
+      buffer[size++] = (byte) value;
+    } else {
+      writeVariableLength(value);
+    }
+  }
+
+  private void writeVariableLength(long value) {
     ensureCapacity(10);
     int position = size;
     while ((value & ~0x7FL) != 0) {

@@ -1,5 +1,7 @@
 package dev.leasehold.protocol.codec;
 
+import static java.util.Objects.requireNonNull;
+
 /**
  * A binary codec whose schema is the declaration of a record or sealed interface.
  *
@@ -14,11 +16,11 @@ package dev.leasehold.protocol.codec;
  */
 public final class Codec<T> {
   private final Class<T> type;
-  private final CodecHandles handles;
+  private final ValueCodec codec;
 
   private Codec(Class<T> type) {
     this.type = type;
-    this.handles = CodecCompiler.compileClass(type).eraseType();
+    this.codec = CodecCompiler.compileClass(type);
   }
 
   public static <T> Codec<T> of(Class<T> type) {
@@ -26,12 +28,12 @@ public final class Codec<T> {
   }
 
   public void write(ByteWriter output, T value) {
-    handles.writeValue(output, value);
+    codec.write(output, value);
   }
 
   public T read(ByteReader input) {
     try {
-      return type.cast(handles.readValue(input));
+      return type.cast(requireNonNull(codec.read(input)));
     } catch (IllegalArgumentException error) {
       throw new DecodingException(
           "Invalid " + type.getSimpleName() + ": " + error.getMessage(), error);

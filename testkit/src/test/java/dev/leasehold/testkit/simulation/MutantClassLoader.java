@@ -44,7 +44,7 @@ final class MutantClassLoader extends ClassLoader {
   @Override
   protected synchronized Class<?> loadClass(String name, boolean resolve)
       throws ClassNotFoundException {
-    if (!name.matches("dev\\.leasehold\\.(store|worker|gateway|testkit\\.simulation)\\..*")) {
+    if (!name.startsWith("dev.leasehold.")) {
       return super.loadClass(name, resolve);
     }
     Class<?> loaded = findLoadedClass(name);

@@ -23,9 +23,10 @@ class MutationTest {
   @TempDir Path classDirectory;
 
   /** Loaded by the mutant's class loader. */
-  public static final class SeedSearch implements Predicate<Check> {
+  public static final class SeedSearch implements Predicate<String> {
     @Override
-    public boolean test(Check check) {
+    public boolean test(String checkName) {
+      Check check = Check.valueOf(checkName);
       try (SimulatedWorld world = Simulation.createWorld()) {
         return LongStream.rangeClosed(1, MAX_SEED)
             .mapToObj(seed -> Simulation.runSeed(seed, world).report())
@@ -126,10 +127,10 @@ class MutationTest {
             Path.of(System.getProperty("leasehold.home"), sourcePath),
             replacements,
             classDirectory);
-    Predicate<Check> search =
-        (Predicate<Check>)
+    Predicate<String> search =
+        (Predicate<String>)
             loader.loadClass(SeedSearch.class.getName()).getConstructor().newInstance();
-    assertThat(search.test(check))
+    assertThat(search.test(check.name()))
         .as("%s reports a violation within %d seeds", check, MAX_SEED)
         .isTrue();
   }
