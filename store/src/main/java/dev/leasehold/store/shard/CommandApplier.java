@@ -83,19 +83,24 @@ final class CommandApplier {
       registration.lastBatchNumber++;
     }
     ByteReader input = new ByteReader(batch.records());
-    while (input.hasRemaining()) {
-      TurnRecord record;
-      try {
-        record = TurnRecord.CODEC.read(input);
-      } catch (DecodingException error) {
-        LOGGER.error(
-            "Expiring registration {}: batch {} is malformed",
-            batch.registrationId(),
-            batch.batchNumber(),
-            error);
-        expireRegistration(batch.registrationId());
-        return;
+    List<TurnRecord> records = new ArrayList<>();
+    List<String> objectIds = new ArrayList<>();
+    try {
+      while (input.hasRemaining()) {
+        records.add(TurnRecord.CODEC.read(input));
+        objectIds.add(records.getLast().objectId());
       }
+    } catch (DecodingException error) {
+      LOGGER.error(
+          "Expiring registration {}: batch {} is malformed",
+          batch.registrationId(),
+          batch.batchNumber(),
+          error);
+      expireRegistration(batch.registrationId());
+      return;
+    }
+    state.objects.prefetchObjects(objectIds);
+    for (TurnRecord record : records) {
       StoredObject object = state.objects.getCached(record.objectId());
       if (object == null || !holdsLease(registration, object, record.epoch())) {
         state.rejectedRecordCount++;

@@ -1,12 +1,14 @@
 package dev.leasehold.store.shard;
 
 import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.FunctionTimer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
 /**
@@ -23,6 +25,16 @@ final class LeaderMetrics {
     registry = term.context.meterRegistry();
     tags = Tags.of("shard", Integer.toString(term.context.shardId()));
     state = term.state;
+    meters.add(
+        FunctionTimer.builder(
+                "leasehold.shard.commit",
+                term.proposer,
+                Proposer::getCommittedCount,
+                Proposer::getCommitNanos,
+                TimeUnit.NANOSECONDS)
+            .description("Log entries, from proposal to commit")
+            .tags(tags)
+            .register(registry));
     addGauge("leasehold.shard.objects", "Stored objects", _ -> state.objectCount);
     addGauge(
         "leasehold.shard.registrations",

@@ -29,6 +29,10 @@ final class ObjectTable {
   private StorageView view;
   private int generation = 1;
   private int completedGeneration;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the JIT from removing the reads of prefetchObjects.
+  private long prefetchSink;
+
   private long capturedArenaEnd = arena.getEnd();
 
   ObjectTable(StorageView view, Map<Long, Registration> registrations) {
@@ -79,6 +83,24 @@ final class ObjectTable {
   private StoredObject.@Nullable Row readRow(String objectId) {
     byte[] value = view.get(StorageKeys.encodeObjectKey(StorageKeys.HEADER, objectId));
     return value == null ? null : StoredObject.Row.CODEC.decode(value);
+  }
+
+  /**
+   * Brings objects into the processor's cache. A lookup is a chain of five cache misses; a loop
+   * that does nothing else overlaps the chains.
+   */
+  void prefetchObjects(List<String> objectIds) {
+    long sum = 0;
+    for (int index = 0; index < objectIds.size(); index++) {
+      sum += objectIds.get(index).hashCode();
+    }
+    for (int index = 0; index < objectIds.size(); index++) {
+      StoredObject object = objects.get(objectIds.get(index));
+      if (object != null) {
+        sum += object.epoch + object.lastFragment + (object.queue == null ? 0 : object.queue.size);
+      }
+    }
+    prefetchSink = sum;
   }
 
   void markModified(StoredObject object) {

@@ -7,14 +7,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Merges commands into log entries. One entry is in flight at a time, and the next holds whatever
- * accumulated meanwhile, so entries grow with the load.
+ * Merges commands into log entries. Each entry holds whatever accumulated since the previous one,
+ * so entries grow with the load.
  */
 final class Proposer extends LeaderTerm.BufferedOutput {
   private static final int MAX_ENTRY_BYTES = 2 << 20;
+
+  /** One entry can be replicated while the previous one is applied. */
+  private static final int MAX_ENTRIES_IN_FLIGHT = Integer.getInteger("leasehold.inFlight", 2);
 
   /**
    * The least time between two entries of a busy shard. An entry costs a sync and about ten thread
@@ -32,7 +34,9 @@ final class Proposer extends LeaderTerm.BufferedOutput {
   private final LeaderTerm term;
   private final ArrayDeque<Proposal> pending = new ArrayDeque<>();
   private List<Runnable> confirmations = new ArrayList<>();
-  private @Nullable ProposedEntry inFlight;
+  private final ArrayDeque<ProposedEntry> inFlight = new ArrayDeque<>();
+  private long committedCount;
+  private long commitNanos;
   private boolean isConfirming;
   private boolean isWaiting;
   private long nextRoundNanos;
@@ -40,11 +44,20 @@ final class Proposer extends LeaderTerm.BufferedOutput {
   private record Proposal(Command command, Consumer<ShardResponse> callback) {}
 
   private record ProposedEntry(
-      byte[] bytes, List<Proposal> proposals, List<Runnable> confirmations) {}
+      byte[] bytes, List<Proposal> proposals, List<Runnable> confirmations, long startNanos) {}
 
   Proposer(LeaderTerm term) {
     this.term = term;
     nextRoundNanos = term.loop.getNanoTime() - BURST_ROUND_COUNT * ROUND_INTERVAL_NANOS;
+  }
+
+  long getCommittedCount() {
+    return committedCount;
+  }
+
+  /** Returns the total time from the proposal of entries to the start of their application. */
+  long getCommitNanos() {
+    return commitNanos;
   }
 
   void propose(Command command) {
@@ -71,12 +84,13 @@ final class Proposer extends LeaderTerm.BufferedOutput {
 
   /** Applies the entry in flight without decoding it again. */
   void applyProposal(byte[] entry, CommandApplier applier) {
-    ProposedEntry proposed = inFlight;
+    ProposedEntry proposed = inFlight.poll();
     if (proposed == null || !Arrays.equals(proposed.bytes(), entry)) {
       throw new IllegalStateException(
           "The leader of shard " + term.context.shardId() + " did not propose the committed entry");
     }
-    inFlight = null;
+    committedCount++;
+    commitNanos += term.loop.getNanoTime() - proposed.startNanos();
     for (Proposal proposal : proposed.proposals()) {
       proposal.callback().accept(applier.applyCommand(proposal.command()));
     }
@@ -87,7 +101,7 @@ final class Proposer extends LeaderTerm.BufferedOutput {
   @Override
   void flush() {
     boolean hasWork = !pending.isEmpty() || (!confirmations.isEmpty() && !isConfirming);
-    if (inFlight != null || isWaiting || !hasWork || !tryStartRound()) {
+    if (inFlight.size() >= MAX_ENTRIES_IN_FLIGHT || isWaiting || !hasWork || !tryStartRound()) {
       return;
     }
     if (!pending.isEmpty()) {
@@ -138,8 +152,10 @@ final class Proposer extends LeaderTerm.BufferedOutput {
     }
     ByteWriter output = new ByteWriter(byteCount);
     Command.Entry.CODEC.write(output, new Command.Entry(Command.Entry.FORMAT_VERSION, commands));
-    inFlight = new ProposedEntry(output.toByteArray(), proposals, takeConfirmations());
-    term.log.propose(inFlight.bytes());
+    inFlight.add(
+        new ProposedEntry(
+            output.toByteArray(), proposals, takeConfirmations(), term.loop.getNanoTime()));
+    term.log.propose(inFlight.getLast().bytes());
   }
 
   private List<Runnable> takeConfirmations() {
