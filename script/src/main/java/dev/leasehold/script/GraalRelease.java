@@ -71,7 +71,7 @@ final class GraalRelease implements LoadedRelease {
       viewFactory = new ViewFactory(realm);
       contextObject = ContextObject.create(realm, this::getCurrentStep);
       List<Object> definitions = new ArrayList<>();
-      ModuleLoader loader = new ModuleLoader(realm, release.sources());
+      ModuleLoader loader = new ModuleLoader(realm, promises, release.sources());
       failures = new Failures(json, loader.evaluateRuntime(createNatives(definitions)));
       evaluateModules(loader, definitions, loadWatchdog);
       sharedData = loader.seal();

@@ -42,6 +42,8 @@ public final class ModuleLoader {
   private static final Pattern LINE_BREAK = Pattern.compile("\r\n|\r|\n");
 
   private final Realm realm;
+  private final ScriptNodeFactory nodeFactory;
+  private final Promises promises;
   private final Map<String, String> sources;
   private final Map<String, JSModuleRecord> modules = new LinkedHashMap<>();
 
@@ -60,7 +62,9 @@ public final class ModuleLoader {
     }
   }
 
-  public ModuleLoader(Realm realm, Map<String, String> sources) {
+  public ModuleLoader(Realm realm, Promises promises, Map<String, String> sources) {
+    this.nodeFactory = new ScriptNodeFactory(realm, promises);
+    this.promises = promises;
     this.realm = realm;
     this.sources = sources;
   }
@@ -95,7 +99,7 @@ public final class ModuleLoader {
       checkImports(module, new HashSet<>());
       module.link(realm.jsRealm);
       JSPromiseObject evaluation = module.evaluate(realm.jsRealm);
-      realm.jsRealm.getAgent().processAllPromises(false);
+      promises.runJobs();
       JSPromise.throwIfRejected(evaluation, realm.jsRealm);
       return module.getModuleNamespace(false);
     } catch (AbstractTruffleException error) {
@@ -138,8 +142,7 @@ public final class ModuleLoader {
     try {
       module =
           new JSModuleRecord(
-              JavaScriptTranslator.translateModule(
-                  new InterruptibleNodeFactory(realm), realm.context, source),
+              JavaScriptTranslator.translateModule(nodeFactory, realm.context, source),
               (referrer, request) ->
                   resolveImport(referrer.getSource().getName(), request.specifier().toString()));
     } catch (ParserException | JSException error) {

@@ -1,32 +1,64 @@
 package dev.leasehold.script.js;
 
-import com.oracle.truffle.js.nodes.promise.FulfillPromiseNode;
-import com.oracle.truffle.js.nodes.promise.RejectPromiseNode;
+import com.oracle.truffle.api.CompilerDirectives.TruffleBoundary;
+import com.oracle.truffle.api.object.HiddenKey;
+import com.oracle.truffle.js.nodes.access.PropertyGetNode;
+import com.oracle.truffle.js.nodes.promise.CreateResolvingFunctionNode;
+import com.oracle.truffle.js.nodes.promise.PromiseReactionJobNode;
+import com.oracle.truffle.js.nodes.promise.PromiseResolveNode;
 import com.oracle.truffle.js.runtime.JSAgent;
 import com.oracle.truffle.js.runtime.JSArguments;
+import com.oracle.truffle.js.runtime.JSContext;
+import com.oracle.truffle.js.runtime.JobCallback;
 import com.oracle.truffle.js.runtime.PromiseRejectionTracker;
 import com.oracle.truffle.js.runtime.builtins.JSFunction;
 import com.oracle.truffle.js.runtime.builtins.JSPromise;
 import com.oracle.truffle.js.runtime.builtins.JSPromiseObject;
+import com.oracle.truffle.js.runtime.objects.AsyncContext;
+import com.oracle.truffle.js.runtime.objects.Completion;
 import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
+import com.oracle.truffle.js.runtime.objects.JSObject;
+import com.oracle.truffle.js.runtime.objects.PromiseReactionRecord;
 import com.oracle.truffle.js.runtime.objects.Undefined;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Creates and settles promises, runs their jobs, and tracks the rejections of the current step. */
 public final class Promises {
   private final Realm realm;
-  private final FulfillPromiseNode fulfillNode;
-  private final RejectPromiseNode rejectNode;
-  private final Deque<?> jobs;
+  private final PromiseReactionJobNode jobFactory;
+  private final PromiseResolveNode promiseConverter;
+  private final CreateResolvingFunctionNode resolverFactory;
+  private final PropertyGetNode thenReader;
+  private final PropertyGetNode reactionReader;
+  private final PropertyGetNode argumentReader;
+
+  /**
+   * GraalJS's queue, newest first. It holds its job functions and our {@link AsyncCall}s; only this
+   * class runs them.
+   */
+  private final Deque<Object> jobs;
+
   private final List<JSPromiseObject> rejections = new ArrayList<>();
 
   public Promises(Realm realm) {
     this.realm = realm;
-    fulfillNode = realm.nodeParent.adoptNode(FulfillPromiseNode.create(realm.context));
-    rejectNode = realm.nodeParent.adoptNode(RejectPromiseNode.create(realm.context));
-    jobs = findJobQueue(realm.jsRealm.getAgent());
+    JSContext context = realm.context;
+    jobFactory = realm.nodeParent.adoptNode(PromiseReactionJobNode.create(context));
+    promiseConverter = realm.nodeParent.adoptNode(PromiseResolveNode.create(context));
+    resolverFactory = realm.nodeParent.adoptNode(CreateResolvingFunctionNode.create(context));
+    thenReader = realm.nodeParent.adoptNode(PropertyGetNode.create(JSPromise.THEN, context));
+    reactionReader = createJobFieldReader(realm, "REACTION_KEY");
+    argumentReader = createJobFieldReader(realm, "ARGUMENT_KEY");
+    // GraalJS has no method that discards jobs, and those of a failed step must not run in another
+    // object's step.
+    @SuppressWarnings("unchecked")
+    var queue =
+        (Deque<Object>)
+            readPrivateField(JSAgent.class, "promiseJobsQueue", realm.jsRealm.getAgent());
+    jobs = queue;
     realm.context.setPromiseRejectionTracker(
         realm.jsRealm.getAgent(),
         new PromiseRejectionTracker() {
@@ -46,18 +78,19 @@ public final class Promises {
         });
   }
 
-  /**
-   * GraalJS has no method that discards jobs, and those of a failed step must not run in another
-   * object's step.
-   */
-  private static Deque<?> findJobQueue(JSAgent agent) {
+  private static PropertyGetNode createJobFieldReader(Realm realm, String keyName) {
+    HiddenKey key = (HiddenKey) readPrivateField(PromiseReactionJobNode.class, keyName, null);
+    return realm.nodeParent.adoptNode(PropertyGetNode.createGetHidden(key, realm.context));
+  }
+
+  private static Object readPrivateField(Class<?> type, String name, @Nullable Object owner) {
     try {
-      var field = JSAgent.class.getDeclaredField("promiseJobsQueue");
+      var field = type.getDeclaredField(name);
       field.setAccessible(true);
-      return (Deque<?>) field.get(agent);
+      return field.get(owner);
     } catch (ReflectiveOperationException error) {
       throw new IllegalStateException(
-          "This version of GraalJS has no JSAgent.promiseJobsQueue", error);
+          "This version of GraalJS has no " + type.getSimpleName() + "." + name, error);
     }
   }
 
@@ -89,24 +122,103 @@ public final class Promises {
     return value;
   }
 
-  public Object createPromise() {
+  @TruffleBoundary
+  public JSPromiseObject createPromise() {
     JSPromiseObject promise = JSPromise.create(realm.context, realm.jsRealm);
     promise.allocatePromiseReactions();
     return promise;
   }
 
   public void fulfill(Object promise, Object value) {
-    fulfillNode.execute((JSPromiseObject) promise, value);
+    settlePromise((JSPromiseObject) promise, true, value);
   }
 
+  @TruffleBoundary
   public void reject(Object promise, Object reason) {
-    rejectNode.execute((JSPromiseObject) promise, reason);
+    if (!isHandled(promise)) {
+      rejections.add((JSPromiseObject) promise);
+    }
+    settlePromise((JSPromiseObject) promise, false, reason);
+  }
+
+  /** Fulfills {@code promise}, or makes it follow {@code value} if that is a thenable. */
+  @TruffleBoundary
+  void resolve(JSPromiseObject promise, Object value) {
+    if (value instanceof JSObject && Values.isFunction(thenReader.getValue(value))) {
+      Values.callFunction(resolverFactory.execute(promise).getFirst(), Undefined.instance, value);
+    } else {
+      settlePromise(promise, true, value);
+    }
+  }
+
+  /** Makes {@code call} resume when {@code value} has settled. */
+  @TruffleBoundary
+  void awaitValue(Object value, AsyncCall call) {
+    JSPromiseObject promise =
+        value instanceof JSPromiseObject plain
+                && plain.getPrototypeOf().equals(realm.jsRealm.getPromisePrototype())
+            ? plain
+            : (JSPromiseObject)
+                promiseConverter.execute(realm.jsRealm.getPromiseConstructor(), value);
+    promise.setIsHandled(true);
+    if (JSPromise.isPending(promise)) {
+      JobCallback callback = new JobCallback(call, AsyncContext.empty());
+      promise
+          .getPromiseFulfillReactions()
+          .addUncached(PromiseReactionRecord.create(null, callback, true));
+      promise
+          .getPromiseRejectReactions()
+          .addUncached(PromiseReactionRecord.create(null, callback, false));
+    } else {
+      call.completion =
+          createCompletion(JSPromise.isFulfilled(promise), promise.getPromiseResult());
+      jobs.push(call);
+    }
+  }
+
+  private void settlePromise(JSPromiseObject promise, boolean isFulfilled, Object value) {
+    var reactions =
+        isFulfilled ? promise.getPromiseFulfillReactions() : promise.getPromiseRejectReactions();
+    promise.clearPromiseReactions();
+    promise.setPromiseResult(value);
+    promise.setPromiseState(isFulfilled ? JSPromise.FULFILLED : JSPromise.REJECTED);
+    for (int index = 0; index < reactions.size(); index++) {
+      AsyncCall call = prepareResumption(reactions.get(index), value);
+      jobs.push(call != null ? call : jobFactory.execute(reactions.get(index), value));
+    }
+  }
+
+  /** Returns null if {@code reaction} is not that of an {@code await}. */
+  private static @Nullable AsyncCall prepareResumption(
+      PromiseReactionRecord reaction, Object value) {
+    if (reaction.getHandler() == null
+        || !(reaction.getHandler().callback() instanceof AsyncCall call)) {
+      return null;
+    }
+    call.completion = createCompletion(reaction.isFulfill(), value);
+    return call;
+  }
+
+  private static Completion createCompletion(boolean isFulfilled, Object value) {
+    return isFulfilled ? Completion.forNormal(value) : Completion.forThrow(value);
   }
 
   public void runJobs() {
     for (Object job = jobs.pollLast(); job != null; job = jobs.pollLast()) {
-      JSFunction.call(JSArguments.createZeroArg(Undefined.instance, job));
+      AsyncCall call = job instanceof AsyncCall direct ? direct : unwrapJob(job);
+      if (call != null) {
+        call.resume();
+      } else {
+        JSFunction.call(JSArguments.createZeroArg(Undefined.instance, job));
+      }
     }
+  }
+
+  /** Finds the call in a job that GraalJS created, when it settled an awaited promise itself. */
+  private @Nullable AsyncCall unwrapJob(Object job) {
+    return reactionReader.getValue(job) instanceof PromiseReactionRecord reaction
+        ? prepareResumption(reaction, argumentReader.getValue(job))
+        : null;
   }
 
   /**

@@ -40,7 +40,8 @@ public final class Realm implements AutoCloseable {
    * The limit on the length of a string or typed array, which bounds the size of a single
    * allocation.
    */
-  private static final String MAX_LENGTH = Integer.toString(1 << 26);
+  private static final String MAX_LENGTH =
+      Long.toString(Math.min(1 << 26, Runtime.getRuntime().maxMemory() / 16));
 
   private static final List<String> DISABLED_FEATURES =
       List.of(

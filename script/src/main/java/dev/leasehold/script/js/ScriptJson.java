@@ -123,6 +123,7 @@ public final class ScriptJson {
     }
 
     private void writeScriptObject(JSObject object) {
+      Execution.checkStopped(realm);
       NodeView view = NodeView.findView(object);
       PlainObjects.Field[] fields =
           object instanceof JSOrdinaryObject ? realm.plainObjects.findFields(object) : null;

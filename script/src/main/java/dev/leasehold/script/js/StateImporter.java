@@ -27,7 +27,16 @@ import org.jspecify.annotations.Nullable;
 /** Converts the script values that one step wrote into the state. Runs no script code. */
 @SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
 public final class StateImporter implements UnaryOperator<Object> {
+  /**
+   * A script can refer to one large string or frozen object many times, and each reference is
+   * copied.
+   */
+  private static final long MAX_COPIED_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+  private static final int ESTIMATED_VALUE_BYTES = 32;
+
   private final Realm realm;
+  private long copiedBytes;
 
   /**
    * The copies of plain objects and arrays. One object gives one node, so that sharing is detected.
@@ -52,6 +61,14 @@ public final class StateImporter implements UnaryOperator<Object> {
 
   @Override
   public Object apply(Object value) {
+    copiedBytes +=
+        ESTIMATED_VALUE_BYTES + (value instanceof TruffleString text ? Strings.length(text) : 0L);
+    if (copiedBytes > MAX_COPIED_BYTES) {
+      throw new InvalidValueException(
+          "makes the changes of one turn larger than "
+              + MAX_COPIED_BYTES
+              + " bytes, an eighth of the worker's heap");
+    }
     if (value instanceof TruffleString text) {
       return Strings.toJavaString(text);
     } else if (value instanceof Number number) {
