@@ -82,7 +82,7 @@ final class MaintenanceScenarios {
           TaskGroup.waitUntil(
               worker + " owns a tenth of the objects",
               () ->
-                  run.cluster.countActiveObjectsByWorker().getOrDefault(worker, 0L)
+                  run.countCreaturesByWorker().getOrDefault(worker, 0)
                       >= options.workload().counterCount() / 10);
         });
     run.finishAndCheck();

@@ -12,8 +12,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -103,16 +101,6 @@ public final class ProxiedCluster implements AutoCloseable {
         .valueStream()
         .mapToLong(shard -> shard.required(fieldName).asLong())
         .sum();
-  }
-
-  Map<String, Long> countActiveObjectsByWorker() throws Exception {
-    Map<String, Long> counts = new TreeMap<>();
-    for (JsonNode node : fetchCompleteStatus().path("nodes")) {
-      if (node.path("role").asText().equals("worker")) {
-        counts.put(node.path("name").asText(), node.path("activeObjectCount").asLong());
-      }
-    }
-    return counts;
   }
 
   int allocateRevision() {

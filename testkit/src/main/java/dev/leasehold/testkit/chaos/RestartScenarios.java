@@ -45,15 +45,13 @@ final class RestartScenarios {
     TaskGroup.waitUntil(
         "no worker owns more than half of the objects",
         () -> {
-          Collection<Long> counts = run.cluster.countActiveObjectsByWorker().values();
-          long totalCount = counts.stream().mapToLong(Long::longValue).sum();
-          return totalCount >= creatureCount && 2 * Collections.max(counts) <= totalCount;
+          Collection<Integer> counts = run.countCreaturesByWorker().values();
+          int totalCount = counts.stream().mapToInt(Integer::intValue).sum();
+          return totalCount == creatureCount && 2 * Collections.max(counts) <= totalCount;
         });
     run.printLine(
         "objects per worker after %d ms: %s"
-            .formatted(
-                System.currentTimeMillis() - readyMillis,
-                run.cluster.countActiveObjectsByWorker()));
+            .formatted(System.currentTimeMillis() - readyMillis, run.countCreaturesByWorker()));
     run.finishAndCheck();
   }
 

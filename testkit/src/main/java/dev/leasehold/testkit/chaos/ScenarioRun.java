@@ -1,6 +1,7 @@
 package dev.leasehold.testkit.chaos;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.testkit.cluster.AdminClient;
 import dev.leasehold.testkit.cluster.LocalCluster;
 import dev.leasehold.testkit.cluster.LocalNode;
 import dev.leasehold.testkit.history.CheckReport;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -184,6 +186,25 @@ final class ScenarioRun implements AutoCloseable {
         Collections.max(
             epochsByWorker.entrySet(), Comparator.comparingInt(entry -> entry.getValue().size()));
     return new Ownership(largest.getKey(), largest.getValue());
+  }
+
+  /** Counts this run's owned creatures from the store's listing, which activates no object. */
+  Map<String, Integer> countCreaturesByWorker() throws IOException, InterruptedException {
+    AdminClient admin = nodes.createAdminClient();
+    Map<String, Integer> counts = new TreeMap<>();
+    String cursor = "";
+    do {
+      JsonNode page =
+          admin.get(
+              "/v1/admin/objects?filter=active&limit=10000&prefix=%s&after=%s"
+                  .formatted(
+                      AdminClient.encode("creature/" + keyPrefix + "-"),
+                      AdminClient.encode(cursor)));
+      page.required("objects")
+          .forEach(row -> counts.merge(row.path("worker").asText(), 1, Integer::sum));
+      cursor = page.path("next").asText("");
+    } while (!cursor.isEmpty());
+    return counts;
   }
 
   /** Ends the load and fails unless its history passes every check. */

@@ -25,14 +25,11 @@ final class WorkerScenarios {
     // Half of the creatures have no caller, so only the store can make them resume.
     TaskGroup.waitUntil(
         "the surviving workers own all creatures",
-        () ->
-            run.cluster.countActiveObjectsByWorker().values().stream()
-                    .mapToLong(Long::longValue)
-                    .sum()
-                >= creatureCount);
-    run.printLine(
-        "all objects had a live owner within %d ms"
-            .formatted(System.currentTimeMillis() - killMillis));
+        () -> {
+          Map<String, Integer> counts = run.countCreaturesByWorker();
+          return !counts.containsKey(victim.worker())
+              && counts.values().stream().mapToInt(Integer::intValue).sum() == creatureCount;
+        });
     Thread.sleep(3000);
     long unaidedEndMillis = System.currentTimeMillis();
     requireResumed(run, run.finishAndCheck(), victim, killMillis, unaidedEndMillis);
