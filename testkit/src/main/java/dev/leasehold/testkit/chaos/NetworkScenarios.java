@@ -102,7 +102,7 @@ final class NetworkScenarios {
       run.pauseNode(
           victim.worker(),
           () -> {
-            admin.post("/v1/admin/ticks/pause", Map.of());
+            admin.setTicksPaused(true);
             TaskGroup.runForEach(
                 victim.epochs().entrySet(),
                 lease -> {
@@ -125,7 +125,7 @@ final class NetworkScenarios {
                   client.inspectObject(expected.getKey()).path("state").equals(expected.getValue()),
                   "a late write changed " + expected.getKey()));
     } finally {
-      admin.post("/v1/admin/ticks/resume", Map.of());
+      admin.setTicksPaused(false);
     }
     run.finishAndCheck();
   }

@@ -11,6 +11,7 @@ import dev.leasehold.testkit.history.ObjectLog;
 import dev.leasehold.testkit.history.Operation;
 import dev.leasehold.testkit.history.Outcome;
 import java.util.List;
+import java.util.Map;
 
 /** Scenarios in which a worker is killed or paused. */
 final class WorkerScenarios {

@@ -19,10 +19,9 @@ final class LeaseChecker {
   private LeaseChecker() {}
 
   static void check(History history, Consumer<String> violations) {
+    List<Fault> faults = history.listEvents(Fault.class);
     List<Fault> isolations =
-        history.listEvents(Fault.class).stream()
-            .filter(fault -> fault.kind().equals(Fault.ISOLATE_WORKER))
-            .toList();
+        faults.stream().filter(fault -> fault.kind().equals(Fault.ISOLATE_WORKER)).toList();
     for (Call call : history.getCalls()) {
       Operation operation = call.operation();
       if (call.findEarliestExecutionMicros().isEmpty()
@@ -33,12 +32,32 @@ final class LeaseChecker {
       }
       for (Call.Attempt attempt : call.attempts()) {
         Completion completion = attempt.completion();
-        if (completion != null) {
+        if (completion != null && !isExplainedByOutage(faults, attempt.invocation(), completion)) {
           isolations.forEach(
               isolation -> checkAttempt(isolation, attempt.invocation(), completion, violations));
         }
       }
     }
+  }
+
+  /** Returns whether an attempt got no response from a worker that was dead or paused meanwhile. */
+  private static boolean isExplainedByOutage(
+      List<Fault> faults, Invocation invocation, Completion completion) {
+    return completion.code().equals(Completion.NO_RESPONSE)
+        && faults.stream()
+            .filter(
+                fault ->
+                    fault.target().equals(invocation.gateway())
+                        && fault.endMicros() >= invocation.timeMicros())
+            .anyMatch(
+                fault ->
+                    switch (fault.kind()) {
+                      case "pause", "kill-worker", "kill-all" ->
+                          fault.startMicros() <= completion.timeMicros();
+                      // A drained worker answers until it is killed at the end of the interval.
+                      case "drain-worker" -> fault.endMicros() <= completion.timeMicros();
+                      default -> false;
+                    });
   }
 
   private static void checkAttempt(

@@ -198,6 +198,24 @@ class CheckReportTest {
   }
 
   @Test
+  void detectsSilenceOfIsolatedWorkerUnlessItWasPaused() {
+    long startMicros = history.advanceMillis(1);
+    long sendMicros = history.advanceMillis(3000);
+    long read = history.invokeOperation("read", COUNTER, "read", Map.of());
+    history.advanceMillis(6000);
+    history.failAttempt(read, HistoryEvent.Completion.NO_RESPONSE);
+    long endMicros = history.advanceMillis(1);
+    history.addEvent(
+        new Fault(Fault.ISOLATE_WORKER, HistoryBuilder.GATEWAY, startMicros, endMicros));
+    history.addEvent(new Fault("pause", HistoryBuilder.GATEWAY, startMicros, sendMicros));
+    history.addEvent(new Fault("pause", "worker-2", startMicros, endMicros));
+    assertViolation(Check.P5, "no_response");
+
+    history.addEvent(new Fault("pause", HistoryBuilder.GATEWAY, sendMicros, endMicros));
+    assertThat(Check.P5.findViolations(new History(history.buildEvents()))).isEmpty();
+  }
+
+  @Test
   void detectsChainThatNeverFinished() {
     history.invokeOperation(
         "chain", COUNTER, "chain", Map.of("targets", List.of(RECEIVER, COUNTER)));
