@@ -49,7 +49,27 @@ rejected task would leave a replicator waiting.
 JRaft reads the whole previous entry from storage to learn its term, on every replica and for every request. The cache
 lowers the median by 15%, though one window without it was better than two with it.
 
+A profile on 32 cores at a tenth of the target load had 12% of a store's CPU in waking other threads, and 24% on the one
+thread that served all client sockets. There is now one client thread per 8 cores (gain not measured by itself), and
+followers learn the commit index at most every 10 ms, which saves two wake-ups per follower and commit:
+
+| 1 KB entries | Commits/s | CPU µs per commit |
+|---|---|---|
+| Followers apply every commit at once | 1,554, 1,512, 1,421 | 569, 623, 638 |
+| Followers apply every 10 ms | 1,495, 1,733, 1,416 | 468, 524, 603 |
+
 The remaining hand-offs are inside JRaft: the proposal queue, the disk thread and the apply thread.
+
+## Disk bandwidth
+
+That run wrote twice as many bytes as it sent over the network, probably because each small commit rewrites a whole 4 KB
+page; larger batches are the remedy. At full load the estimated 3 x 90 MB/s of log would exceed the test disk's 240 MB/s,
+so the leader now compresses each entry with LZ4. On 1 MB of log from a small run of the example world, blocks of 2, 8
+and 32 KB shrank by factors of 1.5, 1.8 and 2.1, at 250 to 350 MB/s, or about 0.5 µs per 150-byte turn. A large world
+repeats object IDs less often and will compress less.
+
+RocksDB compacts level 0 after 8 files instead of 4, because each such compaction rewrites the whole base level. The
+gain was not measured.
 
 ## Checkpoints
 

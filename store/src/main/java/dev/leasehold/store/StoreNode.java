@@ -23,11 +23,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +43,8 @@ public final class StoreNode implements AutoCloseable {
 
   private final DataDirectory directory;
   private final NodeResources resources;
-  private final StoreServer server;
+  private final List<StoreServer> servers;
+  private final AtomicInteger clientCount = new AtomicInteger();
   private final NodeCoordinator coordinator;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
@@ -63,13 +65,12 @@ public final class StoreNode implements AutoCloseable {
         };
     directory = DataDirectory.open(config);
     resources = new NodeResources(config.shardCount(), errorHandler);
-    server =
-        new StoreServer(
-            resources.getClientLoop(),
-            config.clusterId(),
-            config.shardCount(),
-            List.copyOf(config.storeAddresses().values()));
-    coordinator = new NodeCoordinator(config, directory, resources, network, server, errorHandler);
+    List<String> addresses = List.copyOf(config.storeAddresses().values());
+    servers =
+        resources.getClientLoops().stream()
+            .map(loop -> new StoreServer(loop, config.clusterId(), config.shardCount(), addresses))
+            .toList();
+    coordinator = new NodeCoordinator(config, directory, resources, network, servers, errorHandler);
   }
 
   /**
@@ -133,20 +134,29 @@ public final class StoreNode implements AutoCloseable {
               meterRegistry);
       hosts.add(new GroupHost(groupId, loop, view -> factory.createStateMachine(context, view)));
     }
-    hosts.forEach(server::addGroup);
+    servers.forEach(server -> hosts.forEach(server::addGroup));
     coordinator.addGroups(hosts, meterRegistry);
-    Map<Integer, NettyNetwork.Service> services =
-        Map.of(
-            NettyNetwork.DEFAULT_SERVICE_ID,
-                new NettyNetwork.Service(resources.getClientLoop(), server::createListener),
-            PeerMessage.SERVICE_ID,
-                new NettyNetwork.Service(resources.getPeerLoop(), coordinator::createPeerListener),
-            MaintenanceRequest.SERVICE_ID,
-                new NettyNetwork.Service(
-                    resources.getPeerLoop(), () -> new MaintenanceListener(coordinator)));
+
     // Closing the loop closes the listener.
-    network.listenForServices(config.listenAddress(), resources.getPeerLoop(), services::get);
+    network.listenForServices(config.listenAddress(), resources.getPeerLoop(), this::selectService);
     coordinator.start();
+  }
+
+  /** Chooses the handler of a new connection. Clients are spread over the client loops. */
+  private NettyNetwork.@Nullable Service selectService(int serviceId) {
+    return switch (serviceId) {
+      case NettyNetwork.DEFAULT_SERVICE_ID -> {
+        int index = Math.floorMod(clientCount.getAndIncrement(), servers.size());
+        yield new NettyNetwork.Service(
+            resources.getClientLoops().get(index), servers.get(index)::createListener);
+      }
+      case PeerMessage.SERVICE_ID ->
+          new NettyNetwork.Service(resources.getPeerLoop(), coordinator::createPeerListener);
+      case MaintenanceRequest.SERVICE_ID ->
+          new NettyNetwork.Service(
+              resources.getPeerLoop(), () -> new MaintenanceListener(coordinator));
+      default -> null;
+    };
   }
 
   /** Returns whether each of this node's replicas leads its group or is an up-to-date follower. */

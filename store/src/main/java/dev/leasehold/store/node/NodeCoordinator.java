@@ -48,7 +48,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private final StoreNodeConfig config;
   private final DataDirectory directory;
   private final NettyEventLoop loop;
-  private final StoreServer server;
+  private final List<StoreServer> servers;
   private final Consumer<Throwable> fatalErrorHandler;
   private final PeerTransport transport;
   private final ReplicaContext context;
@@ -75,12 +75,12 @@ public final class NodeCoordinator implements PeerTransport.Handler {
       DataDirectory directory,
       NodeResources resources,
       NettyNetwork network,
-      StoreServer server,
+      List<StoreServer> servers,
       Consumer<Throwable> fatalErrorHandler) {
     this.config = config;
     this.directory = directory;
     this.loop = resources.getPeerLoop();
-    this.server = server;
+    this.servers = servers;
     this.fatalErrorHandler = fatalErrorHandler;
     transport = new PeerTransport(loop, network, this);
     context =
@@ -295,7 +295,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
             .toList();
     if (!addresses.equals(announcedAddresses)) {
       announcedAddresses = addresses;
-      server.setStoreAddresses(addresses);
+      servers.forEach(server -> server.setStoreAddresses(addresses));
     }
   }
 

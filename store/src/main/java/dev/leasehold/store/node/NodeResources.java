@@ -11,6 +11,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +21,7 @@ public final class NodeResources implements AutoCloseable {
 
   private final DatabaseOptions databaseOptions = new DatabaseOptions();
   private final NettyEventLoop peerLoop;
-  private final NettyEventLoop clientLoop;
+  private final List<NettyEventLoop> clientLoops;
   private final List<NettyEventLoop> groupLoops = new ArrayList<>();
   private final ThreadPoolExecutor blockingExecutor;
   private final ThreadPoolExecutor readExecutor;
@@ -40,11 +41,13 @@ public final class NodeResources implements AutoCloseable {
     for (int index = 0; index < Math.clamp(processorCount / 2, 1, shardCount); index++) {
       groupLoops.add(new NettyEventLoop("store-group-" + index, errorHandler));
     }
-    // With one group loop, a separate client loop would only add a thread hand-off to every frame.
-    clientLoop =
-        groupLoops.size() == 1
-            ? groupLoops.getFirst()
-            : new NettyEventLoop("store-clients", fatalErrorHandler);
+    // On few cores, a separate client loop would only add a thread hand-off to every frame.
+    clientLoops =
+        processorCount < 4
+            ? groupLoops
+            : IntStream.range(0, Math.clamp(processorCount / 8, 1, 8))
+                .mapToObj(index -> new NettyEventLoop("store-clients-" + index, fatalErrorHandler))
+                .toList();
     blockingExecutor =
         new ThreadPoolExecutor(
             0,
@@ -83,8 +86,8 @@ public final class NodeResources implements AutoCloseable {
     return peerLoop;
   }
 
-  public NettyEventLoop getClientLoop() {
-    return clientLoop;
+  public List<NettyEventLoop> getClientLoops() {
+    return clientLoops;
   }
 
   public NettyEventLoop getGroupLoop(int groupId) {
@@ -98,7 +101,7 @@ public final class NodeResources implements AutoCloseable {
 
   @Override
   public void close() {
-    clientLoop.close();
+    clientLoops.forEach(NettyEventLoop::close);
     peerLoop.close();
     groupLoops.forEach(NettyEventLoop::close);
     readExecutor.close();

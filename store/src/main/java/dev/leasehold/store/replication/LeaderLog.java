@@ -63,7 +63,9 @@ final class LeaderLog implements ReplicatedLog {
       throw new IllegalArgumentException("entry must not be empty");
     }
     if (isActive) {
-      waitingProposals.add(new Task(ByteBuffer.wrap(entry), null, term));
+      waitingProposals.add(
+          new Task(
+              ByteBuffer.wrap(EntryCompression.compressEntry(entry)), new Proposal(entry), term));
       submitProposals();
     }
   }

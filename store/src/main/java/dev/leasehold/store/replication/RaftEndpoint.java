@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
 final class RaftEndpoint {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftEndpoint.class);
   private static final long MAX_UNSYNCED_BYTES = 64L << 20;
+  private static final long FOLLOWER_APPLY_INTERVAL_NANOS = 10_000_000L;
   private static final long TIE_BREAK_NANOS = 300_000_000L;
   private static final long MAX_LAG_NANOS = 1_500_000_000L;
   private static final ErrorResponse INCOMPLETE_LOG =
@@ -61,6 +62,7 @@ final class RaftEndpoint {
   private long lagProbeIndex = Long.MAX_VALUE;
 
   private long lagProbeNanos;
+  private long nextApplyNanos = System.nanoTime();
 
   /** The log stores everything that was committed at this time. */
   private volatile long currentAsOfNanos = System.nanoTime() - MAX_LAG_NANOS;
@@ -242,7 +244,20 @@ final class RaftEndpoint {
           unsyncedBytes.addAndGet(-byteCount);
           responder.accept(response);
         },
-        done -> node.handleAppendEntriesRequest(request, done));
+        done -> node.handleAppendEntriesRequest(throttleCommitIndex(request), done));
+  }
+
+  /**
+   * Hides the commit index in most requests, so that a follower applies entries in batches. No
+   * client waits for a follower to apply, and each batch wakes two threads.
+   */
+  private AppendEntriesRequest throttleCommitIndex(AppendEntriesRequest request) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - nextApplyNanos < 0) {
+      return request.toBuilder().setCommittedIndex(0).build();
+    }
+    nextApplyNanos = nowNanos + FOLLOWER_APPLY_INTERVAL_NANOS;
+    return request;
   }
 
   private void measureLag(long commitIndex) {

@@ -55,8 +55,8 @@ final class RaftStateMachine extends StateMachineAdapter {
   public void onApply(Iterator entries) {
     while (entries.hasNext()) {
       Closure done = entries.done();
-      byte[] entry = RaftLogStorage.toByteArray(entries.next());
-      if (entry.length == 0) {
+      byte[] stored = RaftLogStorage.toByteArray(entries.next());
+      if (stored.length == 0) {
         // The barrier of a leadership transfer, which has a closure on the replica that proposed
         // it.
         if (done != null) {
@@ -64,6 +64,10 @@ final class RaftStateMachine extends StateMachineAdapter {
         }
         continue;
       }
+      byte[] entry =
+          done instanceof Proposal proposal
+              ? proposal.entry()
+              : EntryCompression.decompressEntry(stored);
       appliedBytes.addAndGet(entry.length);
       int permitCount = Math.min(entry.length + ENTRY_OVERHEAD_BYTES, MAX_BACKLOG_BYTES);
       backlogCapacity.acquireUninterruptibly(permitCount);

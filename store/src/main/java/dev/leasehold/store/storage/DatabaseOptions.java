@@ -53,6 +53,9 @@ public final class DatabaseOptions implements AutoCloseable {
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8))
         .setMaxOpenFiles(512)
+        // A checkpoint touches the whole key range, so each level-0 compaction rewrites the base
+        // level.
+        .setLevel0FileNumCompactionTrigger(8)
         // Preallocation would reserve megabytes per group in a small cluster.
         .setAllowFAllocate(false)
         // Every snapshot copies the manifest.
