@@ -6,6 +6,12 @@ import { describeRoom, describeStatus, formatItems, getItemName } from "./text.j
 
 const AUCTION_HOUSE = "auction/main";
 
+/** @param {string} [word] */
+function parseInteger(word = "") {
+  if (!/^\d{1,9}$/.test(word)) throw new Error("That needs a whole number. Try: help");
+  return Number(word);
+}
+
 /** @param {string[]} items @param {string} [name] */
 function findItem(items, name = "") {
   const item = items.find((candidate) => getItemName(candidate) === name.toLowerCase());
@@ -67,7 +73,7 @@ const COMMANDS = {
   walk: {
     usage: "X Y",
     async run(session, [x, y]) {
-      await session.callPlayer("walk", { x: Number(x), y: Number(y) });
+      await session.callPlayer("walk", { x: parseInteger(x), y: parseInteger(y) });
     },
   },
   open: createDoorCommand(true),
@@ -170,7 +176,7 @@ const COMMANDS = {
     usage: "ITEM GOLD",
     async run(session, [name, amount]) {
       const { item } = await findOffer(session, name);
-      await session.callPlayer("bid", { item, amount: Number(amount) });
+      await session.callPlayer("bid", { item, amount: parseInteger(amount) });
       return `Your bid of ${amount} gold on the ${name} is the highest.`;
     },
   },
@@ -178,7 +184,7 @@ const COMMANDS = {
     usage: "ITEM GOLD",
     async run(session, [name, buyout]) {
       const item = findItem(session.status.items, name);
-      await session.callPlayer("list", { item, buyout: Number(buyout) });
+      await session.callPlayer("list", { item, buyout: parseInteger(buyout) });
       return `The auction house offers your ${name} for ${buyout} gold.`;
     },
   },

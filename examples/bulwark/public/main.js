@@ -72,6 +72,7 @@ async function startGame(account) {
     onRoomEvent(name, data) {
       if (name === "moved") view.moveMarker(data);
       if (name === "hit") view.showHealth(data);
+      if (data.id === account.player && (name === "entered" || name === "left")) return;
       const line = describeEvent(name, data, getName);
       if (line) appendLog(...line);
     },

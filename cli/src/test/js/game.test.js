@@ -50,7 +50,7 @@ test("several players share a world across a worker kill", async (context) => {
   await bob.runCommand("examine satchel", "It holds dagger");
   await bob.runCommand("unpack dagger", "You take the dagger out");
   await bob.runCommand("sell dagger", "You sell the dagger for 7 gold");
-  await bob.runCommand("list amulet many", "That needs a valid buyout");
+  await bob.runCommand("list amulet 0", "That needs a valid buyout");
   await bob.runCommand("list amulet 90", "offers your amulet for 90 gold");
   await bob.waitForText("#status", "12 gold · Carrying satchel");
 

@@ -22,6 +22,8 @@ class ExampleWorldClusterTest {
         CommandResult.execute(
                 "bench",
                 "--scale=0.001",
+                "--workers=2",
+                "--stores=1",
                 "--warm-up=1",
                 "--duration=2",
                 "--load-factor=3",

@@ -35,6 +35,9 @@ public final class WorldBenchmark {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(3);
 
+  /** Lets the previous phase's last commands finish, so that a fault does not count against it. */
+  private static final Duration GAP_BEFORE_FAULT = Duration.ofSeconds(1);
+
   /** A run in which most commands are refused would check, and cost, too little. */
   private static final double MAX_REFUSED_FRACTION = 0.25;
 
@@ -132,6 +135,7 @@ public final class WorldBenchmark {
     runner.runPhase("warm-up", rate, options.warmUp().minus(rampDuration), FaultInjector.Plan.NONE);
     runner.runPhase(WorldReport.CALM_PHASE, rate, options.duration(), FaultInjector.Plan.NONE);
     for (Fault fault : options.faults()) {
+      Waiting.sleepFor(GAP_BEFORE_FAULT);
       runner.runPhase(
           fault.toString(),
           fault == Fault.BURST ? BURST_FACTOR * rate : rate,

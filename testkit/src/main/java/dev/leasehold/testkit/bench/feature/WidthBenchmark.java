@@ -26,6 +26,8 @@ public final class WidthBenchmark {
   private final ClusterSampler sampler;
   private final Duration duration;
   private final Consumer<String> progress;
+  private final Violations violations = new Violations();
+  private int fixtureCount;
 
   /** {@code duration} applies to each measurement. */
   public WidthBenchmark(TargetCluster cluster, Duration duration, Consumer<String> progress) {
@@ -43,31 +45,42 @@ public final class WidthBenchmark {
   public OperationReport run(List<String> featureNames, int sizeCount) throws IOException {
     ClusterApi api = cluster.getApi();
     ScriptResources.deployScript(api, "probe.js");
+    List<Feature> features =
+        Feature.ALL.stream().filter(feature -> featureNames.contains(feature.name())).toList();
     List<OperationReport.Row> rows = new ArrayList<>();
-    var violations = new Violations();
     try (LeaseholdClient client = LeaseholdClient.builder(api.getUrls(), api::getToken).build()) {
-      for (Feature feature :
-          Feature.ALL.stream()
-              .filter(candidate -> featureNames.contains(candidate.name()))
-              .toList()) {
+      // Otherwise small sizes would run on colder code, which would hide growth with size.
+      progress.accept("Warming up");
+      features.forEach(feature -> measureSize(client, feature, feature.sizes().get(1), _ -> {}));
+      for (Feature feature : features) {
         for (int size : feature.sizes().subList(0, sizeCount)) {
-          for (Transport transport : Transport.values()) {
-            String name = feature.name() + " " + size + " " + transport;
-            try (var fixture =
-                new Fixture(cluster, client, transport, "probe/" + name.replace(' ', '-'), size)) {
-              rows.add(
-                  measureOperation(
-                      name, feature.setup().apply(fixture), feature.maxOperationCount()));
-              progress.accept(rows.getLast().formatText());
-            } catch (RuntimeException e) {
-              violations.add(name + ": " + e.getMessage());
-              progress.accept(name + " failed: " + e.getMessage());
-            }
-          }
+          measureSize(
+              client,
+              feature,
+              size,
+              row -> {
+                rows.add(row);
+                progress.accept(row.formatText());
+              });
         }
       }
     }
     return new OperationReport(rows, violations.getCount(), violations.getExamples());
+  }
+
+  private void measureSize(
+      LeaseholdClient client, Feature feature, int size, Consumer<OperationReport.Row> onRow) {
+    for (Transport transport : Transport.values()) {
+      String name = feature.name() + " " + size + " " + transport;
+      try (var fixture =
+          new Fixture(cluster, client, transport, "probe/fixture" + ++fixtureCount, size)) {
+        onRow.accept(
+            measureOperation(name, feature.setup().apply(fixture), feature.maxOperationCount()));
+      } catch (RuntimeException e) {
+        violations.add(name + ": " + e.getMessage());
+        progress.accept(name + " failed: " + e.getMessage());
+      }
+    }
   }
 
   private OperationReport.Row measureOperation(String name, IntConsumer operation, int maxCount) {

@@ -46,7 +46,12 @@ final class ClientConnection {
 
   private int gatewayIndex;
   private boolean isConnected;
-  private long connectedNanos;
+
+  /**
+   * Commands that fell due earlier waited for a reconnection or behind a call to a failed object.
+   */
+  private long affectedUntilNanos;
+
   private long lastActivityNanos;
   private boolean isPingPending;
   private int backoffMillis = MIN_BACKOFF_MILLIS;
@@ -110,7 +115,7 @@ final class ClientConnection {
 
   void onConnected() {
     isConnected = true;
-    connectedNanos = System.nanoTime();
+    affectedUntilNanos = System.nanoTime();
     backoffMillis = MIN_BACKOFF_MILLIS;
     sendAttempt();
   }
@@ -160,8 +165,10 @@ final class ClientConnection {
     Command command = completed.command();
     long latencyNanos = lastActivityNanos - arrival.dueNanos();
     recordLatency(arrival, command.method(), latencyNanos);
-    if (connectedNanos - arrival.dueNanos() < 0) {
-      arrival.statistics().recordIfUnaffected(command, reply, latencyNanos);
+    if (arrival.statistics().reachesFailedObject(command, reply)) {
+      affectedUntilNanos = lastActivityNanos;
+    } else if (affectedUntilNanos - arrival.dueNanos() < 0) {
+      arrival.statistics().recordUnaffected(latencyNanos);
     }
     String reason = reply.path("error").path("reason").asText();
     if (command.allowedRefusals().contains(reason)) {

@@ -61,15 +61,18 @@ public final class CommandStatistics {
         .recordNanos(latencyNanos);
   }
 
-  /** Records a command that kept its connection, if no object that it reached has failed. */
-  void recordIfUnaffected(Command command, JsonNode reply, long latencyNanos) {
-    if (!failedObjects.isEmpty()
-        && !failedObjects.contains(command.object())
-        && Collections.disjoint(failedObjects, command.relatedObjects())
-        && !namesFailedObject(reply.path("result"))
-        && !namesFailedObject(reply.path("error").path("details"))) {
+  void recordUnaffected(long latencyNanos) {
+    if (!failedObjects.isEmpty()) {
       unaffectedRecorder.recordNanos(latencyNanos);
     }
+  }
+
+  boolean reachesFailedObject(Command command, JsonNode reply) {
+    return !failedObjects.isEmpty()
+        && (failedObjects.contains(command.object())
+            || !Collections.disjoint(failedObjects, command.relatedObjects())
+            || namesFailedObject(reply.path("result"))
+            || namesFailedObject(reply.path("error").path("details")));
   }
 
   private boolean namesFailedObject(JsonNode fields) {
