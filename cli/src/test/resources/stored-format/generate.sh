@@ -22,4 +22,5 @@ sleep 3
 "$leasehold" cluster down
 
 cd "$LEASEHOLD_DATA_DIR"
+rm -rf store-1/groups/*/working # A node rebuilds these from its snapshots.
 jar --create --no-manifest --file "$archive" cluster.json store-1/groups
