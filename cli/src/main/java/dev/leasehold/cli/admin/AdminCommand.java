@@ -21,7 +21,12 @@ abstract class AdminCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
-    execute(cluster.createAdminClient());
+    AdminClient client = cluster.createAdminClient();
+    try {
+      execute(client);
+    } finally {
+      client.shutDownHttpClient();
+    }
     return 0;
   }
 

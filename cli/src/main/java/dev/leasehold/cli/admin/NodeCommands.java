@@ -71,8 +71,11 @@ public final class NodeCommands {
 
     @Override
     void execute(AdminClient client) throws IOException, InterruptedException {
-      output.print(
-          runStoreOperation(client, name, "remove"), name + " is removed and can be stopped.");
+      JsonNode result = runStoreOperation(client, name, "remove");
+      if (cluster.isLocal()) {
+        cluster.openLocalCluster().removeStore(name);
+      }
+      output.print(result, name + " is removed. Stop it if it is still running.");
     }
   }
 

@@ -48,7 +48,10 @@ final class ClusterUpCommand implements Callable<Integer> {
       description = "Number of workers. A higher number than before adds workers. Default: 3.")
   private @Nullable Integer workerCount;
 
-  @Option(names = "--stores", paramLabel = "N", description = "Number of store nodes. Default: 3.")
+  @Option(
+      names = "--stores",
+      paramLabel = "N",
+      description = "Number of store nodes. A higher number than before adds nodes. Default: 3.")
   private @Nullable Integer storeCount;
 
   @Option(
@@ -97,6 +100,9 @@ final class ClusterUpCommand implements Callable<Integer> {
   private LocalCluster reopenCluster() throws IOException {
     LocalCluster cluster = LocalCluster.open(dataDirectory);
     warnIfIgnored("--shards", shardCount, cluster.getShardCount());
+    while (storeCount != null && cluster.getStores().size() < storeCount) {
+      cluster.addNode(NodeRole.STORE);
+    }
     warnIfIgnored("--stores", storeCount, cluster.getStores().size());
     if (firstPort != null && firstPort != 0) {
       warnIfIgnored("--port", firstPort, cluster.getNodes().getFirst().port());

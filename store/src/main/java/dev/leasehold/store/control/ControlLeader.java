@@ -63,7 +63,7 @@ final class ControlLeader implements Leader {
     this.router = router;
     this.loop = router.getLoop();
     this.publisher = new SettingsPublisher(router, shardCount);
-    this.monitor = new NodeMonitor(loop, machine.getNodes(), sessions);
+    this.monitor = new NodeMonitor(router, machine.getNodes(), sessions);
     this.relay = new CommandRelay(loop);
     this.graceDeadlineNanos = loop.getNanoTime() + HEARTBEAT_GRACE_PERIOD.toNanos();
   }

@@ -5,6 +5,8 @@ import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.control.ControlResponse;
 import dev.leasehold.protocol.control.NodeInfo;
 import dev.leasehold.protocol.control.NodeRole;
+import dev.leasehold.protocol.shard.LinkMessage;
+import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.EventLoop;
 import java.time.Duration;
 import java.util.List;
@@ -26,14 +28,17 @@ final class NodeMonitor {
   private record Report(
       ControlRequest.Heartbeat heartbeat, ClientSession session, long timeNanos) {}
 
+  private final ClusterRouter router;
   private final EventLoop loop;
   private final Map<String, NodeInfo> registry;
   private final Set<ClientSession> openSessions;
   private final Map<String, Report> reports = new TreeMap<>();
   private final long startNanos;
 
-  NodeMonitor(EventLoop loop, Map<String, NodeInfo> registry, Set<ClientSession> openSessions) {
-    this.loop = loop;
+  NodeMonitor(
+      ClusterRouter router, Map<String, NodeInfo> registry, Set<ClientSession> openSessions) {
+    this.router = router;
+    this.loop = router.getLoop();
     this.registry = registry;
     this.openSessions = openSessions;
     this.startNanos = loop.getNanoTime();
@@ -97,8 +102,12 @@ final class NodeMonitor {
 
   private boolean isExpired(NodeInfo node) {
     Report report = reports.get(node.name());
+    if (node.role() == NodeRole.STORE) {
+      LinkMessage.Welcome cluster = router.getCluster();
+      boolean isMember = cluster == null || cluster.storeAddresses().contains(node.address());
+      return !isMember && (report == null || !isUp(report));
+    }
     long lastSeenNanos = report == null ? startNanos : report.timeNanos();
-    return node.role() == NodeRole.WORKER
-        && loop.getNanoTime() - lastSeenNanos > WORKER_RETENTION.toNanos();
+    return loop.getNanoTime() - lastSeenNanos > WORKER_RETENTION.toNanos();
   }
 }

@@ -18,12 +18,16 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +56,12 @@ public final class AdminClient {
   private volatile int preferredIndex;
 
   public AdminClient(List<URI> urls, String token) {
-    this(createHttpClientBuilder().build(), urls, token);
+    this(
+        urls.stream().allMatch(url -> "http".equals(url.getScheme()))
+            ? createPlainHttpClient()
+            : createHttpClientBuilder().build(),
+        urls,
+        token);
   }
 
   public AdminClient(HttpClient http, List<URI> urls, String token) {
@@ -65,6 +74,25 @@ public final class AdminClient {
     return HttpClient.newBuilder()
         .version(HttpClient.Version.HTTP_1_1)
         .connectTimeout(PROBE_TIMEOUT);
+  }
+
+  /**
+   * Returns a client that trusts no certificate, and so does not spend time on loading the JDK's
+   * trust store.
+   */
+  private static HttpClient createPlainHttpClient() {
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(new KeyManager[0], new TrustManager[0], null);
+      return createHttpClientBuilder().sslContext(context).build();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the JDK provides no TLS context", e);
+    }
+  }
+
+  /** Ends the HTTP client's selector thread, for which an exiting JVM would wait 300 ms. */
+  public void shutDownHttpClient() {
+    http.shutdownNow();
   }
 
   /** Percent-encodes one path segment or query value. */

@@ -16,6 +16,7 @@ record ClusterLayout(
     String clusterId,
     int shardCount,
     List<LocalNode> nodes,
+    int removedStoreCount,
     @Nullable String gameDirectory) {
   private static final int FORMAT_VERSION = 1;
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -36,7 +37,12 @@ record ClusterLayout(
       nodes.add(new LocalNode("store-" + number, NodeRole.STORE, port, port + 1));
     }
     return new ClusterLayout(
-        FORMAT_VERSION, UUID.randomUUID().toString(), size.shardCount(), List.copyOf(nodes), null);
+        FORMAT_VERSION,
+        UUID.randomUUID().toString(),
+        size.shardCount(),
+        List.copyOf(nodes),
+        0,
+        null);
   }
 
   static ClusterLayout read(Path file) throws IOException {
@@ -62,7 +68,8 @@ record ClusterLayout(
   ClusterLayout addNode(NodeRole role) {
     int port = Ports.findFreeAfter(nodes.getLast().httpPort());
     int httpPort = role == NodeRole.WORKER ? port : Ports.findFreeAfter(port);
-    String name = role.getLabel() + "-" + (listNodes(role).size() + 1);
+    int usedNameCount = listNodes(role).size() + (role == NodeRole.STORE ? removedStoreCount : 0);
+    String name = role.getLabel() + "-" + (usedNameCount + 1);
     List<LocalNode> extended = new ArrayList<>(nodes);
     extended.add(new LocalNode(name, role, port, httpPort));
     return withNodes(extended);
@@ -70,10 +77,22 @@ record ClusterLayout(
 
   ClusterLayout withNodes(List<LocalNode> newNodes) {
     return new ClusterLayout(
-        formatVersion, clusterId, shardCount, List.copyOf(newNodes), gameDirectory);
+        formatVersion,
+        clusterId,
+        shardCount,
+        List.copyOf(newNodes),
+        removedStoreCount,
+        gameDirectory);
   }
 
   ClusterLayout withGameDirectory(@Nullable String directory) {
-    return new ClusterLayout(formatVersion, clusterId, shardCount, nodes, directory);
+    return new ClusterLayout(
+        formatVersion, clusterId, shardCount, nodes, removedStoreCount, directory);
+  }
+
+  ClusterLayout removeStore(LocalNode store) {
+    List<LocalNode> remaining = nodes.stream().filter(node -> !node.equals(store)).toList();
+    return new ClusterLayout(
+        formatVersion, clusterId, shardCount, remaining, removedStoreCount + 1, gameDirectory);
   }
 }

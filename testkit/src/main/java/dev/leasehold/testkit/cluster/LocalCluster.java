@@ -198,6 +198,19 @@ public final class LocalCluster implements AutoCloseable {
     return layout.nodes().getLast();
   }
 
+  /**
+   * Kills and forgets a store node that the cluster has removed, if it is a local one. Its
+   * directory stays.
+   */
+  public synchronized void removeStore(String name) throws IOException, InterruptedException {
+    for (LocalNode store : getStores()) {
+      if (store.name().equals(name)) {
+        killNode(name);
+        saveLayout(layout.removeStore(store));
+      }
+    }
+  }
+
   /** Changes the port of a worker that is not running. */
   public synchronized void setWorkerPort(String name, int port) throws IOException {
     LocalNode moved = new LocalNode(name, NodeRole.WORKER, port, port);

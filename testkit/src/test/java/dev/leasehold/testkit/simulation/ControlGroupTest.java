@@ -146,6 +146,25 @@ class ControlGroupTest {
   }
 
   @Test
+  void forgetsStoppedStoreNodeOnlyIfItIsNoLongerMember() {
+    registerNode("member", NodeRole.STORE, STORES.getFirst());
+    registerNode("removed", NodeRole.STORE, "store-4");
+    scheduler.runFor(3 * Scheduler.SECOND);
+    killProcess("member");
+    killProcess("removed");
+    scheduler.runFor(5 * Scheduler.SECOND);
+
+    var nodes =
+        awaitResult(
+                client.sendRequest(
+                    new ControlRequest.ListNodes(),
+                    ControlResponse.Nodes.class,
+                    Duration.ofSeconds(5)))
+            .nodes();
+    assertThat(nodes).extracting(node -> node.node().name()).containsExactly("member");
+  }
+
+  @Test
   void reportsPausedWorkerAsSilent() {
     startWorker("running");
     startWorker("paused");
@@ -230,12 +249,16 @@ class ControlGroupTest {
   }
 
   private ControlClient startWorker(String name) {
-    ControlClient worker = startClient(name);
-    worker.registerNode(
+    return registerNode(name, NodeRole.WORKER, null);
+  }
+
+  private ControlClient registerNode(String name, NodeRole role, String address) {
+    ControlClient node = startClient(name);
+    node.registerNode(
         new NodeAgent() {
           @Override
           public NodeInfo getInfo() {
-            return new NodeInfo(name, NodeRole.WORKER, "", 1, null, null, null, List.of());
+            return new NodeInfo(name, role, "", 1, address, null, null, List.of());
           }
 
           @Override
@@ -248,7 +271,7 @@ class ControlGroupTest {
             return CompletableFuture.completedFuture(new NodeResult.Done());
           }
         });
-    return worker;
+    return node;
   }
 
   private SimulatedProcess startProcess(String name) {
