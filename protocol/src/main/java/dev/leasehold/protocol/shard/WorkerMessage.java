@@ -101,10 +101,12 @@ public sealed interface WorkerMessage extends Message {
 
   /**
    * Executor to leader: {@code records} is a concatenation of encoded {@link TurnRecord}s. Seal a
-   * batch at about 1 MiB at the latest.
+   * batch at about 1 MiB at the latest, and before applying new settings.
+   *
+   * @param settingsVersion the settings under which the records' turns ran
    */
   @Tag(20)
-  record Batch(long batchNumber, byte[] records) implements WorkerMessage {}
+  record Batch(long batchNumber, long settingsVersion, byte[] records) implements WorkerMessage {}
 
   /**
    * Leader to executor: batches up to {@code committedBatchNumber} are committed, and these inputs

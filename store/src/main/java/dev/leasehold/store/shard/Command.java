@@ -37,6 +37,19 @@ sealed interface Command {
   @Tag(5)
   record Batch(long registrationId, long batchNumber, byte[] records) implements Command {}
 
+  /**
+   * A batch whose inputs an earlier link delivered. If the settings have changed since its turns
+   * ran, its clients' calls are rejected, because of this interleaving:
+   *
+   * <ol>
+   *   <li>A new leader commits new settings, and {@code deploy} returns.
+   *   <li>A client then sends a call, which the deposed leader delivers under the old settings.
+   *   <li>The executor runs it on the old release, and resends the record to the new leader.
+   * </ol>
+   */
+  @Tag(20)
+  record ResentBatch(Batch batch, long settingsVersion) implements Command {}
+
   @Tag(6)
   record TrimOutbox(int targetShardId, ChannelMessage.SequenceSet consumed) implements Command {}
 

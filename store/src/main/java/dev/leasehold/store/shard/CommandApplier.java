@@ -44,7 +44,9 @@ final class CommandApplier {
 
   ShardResponse applyCommand(Command command) {
     switch (command) {
-      case Command.Batch batch -> applyBatch(batch);
+      case Command.Batch batch -> applyBatch(batch, true);
+      case Command.ResentBatch resent ->
+          applyBatch(resent.batch(), resent.settingsVersion() == state.settings.version());
       case Command.Barrier _ -> {}
       case Command.Register register -> {
         long id = ++state.lastRegistrationId;
@@ -74,7 +76,7 @@ final class CommandApplier {
     return DONE;
   }
 
-  private void applyBatch(Command.Batch batch) {
+  private void applyBatch(Command.Batch batch, boolean acceptsCalls) {
     Registration registration = state.registrations.get(batch.registrationId());
     if (registration != null) {
       if (batch.batchNumber() != registration.lastBatchNumber + 1) {
@@ -104,7 +106,8 @@ final class CommandApplier {
       StoredObject object = state.objects.getCached(record.objectId());
       if (object == null || !holdsLease(registration, object, record.epoch())) {
         state.rejectedRecordCount++;
-      } else if (isNextTurn(object, record)) {
+      } else if (isNextTurn(object, record)
+          && (acceptsCalls || !(record.input() instanceof TurnInput.Call))) {
         applyRecord(object, record);
       } else {
         LOGGER.warn(

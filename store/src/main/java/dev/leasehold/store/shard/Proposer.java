@@ -168,6 +168,7 @@ final class Proposer extends LeaderTerm.BufferedOutput {
     return 64
         + switch (command) {
           case Command.Batch batch -> batch.records().length;
+          case Command.ResentBatch resent -> resent.batch().records().length;
           case Command.Import imported ->
               imported.objects().stream().mapToInt(object -> 64 + object.data().length).sum();
           default -> 0;

@@ -155,6 +155,8 @@ final class ShardLeader implements Leader, ShardObserver {
     /** The registration under which this link's batches are proposed, live or not. */
     private long registrationId;
 
+    private long lastResentBatchNumber;
+
     ClientHandler(ClientLink link) {
       this.link = link;
     }
@@ -162,9 +164,7 @@ final class ShardLeader implements Leader, ShardObserver {
     @Override
     public void onMessage(Message message) {
       switch (message) {
-        case WorkerMessage.Batch batch ->
-            term.proposer.propose(
-                new Command.Batch(registrationId, batch.batchNumber(), batch.records()));
+        case WorkerMessage.Batch batch -> proposeBatch(batch);
         case GatewayMessage.Calls batch -> calls.admitRequests(link, batch.requests());
         case ChannelMessage.Transfer transfer -> receiver.receiveTransfer(link, transfer);
         case WorkerMessage.Renew renewal -> leases.renewLease(link, renewal);
@@ -211,7 +211,17 @@ final class ShardLeader implements Leader, ShardObserver {
       }
     }
 
+    private void proposeBatch(WorkerMessage.Batch batch) {
+      Command.Batch command =
+          new Command.Batch(registrationId, batch.batchNumber(), batch.records());
+      term.proposer.propose(
+          batch.batchNumber() > lastResentBatchNumber
+              ? command
+              : new Command.ResentBatch(command, batch.settingsVersion()));
+    }
+
     private void attachExecutor(WorkerMessage.Attach attach) {
+      lastResentBatchNumber = attach.lastBatchNumber();
       sessions.closeLink(link);
       registrationId = attach.registrationId();
       boolean isNew = registrationId == 0;

@@ -17,6 +17,7 @@ final class BatchStream {
   private final WorkerMetrics metrics;
   private final ArrayDeque<WorkerMessage.Batch> uncommitted = new ArrayDeque<>();
   private ByteWriter openBatch = new ByteWriter();
+  private long settingsVersion;
   private long lastSealedNumber;
   private long committedNumber;
   private long uncommittedBytes;
@@ -40,7 +41,7 @@ final class BatchStream {
       return;
     }
     WorkerMessage.Batch batch =
-        new WorkerMessage.Batch(++lastSealedNumber, openBatch.toByteArray());
+        new WorkerMessage.Batch(++lastSealedNumber, settingsVersion, openBatch.toByteArray());
     openBatch.truncate(0);
     uncommitted.addLast(batch);
     uncommittedBytes += batch.records().length;
@@ -49,6 +50,12 @@ final class BatchStream {
     if (link != null) {
       link.send(batch);
     }
+  }
+
+  /** Starts a new batch for the turns that run under {@code version} of the settings. */
+  void setSettingsVersion(long version, @Nullable Link link) {
+    seal(link);
+    settingsVersion = version;
   }
 
   void resend(Link link) {

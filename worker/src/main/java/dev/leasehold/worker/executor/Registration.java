@@ -354,6 +354,7 @@ final class Registration {
 
   private void applySettings(WorldSettings newSettings) {
     settings = newSettings;
+    batches.setSettingsVersion(newSettings.version(), link);
     services.releases().activateRelease(newSettings.activeRelease());
   }
 
