@@ -37,6 +37,7 @@ import picocli.CommandLine.Command;
 /** The {@code leasehold} command. Exits with 0 on success, 1 on failure and 2 on a usage error. */
 @Command(
     subcommands = {
+      InitCommand.class,
       DevCommand.class,
       ClusterCommand.class,
       StoreCommand.class,

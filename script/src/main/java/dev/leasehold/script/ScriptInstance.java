@@ -42,7 +42,7 @@ public interface ScriptInstance {
 
   /**
    * Replaces the state, for import, {@code object edit} and destruction. The change is in the next
-   * delta. If handlers are suspended, {@link #restoreHandlers} must have been called.
+   * delta.
    *
    * @throws IllegalArgumentException if {@code json} is malformed or passes a limit; nothing has
    *     changed then

@@ -39,7 +39,7 @@ public final class ScriptBenchmark {
   private final ArrayDeque<Runnable> messages = new ArrayDeque<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private final ByteWriter log = new ByteWriter();
-  private final LoadedRelease release;
+  private LoadedRelease release;
   private long stepCount;
   private long logBytes;
   private int nextItemNumber = LISTING_COUNT;
@@ -61,7 +61,7 @@ public final class ScriptBenchmark {
           new ScriptBenchmark(
               engine.loadRelease(new Release(1, sources, new ReleaseManifest(List.of()))));
       System.out.printf("release loaded: %.2f s of process CPU%n", getProcessSeconds());
-      benchmark.runWorkloads(Double.parseDouble(arguments[1]));
+      benchmark.runWorkloads(engine, Double.parseDouble(arguments[1]));
     }
   }
 
@@ -69,7 +69,7 @@ public final class ScriptBenchmark {
     return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
   }
 
-  private void runWorkloads(double seconds) {
+  private void runWorkloads(ScriptEngine engine, double seconds) {
     List<Actor> orcs = createRoomsAndOrcs();
     Runnable tick = () -> orcs.get(random.nextInt(ORC_COUNT)).start(Invocation.TICK, _ -> {});
     for (int checkpoint : new int[] {100_000, 1_000_000}) {
@@ -79,6 +79,17 @@ public final class ScriptBenchmark {
       System.out.printf("first %d steps: %.2f s of process CPU%n", checkpoint, getProcessSeconds());
     }
     measureWorkload("orc.tick with room.step", seconds, tick);
+    for (int swapCount = 0; swapCount < 3; swapCount++) {
+      double startSeconds = getProcessSeconds();
+      release = swapCount == 0 ? release : engine.loadRelease(release.getRelease());
+      double loadSeconds = getProcessSeconds() - startSeconds;
+      for (stepCount = 0; stepCount < 300_000; ) {
+        runBatch(tick);
+      }
+      System.out.printf(
+          "swap %d: %.2f s of process CPU to load, %.2f s with 300000 steps%n",
+          swapCount, loadSeconds, getProcessSeconds() - startSeconds);
+    }
     if (Boolean.getBoolean("leasehold.test.ticksOnly")) {
       return;
     }

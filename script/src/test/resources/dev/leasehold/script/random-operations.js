@@ -78,6 +78,9 @@ function changeMap(random, map, create) {
   return pick(random, [
     () => map.set(key, create()).size,
     () => map.delete(key),
+    () => {
+      for (let count = random(4) === 0 ? 40 : 0; count > 0; count--) map.set(`key/${count}`, count);
+    },
     () => [map.has(key), map.get(key)],
     () => map.has(key) && map.set(key, rebuildValue(random, map.get(key))),
   ])();

@@ -13,6 +13,7 @@ import com.oracle.truffle.js.runtime.builtins.JSArrayIteratorObject;
 import com.oracle.truffle.js.runtime.builtins.JSArrayObject;
 import com.oracle.truffle.js.runtime.objects.IteratorRecord;
 import com.oracle.truffle.js.runtime.objects.JSObject;
+import java.util.Set;
 
 /**
  * Nodes for array destructuring that read a plain array directly, instead of calling its iterator's
@@ -77,6 +78,13 @@ final class ArrayIteration {
         return array.getArrayType().getElement(array, index);
       }
       return genericNode.execute(frame, record);
+    }
+
+    @Override
+    protected JavaScriptNode copyUninitialized(
+        Set<Class<? extends com.oracle.truffle.api.instrumentation.Tag>> tags) {
+      return new NextValueNode(
+          cloneUninitialized(recordReader, tags), cloneUninitialized(genericNode, tags));
     }
   }
 }

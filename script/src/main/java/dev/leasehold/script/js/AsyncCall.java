@@ -18,6 +18,7 @@ import com.oracle.truffle.js.runtime.JavaScriptRootNode;
 import com.oracle.truffle.js.runtime.builtins.JSPromiseObject;
 import com.oracle.truffle.js.runtime.objects.Completion;
 import com.oracle.truffle.js.runtime.objects.Undefined;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,12 @@ final class AsyncCall {
       call.bodyTarget.call(
           this, JSArguments.createResumeArguments(call.frame, call, Completion.Type.Normal, null));
       return call.promise;
+    }
+
+    @Override
+    protected JavaScriptNode copyUninitialized(
+        Set<Class<? extends com.oracle.truffle.api.instrumentation.Tag>> tags) {
+      return new StartNode(bodyRoot, cloneUninitialized(contextWriter, tags));
     }
   }
 

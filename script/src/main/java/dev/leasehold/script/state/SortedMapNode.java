@@ -3,6 +3,7 @@ package dev.leasehold.script.state;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -19,14 +20,31 @@ public final class SortedMapNode extends Node {
   private static final int PUT = 1;
   private static final int DELETE = 2;
 
+  private static final int MIN_INDEXED_SIZE = 32;
+
+  /** Only a reader that fills a new or cleared node modifies this directly. */
   final TreeMap<String, Object> entries = new TreeMap<>();
+
+  /**
+   * The same entries, built at the first lookup in a large map, where each level of the tree is a
+   * cache miss.
+   */
+  private @Nullable Map<String, Object> hashIndex;
 
   public int size() {
     return entries.size();
   }
 
   public @Nullable Object get(String key) {
-    return entries.get(key);
+    if (hashIndex == null && entries.size() >= MIN_INDEXED_SIZE) {
+      hashIndex = new HashMap<>(entries);
+    }
+    return hashIndex != null ? hashIndex.get(key) : entries.get(key);
+  }
+
+  void clearEntries() {
+    entries.clear();
+    hashIndex = null;
   }
 
   /**
@@ -35,7 +53,7 @@ public final class SortedMapNode extends Node {
    */
   public boolean put(Transaction transaction, String key, @Nullable Object value) {
     Transaction.reserveStack();
-    Object original = entries.get(key);
+    Object original = (hashIndex != null ? hashIndex : entries).get(key);
     if (transaction.beginChange(this) instanceof MapChange change
         && !change.originals.containsKey(key)) {
       transaction.preserveEntry(this, key, original);
@@ -50,6 +68,13 @@ public final class SortedMapNode extends Node {
       entries.remove(key);
     } else {
       entries.put(key, value);
+    }
+    updateIndex(key, value);
+  }
+
+  private void updateIndex(String key, @Nullable Object value) {
+    if (hashIndex != null) {
+      hashIndex.compute(key, (_, _) -> value);
     }
   }
 
@@ -71,6 +96,7 @@ public final class SortedMapNode extends Node {
       Object replacement = visitor.visit(entry.getKey(), index++, entry.getValue());
       if (replacement != entry.getValue()) {
         entry.setValue(requireNonNull(replacement));
+        updateIndex(entry.getKey(), replacement);
       }
     }
   }
@@ -110,6 +136,7 @@ public final class SortedMapNode extends Node {
       Object value =
           entries.computeIfPresent(
               key, (_, written) -> encoder.importEntry(SortedMapNode.this, key, 0, written));
+      updateIndex(key, value);
       if (Objects.equals(value, original)) {
         return;
       }

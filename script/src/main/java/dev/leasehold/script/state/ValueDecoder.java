@@ -108,7 +108,7 @@ final class ValueDecoder {
           }
           case ValueEncoder.SORTED_MAP -> {
             SortedMapNode map = (SortedMapNode) registerNode(nodeId, new SortedMapNode());
-            map.entries.clear();
+            map.clearEntries();
             for (int count = input.readLength(); count > 0; count--) {
               map.entries.put(readString(), readValue());
             }

@@ -1,0 +1,168 @@
+// Types for object scripts. Editors and `tsc -p jsconfig.json` use them; the runtime does not.
+
+declare module "leasehold" {
+  /** `type/key`, such as `"orc/1"`. */
+  export type ObjectId = string;
+
+  /** An ordered map for large collections in state. A change costs the same whatever its size. */
+  export class SortedMap<V = any> {
+    constructor(entries?: Iterable<readonly [string, V]>);
+    readonly size: number;
+    get(key: string): V | undefined;
+    set(key: string, value: V): this;
+    has(key: string): boolean;
+    delete(key: string): boolean;
+    clear(): void;
+    /** Returns the entries with `from <= key < to`. With `reverse`, `limit` counts from the highest key. */
+    range(options?: { from?: string; to?: string; limit?: number; reverse?: boolean }): [string, V][];
+    entries(): IterableIterator<[string, V]>;
+    keys(): IterableIterator<string>;
+    values(): IterableIterator<V>;
+    [Symbol.iterator](): IterableIterator<[string, V]>;
+  }
+
+  /** Bytes in state, initially 0. Only the written ranges are saved. */
+  export class ByteArray {
+    constructor(length: number);
+    readonly length: number;
+    /** Returns a copy. */
+    read(offset?: number, count?: number): Uint8Array;
+    write(offset: number, bytes: Uint8Array | readonly number[]): void;
+  }
+
+  /** What `refuse` throws, and what a failed call, creation, destruction or exchange rejects with. */
+  export class CallError extends Error {
+    private constructor();
+    readonly code: "refused" | "script_error" | "not_found" | (string & {});
+    readonly reason?: string;
+    readonly details?: any;
+  }
+
+  /** Throws a refusal. If nothing catches it, the turn is undone and the caller gets `reason` and `details`. */
+  export function refuse(reason: string, details?: unknown): never;
+
+  export interface Move {
+    item: ObjectId;
+    from: ObjectId;
+    to: ObjectId;
+    data?: any;
+  }
+
+  export interface Transfer {
+    currency: string;
+    /** A non-negative safe integer. */
+    amount: number;
+    from: ObjectId;
+    to: ObjectId;
+    data?: any;
+  }
+
+  /** The argument of an exchange hook. `"item" in leg` tells a move from a transfer. */
+  export type Leg = (Move | Transfer) & { exchangeId: string; initiator: ObjectId };
+
+  export interface ExchangeTerms<R> {
+    moves?: readonly Move[];
+    transfers?: readonly Transfer[];
+    /** Conditions that hold throughout the exchange. */
+    requires?: readonly { item: ObjectId; holder: ObjectId }[];
+    /** Runs synchronously in the deciding turn. A throw cancels the whole exchange. */
+    commit?(): R;
+  }
+
+  export interface ExchangeResult<R> {
+    exchangeId: string;
+    /** What `commit` returned. */
+    result: R;
+    moves: (Move & { moveCount: number })[];
+    transfers: Transfer[];
+  }
+
+  export interface Inventory {
+    readonly size: number;
+    has(item: ObjectId): boolean;
+    /** Lists items, oldest first. Those that an open exchange has reserved are left out. */
+    list(options?: { type?: string; after?: ObjectId; limit?: number }): ObjectId[];
+    listReserved(): ObjectId[];
+  }
+
+  export interface ReadonlyBalances {
+    get(currency: string): number;
+    getReserved(currency: string): number;
+  }
+
+  export interface Balances extends ReadonlyBalances {
+    mint(currency: string, amount: number): void;
+    /** Refuses with `insufficient_funds` if the balance is lower than `amount`. */
+    burn(currency: string, amount: number): void;
+  }
+
+  /** What read-only code may use. Any change to the state, at any depth, fails. */
+  export interface QueryContext<S = any> {
+    readonly id: ObjectId;
+    /** The calling or sending object, or the token's subject; `null` in a tick or timer. */
+    readonly caller: string | null;
+    /** The ID of the command that began the chain; `null` in a tick or timer. */
+    readonly callId: string | null;
+    readonly state: Readonly<S>;
+    readonly holder: ObjectId | null;
+    readonly inventory: Inventory;
+    readonly balances: ReadonlyBalances;
+    /** The running or latest tick, counted from 1. */
+    readonly tickNumber: number;
+    /** The time between that tick and the one before. */
+    readonly elapsedMs: number;
+    /** Runs a method or query once. Other handlers may change the state while this one waits. */
+    call(id: ObjectId, method: string, args?: unknown): Promise<any>;
+  }
+
+  export interface Context<S = any> extends Omit<QueryContext<S>, "state"> {
+    state: S;
+    readonly balances: Balances;
+    /** Sends a one-way message, exactly once if this turn is saved. */
+    send(idOrIds: ObjectId | readonly ObjectId[], method: string, args?: unknown): void;
+    /** Moves items and currency, all or nothing. `plan` is read-only, and runs again before the decision. */
+    exchange<R = undefined>(plan: () => ExchangeTerms<R>): Promise<ExchangeResult<R>>;
+    /** Creates an object, as an item of `holder` if given. Refused with `already_exists`. */
+    create(id: ObjectId, args?: unknown, options?: { holder?: ObjectId }): Promise<ObjectId>;
+    /** Ends this object for good. Refused while it holds anything or has other work open. */
+    destroy(): Promise<void>;
+    startTicks(): void;
+    stopTicks(): void;
+    /** Runs `method` once after `delayMs`, replacing any timer with this name. */
+    setTimer(name: string, delayMs: number, method: string, args?: unknown): void;
+    cancelTimer(name: string): void;
+    /** Publishes a numbered event to subscribed clients. */
+    emit(name: string, data?: unknown): void;
+  }
+
+  export interface ObjectDefinition<S> {
+    /** Returns the first state, whose type `ctx.state` then has. Synchronous. */
+    init?(ctx: Context<unknown>, args: any): S;
+    /** Default 1. */
+    stateVersion?: number;
+    /** One function for each version from 2 to `stateVersion`. Each changes the older state in place. */
+    migrations?: Record<number, (state: any) => void>;
+    /** Whether the first method call creates the object. Default `true`. */
+    autoCreate?: boolean;
+    /** Default 2000. */
+    tickIntervalMs?: number;
+    tick?(ctx: Context<NoInfer<S>>): unknown;
+    methods?: Record<string, (ctx: Context<NoInfer<S>>, args: any) => unknown>;
+    /** Read-only; they may call only other queries. */
+    queries?: Record<string, (ctx: QueryContext<NoInfer<S>>, args: any) => unknown>;
+    /** What player tokens may call: on any object, or only their own. The key `events` permits subscribing. */
+    playerAccess?: Record<string, "any" | "self">;
+    /** Returning `false` refuses the exchange. */
+    canGive?(ctx: QueryContext<NoInfer<S>>, leg: Leg): boolean | void;
+    canReceive?(ctx: QueryContext<NoInfer<S>>, leg: Leg): boolean | void;
+    /** Runs once per leg, after the decision. An error does not undo the exchange. */
+    onGiven?(ctx: Context<NoInfer<S>>, leg: Leg): void;
+    onReceived?(ctx: Context<NoInfer<S>>, leg: Leg): void;
+  }
+
+  /** Declares the type that `scripts/<type>.js` exports as its default. */
+  export function defineObject<S = Record<string, any>>(definition: ObjectDefinition<S>): ObjectDefinition<S>;
+}
+
+declare const console: Record<"debug" | "log" | "info" | "warn" | "error", (...values: unknown[]) => void>;
+declare function structuredClone<T>(value: T): T;

@@ -1,0 +1,31 @@
+package dev.leasehold.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.protocol.release.TypeManifest;
+import dev.leasehold.script.ScriptEngine;
+import dev.leasehold.testkit.cluster.WorldFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class InitCommandTest {
+  @Test
+  void createsValidWorldAndNeverOverwritesIt(@TempDir Path directory) throws IOException {
+    Path world = directory.resolve("game");
+    assertThat(Main.createCommandLine().execute("init", world.toString())).isZero();
+    assertThat(ScriptEngine.validate(WorldFiles.readScripts(world)).types())
+        .extracting(TypeManifest::name)
+        .containsExactly("mine", "player");
+
+    Files.writeString(world.resolve("scripts/mine.js"), "edited");
+    Files.writeString(world.resolve("leasehold.d.ts"), "outdated");
+    assertThat(Main.createCommandLine().execute("init", world.toString())).isOne();
+    assertThat(Main.createCommandLine().execute("init", "--update-types", world.toString()))
+        .isZero();
+    assertThat(world.resolve("scripts/mine.js")).hasContent("edited");
+    assertThat(world.resolve("leasehold.d.ts")).content().contains("defineObject");
+  }
+}

@@ -1,0 +1,24 @@
+// tsc must report each marked line, which shows that leasehold.d.ts does not degrade to `any`.
+import { defineObject } from "leasehold";
+
+export default defineObject({
+  init: () => ({ health: 10 }),
+  methods: {
+    hit(ctx, /** @type {{damage: string}} */ { damage }) {
+      // @ts-expect-error
+      ctx.state.helth = 1;
+      // @ts-expect-error
+      ctx.state.health = damage;
+      // @ts-expect-error
+      ctx.exchange(() => ({ moves: [{ item: "item/1", to: ctx.id }] }));
+    },
+  },
+  queries: {
+    look(ctx) {
+      // @ts-expect-error
+      ctx.state.health = 1;
+      // @ts-expect-error
+      ctx.send("orc/1", "hit");
+    },
+  },
+});
