@@ -42,4 +42,5 @@ step, and from snapshots.
 | `Object.keys` on an array with a hole failed an assertion in GraalJS | The array strategy inherited the method for dense arrays | Property test, first run |
 | A state with an unpaired surrogate in a key could be exported but not imported | Jackson 2.23 refuses such keys, in its character parser too (a wrong guess cost one attempt) | Property test |
 | Export wrapped an object in `$object`, and the next export did not | Its `$bytes` key was `undefined`, so it was tested but not written | Property test, seed 10 |
-| A 90-byte corrupt log allocated 820 MB; others threw `ClassCastException` | Unchecked indexes and, probably, the count of an array insertion | Jazzer |
+| A 90-byte corrupt log allocated 820 MB; others threw `ClassCastException` | A value with the root's ID made a cycle of parents; indexes were unchecked. The first guess, the count of an array insertion, was wrong | Jazzer |
+| Replay could diverge on another worker | With a full shape cache, objects got proxy views, which order the delta differently | Rereading the code; `ReplayDeterminismTest` |

@@ -81,7 +81,12 @@ public final class ViewFactory {
       return null;
     }
     Shape shape = recordShapes.get(keys);
-    if (shape == null && recordShapes.size() < MAX_RECORD_SHAPE_COUNT && hasKeyInSources(keys)) {
+    if (shape == null && hasKeyInSources(keys)) {
+      // The kind of view affects the order in a delta, so it must not depend on the cache: replay
+      // would diverge.
+      if (recordShapes.size() == MAX_RECORD_SHAPE_COUNT) {
+        recordShapes.clear();
+      }
       shape = RecordView.createShape(emptyShape, object);
       recordShapes.put(keys, shape);
     }
