@@ -119,12 +119,12 @@ final class DataClusterTest {
   @Order(3)
   void interruptedImportIsCompletedByTheNextRun() throws Exception {
     List<String> lines = new ArrayList<>(List.of("{\"id\":\"vault/chest\",\"state\":{}}"));
-    IntStream.range(0, 40)
+    IntStream.range(0, 400)
         .forEach(index -> lines.add(formatItem("vault/coin-" + index, "vault/chest")));
-    byte[] firstPart = String.join("\n", lines.subList(0, 21)).getBytes(UTF_8);
+    byte[] firstPart = String.join("\n", lines.subList(0, 201)).getBytes(UTF_8);
     // A stream that cannot be reopened is empty in the second pass, which ends the import halfway.
     ByteArrayInputStream secondPart =
-        new ByteArrayInputStream(String.join("\n", lines.subList(21, 41)).getBytes(UTF_8));
+        new ByteArrayInputStream(String.join("\n", lines.subList(201, 401)).getBytes(UTF_8));
     Importer importer =
         new Importer(
             client,
@@ -137,8 +137,9 @@ final class DataClusterTest {
 
     JsonNode result = runCommand("import", writeLines(lines.toArray(String[]::new))).requireJson();
 
-    assertThat(result.path("existingCount").asInt()).isEqualTo(20);
-    assertThat(client.inspect("vault/chest").path("inventory")).hasSize(40);
+    assertThat(result.path("existingCount").asInt()).isEqualTo(200);
+    assertThat(client.inspect("vault/chest").path("inventory")).hasSize(400);
+    runCommand("import", writeLines(lines.toArray(String[]::new))).requireSuccess();
     runCommand("audit").requireSuccess();
   }
 

@@ -4,17 +4,22 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.testkit.cluster.AdminClient;
 import dev.leasehold.testkit.data.ImportIndex.Entry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,14 +31,21 @@ final class ExistingObjects {
   private static final Duration NOTIFICATION_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+  /** An inspection activates its object, so more items than this are read from a cut instead. */
+  private static final int MAX_INSPECTED_ITEM_COUNT = 100;
+
+  private final AdminClient adminClient;
+  private final Consumer<String> progressListener;
   private final DataClient client;
   private final ImportIndex index;
   private final Set<String> objectIds = ConcurrentHashMap.newKeySet();
   private final Set<String> destroyedIds = ConcurrentHashMap.newKeySet();
-  private final Set<String> verifiedItems = new HashSet<>();
+  private final Set<String> verifiedItems = ConcurrentHashMap.newKeySet();
 
-  ExistingObjects(DataClient client, ImportIndex index) {
-    this.client = client;
+  ExistingObjects(AdminClient adminClient, ImportIndex index, Consumer<String> progressListener) {
+    this.adminClient = adminClient;
+    this.progressListener = progressListener;
+    this.client = new DataClient(adminClient);
     this.index = index;
   }
 
@@ -75,24 +87,36 @@ final class ExistingObjects {
    * created it for that holder.
    */
   void checkItemsOfNewHolders(Collection<String> holders) throws IOException, InterruptedException {
-    try (TaskGroup tasks = new TaskGroup(4 * client.getConcurrency())) {
-      for (String holder : holders) {
-        for (Entry item : containsObject(holder) ? List.<Entry>of() : index.getInventory(holder)) {
-          if (containsObject(item.line.id()) && verifiedItems.add(item.line.id())) {
-            tasks.submitTask(
-                () -> {
-                  if (!hasImportedHolder(item)) {
-                    throw item.createError(
-                        item.line.id()
-                            + " already exists in the cluster, and "
-                            + holder
-                            + " is not its holder there");
-                  }
-                });
-          }
+    Map<String, Entry> items = new LinkedHashMap<>();
+    for (String holder : holders) {
+      for (Entry item : containsObject(holder) ? List.<Entry>of() : index.getInventory(holder)) {
+        if (containsObject(item.line.id()) && !verifiedItems.contains(item.line.id())) {
+          items.put(item.line.id(), item);
         }
       }
-      tasks.awaitTasks();
+    }
+    if (items.size() > MAX_INSPECTED_ITEM_COUNT) {
+      Auditor.auditWorld(
+          adminClient,
+          progressListener,
+          (header, log) -> {
+            Entry item = items.get(header.objectId());
+            if (item != null
+                && (header.flags() & ObjectFlags.EXISTS) != 0
+                && Objects.equals(
+                    log.getExchanges().getCustody().getHolder(), item.line.holder())) {
+              verifiedItems.add(header.objectId());
+            }
+          });
+    }
+    for (Entry item : items.values()) {
+      if (verifiedItems.add(item.line.id()) && !hasImportedHolder(item)) {
+        throw item.createError(
+            item.line.id()
+                + " already exists in the cluster, and "
+                + item.line.holder()
+                + " is not its holder there");
+      }
     }
   }
 
@@ -100,11 +124,25 @@ final class ExistingObjects {
    * Waits until each holder that existed already lists its imported items, or has passed them on.
    */
   void awaitExistingHolders() throws IOException, InterruptedException {
+    Set<String> holders =
+        index.getInventories().keySet().stream()
+            .filter(this::containsObject)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    List<String> holdersWithoutNewItems =
+        holders.stream()
+            .filter(
+                holder ->
+                    index.getInventory(holder).stream()
+                        .allMatch(item -> containsObject(item.line.id())))
+            .toList();
+    if (holdersWithoutNewItems.stream().mapToInt(holder -> index.getInventory(holder).size()).sum()
+            > MAX_INSPECTED_ITEM_COUNT
+        && Auditor.auditWorld(adminClient, progressListener).ok()) {
+      holdersWithoutNewItems.forEach(holders::remove);
+    }
     try (TaskGroup tasks = new TaskGroup(4 * client.getConcurrency())) {
-      for (String holder : index.getInventories().keySet()) {
-        if (containsObject(holder)) {
-          tasks.submitTask(() -> awaitHolder(holder));
-        }
+      for (String holder : holders) {
+        tasks.submitTask(() -> awaitHolder(holder));
       }
       tasks.awaitTasks();
     }

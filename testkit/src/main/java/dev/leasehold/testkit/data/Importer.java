@@ -60,7 +60,7 @@ public final class Importer {
     this.client = new DataClient(client);
     this.sources = sources;
     this.progressListener = progressListener;
-    this.existing = new ExistingObjects(this.client, index);
+    this.existing = new ExistingObjects(client, index, progressListener);
   }
 
   /**
