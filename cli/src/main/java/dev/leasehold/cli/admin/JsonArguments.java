@@ -26,7 +26,8 @@ final class JsonArguments {
         throw new IOException("expected a JSON value, but the input is empty");
       }
     } catch (JsonProcessingException e) {
-      throw new IOException("invalid JSON: " + e.getOriginalMessage(), e);
+      throw new IOException(
+          "invalid JSON: " + e.getOriginalMessage().replaceFirst(" \\([^(]*\\[Source: .*", ""), e);
     }
     return new RawValue(text);
   }
