@@ -1,6 +1,7 @@
 package dev.leasehold.store.shard;
 
 import dev.leasehold.protocol.shard.WorkerMessage;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -10,6 +11,11 @@ final class Rebalancer {
   private static final long INTERVAL_MILLIS = 500;
   private static final int MAX_OBJECTS_PER_ROUND = 250;
   private static final double COUNT_TOLERANCE = 0.15;
+
+  /** A new executor gets its share over 50 s, because a cold JVM runs turns many times slower. */
+  private static final double SHARE_PER_ROUND = 0.01;
+
+  private static final int MIN_OBJECTS_PER_RECEIVER = 20;
   // A busy executor gets no objects and an overloaded one sheds them. The gap prevents oscillation.
   private static final int BUSY_PERMILLE = 500;
   private static final double BUSY_RATIO = 1.5;
@@ -55,10 +61,25 @@ final class Rebalancer {
             .mapToInt(WorkerSession::getObjectCount)
             .min()
             .orElse(Integer.MAX_VALUE);
-    for (WorkerSession session : sessions) {
+    long receiverCount =
+        sessions.stream().filter(session -> session.getObjectCount() < mean - tolerance).count();
+    int remainingCount =
+        (int)
+            (Math.max(1, receiverCount)
+                * Math.max(MIN_OBJECTS_PER_RECEIVER, mean * SHARE_PER_ROUND));
+    for (WorkerSession session :
+        sessions.stream()
+            .sorted(Comparator.comparingInt(WorkerSession::getObjectCount).reversed())
+            .toList()) {
       if (minimum < mean - tolerance
           || (minimum < mean && session.getObjectCount() > mean + tolerance)) {
-        shedObjects(session, (int) (session.getObjectCount() - mean));
+        int objectCount =
+            Math.clamp(
+                (int) (session.getObjectCount() - mean),
+                0,
+                Math.min(remainingCount, MAX_OBJECTS_PER_ROUND));
+        shedObjects(session, objectCount);
+        remainingCount -= objectCount;
       }
     }
   }

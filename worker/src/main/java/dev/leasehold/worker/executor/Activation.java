@@ -62,6 +62,7 @@ final class Activation {
   // Owned by the scheduler.
   boolean isInInputQueue;
   boolean isInWakeQueue;
+  long wokenAtNanos;
   long wakeTimeMillis = TimerWheel.NEVER;
 
   private List<byte[]> encodedLog;

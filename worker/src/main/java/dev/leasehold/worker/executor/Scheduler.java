@@ -7,15 +7,30 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shares the executor's thread among activations.
  *
- * <p>Activations with inputs and activations with a due tick, timer or load wait in two round-robin
- * queues, which alternate, so that neither kind of work starves the other. Work runs in slices.
- * After each, the executor sends what has accumulated and the loop reads its connections.
+ * <p>Activations wait in three round-robin queues. Those that are loading or recovering come first.
+ * Those with inputs come before those with a due tick or timer, because a tick begins more work and
+ * can catch up later. Once ticks have waited too long, the last two queues get equal time. See
+ * journal/executor-scheduling.md.
+ *
+ * <p>Work runs in slices. Between them, the executor sends what has accumulated and the loop reads
+ * its connections.
  */
 final class Scheduler {
   private static final long SLICE_NANOS = 1_000_000;
 
   /** Ends a slice under a simulated clock, which stands still while turns run. */
   private static final int MAX_VISITS_PER_SLICE = 256;
+
+  private static final int RECOVERY_VISITS_PER_ROUND = 4;
+  private static final int INPUT_TO_WAKE_TIME_RATIO = 6;
+  private static final long MAX_WAKE_DELAY_NANOS = 1_000_000_000L;
+
+  /**
+   * A send costs as much as a turn, so an executor that has been busy this long sends less often.
+   */
+  private static final long SATURATION_NANOS = 20_000_000;
+
+  private static final long SATURATED_FLUSH_INTERVAL_NANOS = 3_000_000;
 
   /** What the scheduler runs. */
   interface Tasks {
@@ -29,12 +44,16 @@ final class Scheduler {
   private final TimerWheel wheel = new TimerWheel();
   private final ArrayDeque<Activation> inputQueue = new ArrayDeque<>();
   private final ArrayDeque<Activation> wakeQueue = new ArrayDeque<>();
+  private final ArrayDeque<Activation> recoveryQueue = new ArrayDeque<>();
   private final Runnable slice = this::runSlice;
   private @Nullable Tasks tasks;
-  private Runnable onSliceEnd = () -> {};
+  private Runnable flushOutput = () -> {};
   private boolean isSliceRequested;
   private long sliceEndNanos;
   private long alarmTimeMillis = TimerWheel.NEVER;
+  private long wakeCreditNanos;
+  private long lastFlushNanos;
+  private long busySinceNanos;
   private long busyNanos;
 
   Scheduler(EventLoop loop, TurnClock clock) {
@@ -42,9 +61,9 @@ final class Scheduler {
     this.clock = clock;
   }
 
-  void start(Tasks tasks, Runnable onSliceEnd) {
+  void start(Tasks tasks, Runnable flushOutput) {
     this.tasks = tasks;
-    this.onSliceEnd = onSliceEnd;
+    this.flushOutput = flushOutput;
   }
 
   void stop() {
@@ -62,7 +81,9 @@ final class Scheduler {
   void wakeNow(Activation activation) {
     if (!activation.isInWakeQueue) {
       activation.isInWakeQueue = true;
-      wakeQueue.addLast(activation);
+      activation.wokenAtNanos = clock.getNanoTime();
+      (activation.isLoaded() && activation.probe == null ? wakeQueue : recoveryQueue)
+          .addLast(activation);
       requestSlice();
     }
   }
@@ -79,6 +100,7 @@ final class Scheduler {
   void requestSlice() {
     if (!isSliceRequested) {
       isSliceRequested = true;
+      busySinceNanos = loop.getNanoTime();
       loop.execute(slice);
     }
   }
@@ -87,9 +109,9 @@ final class Scheduler {
     return clock.getNanoTime() - sliceEndNanos >= 0;
   }
 
-  /** Returns the total time spent in slices. */
+  /** Returns the total time in which work was pending, including the I/O between slices. */
   long getBusyNanos() {
-    return busyNanos;
+    return busyNanos + (isSliceRequested ? loop.getNanoTime() - busySinceNanos : 0);
   }
 
   private void runSlice() {
@@ -98,35 +120,71 @@ final class Scheduler {
       return;
     }
     clock.refresh();
-    long startNanos = clock.getNanoTime();
-    sliceEndNanos = startNanos + SLICE_NANOS;
+    sliceEndNanos = clock.getNanoTime() + SLICE_NANOS;
     wheel.advanceTo(clock.getUptimeMillis(), this::wakeNow);
     for (int count = 0; count < MAX_VISITS_PER_SLICE && hasWork() && !isSliceOver(); count++) {
-      Activation withInput = inputQueue.pollFirst();
-      if (withInput != null) {
-        withInput.isInInputQueue = false;
-        current.runInputs(withInput);
-      }
-      Activation woken = wakeQueue.pollFirst();
-      if (woken != null) {
-        woken.isInWakeQueue = false;
-        current.runScheduledWork(woken);
-      }
+      runRound(current);
     }
-    onSliceEnd.run();
+    long nowNanos = clock.getNanoTime();
+    boolean isSaturated = hasWork() && nowNanos - busySinceNanos > SATURATION_NANOS;
+    if (!isSaturated || nowNanos - lastFlushNanos >= SATURATED_FLUSH_INTERVAL_NANOS) {
+      lastFlushNanos = nowNanos;
+      flushOutput.run();
+    }
     clock.refresh();
-    busyNanos += clock.getNanoTime() - startNanos;
     isSliceRequested = hasWork();
     if (isSliceRequested) {
       // Netty runs a task that resubmits itself for up to 1 s without polling its sockets.
       loop.schedule(0, slice);
     } else {
+      busyNanos += clock.getNanoTime() - busySinceNanos;
       setAlarm();
     }
   }
 
+  private void runRound(Tasks current) {
+    for (int count = 0; count < RECOVERY_VISITS_PER_ROUND && !recoveryQueue.isEmpty(); count++) {
+      visitWoken(recoveryQueue.removeFirst(), current);
+    }
+    Activation withInput = inputQueue.pollFirst();
+    if (withInput == null) {
+      if (!wakeQueue.isEmpty()) {
+        visitWoken(wakeQueue.removeFirst(), current);
+      }
+      return;
+    }
+    long startNanos = clock.getNanoTime();
+    withInput.isInInputQueue = false;
+    current.runInputs(withInput);
+    runWakeShare(getCostNanos(startNanos), current);
+  }
+
+  /** Shares time, not visits: one visit to a hot object lasts as long as dozens of ticks. */
+  private void runWakeShare(long inputNanos, Tasks current) {
+    if (wakeQueue.isEmpty()) {
+      wakeCreditNanos = 0;
+      return;
+    }
+    boolean isLate = clock.getNanoTime() - wakeQueue.getFirst().wokenAtNanos > MAX_WAKE_DELAY_NANOS;
+    wakeCreditNanos += isLate ? inputNanos : inputNanos / INPUT_TO_WAKE_TIME_RATIO;
+    while (wakeCreditNanos > 0 && !wakeQueue.isEmpty()) {
+      long startNanos = clock.getNanoTime();
+      visitWoken(wakeQueue.removeFirst(), current);
+      wakeCreditNanos -= getCostNanos(startNanos);
+    }
+  }
+
+  private long getCostNanos(long startNanos) {
+    return Math.max(clock.getNanoTime() - startNanos, SLICE_NANOS / MAX_VISITS_PER_SLICE);
+  }
+
+  private static void visitWoken(Activation activation, Tasks current) {
+    activation.isInWakeQueue = false;
+    current.runScheduledWork(activation);
+  }
+
   private boolean hasWork() {
-    return !inputQueue.isEmpty() || !wakeQueue.isEmpty();
+    return !inputQueue.isEmpty() || !wakeQueue.isEmpty() || !recoveryQueue.isEmpty();
   }
 
   private void setAlarm() {
