@@ -12,6 +12,9 @@
 
 We chose the last. The options were not timed against each other; the choice rests on the code that each leaves behind.
 
+The method handles later showed in profiles (see commit-pacing.md), and were replaced by one generated class per record.
+The format did not change.
+
 Without field numbers, a changed declaration is a changed format, so connections, log entries and checkpoints each carry
 a version. Recursive types are unsupported on purpose: no input can then nest deeper than its schema. A length is
 checked against the remaining bytes before anything is allocated.

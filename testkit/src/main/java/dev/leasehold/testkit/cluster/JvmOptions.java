@@ -26,9 +26,10 @@ record JvmOptions(int coreCount, long memoryMebibytes) {
   /** Returns the defaults followed by {@code overrides}; the JVM uses an option's last value. */
   List<String> select(NodeRole role, int workerCount, int storeCount, List<String> overrides) {
     int peerCount = role == NodeRole.WORKER ? workerCount : storeCount;
-    long roleMebibytes = memoryMebibytes * (role == NodeRole.WORKER ? 40 : 30) / 100;
+    long roleMebibytes = memoryMebibytes * (role == NodeRole.WORKER ? 28 : 12) / 100;
     long heapMebibytes = Math.clamp(roleMebibytes / peerCount, 128, 8192);
-    int processorCount = Math.clamp(2L * coreCount / peerCount, 2, Math.max(2, coreCount / 2));
+    int processorCount =
+        Math.clamp(Math.ceilDiv(2 * coreCount, peerCount), 2, Math.max(2, coreCount / 2));
 
     List<String> options = new ArrayList<>();
     options.add("--enable-native-access=ALL-UNNAMED");
@@ -46,6 +47,11 @@ record JvmOptions(int coreCount, long memoryMebibytes) {
     if (workerCount + storeCount > 2 * coreCount) {
       // Each JVM would repeat the same optimizing compilation, on cores that the load needs.
       options.add("-XX:TieredStopAtLevel=1");
+    } else {
+      // Under load, much of a turn's time goes to cache and TLB misses.
+      if (System.getProperty("os.name").equals("Linux")) {
+        options.add("-XX:+UseTransparentHugePages");
+      }
     }
     options.addAll(overrides);
     return options;
