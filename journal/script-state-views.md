@@ -43,7 +43,7 @@ built-ins. `BadScriptTest` hung twice and ran out of memory once:
 | A regular expression with a backreference | That engine polls only `Thread.interrupted` | Interrupt the thread too, and clear the flag when the step ends |
 | One 1 MB string stored 1,000 times, 256 MB heap | Each reference is copied, and the heap ended before the state limit | Limits on copies and string length follow the heap size |
 
-`7n ** 2000000n` still cannot be interrupted; it is reported to the worker, and a test shows that.
+`7n ** 4000000n` still cannot be interrupted; it is reported to the worker, and a test shows that.
 `Array.prototype.indexOf.call({length: 3e8}, 1)` is expected to take the same path; no test in this module runs it.
 
 Top-level `let`, closure variables and private fields cannot be frozen. Rejecting them at deployment would refuse

@@ -54,3 +54,4 @@ are part of the main job, so the interpreter stays. `experiments/optimizing-runt
 A step cost about three times as much inside a worker as in this loop. The profile is flat, and its top entries are first
 touches of an object's data, which points to cache misses; hardware counters were not read. `TreeMap.getEntry` was the
 largest, at 5%, so maps of 32 entries or more now also have a hash index. Its own gain is not measured.
+The cost of a hot swap in the interpreter was not optimized; `ScriptBenchmark` has a swap phase for it, not yet measured.

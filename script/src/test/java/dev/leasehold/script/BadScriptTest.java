@@ -17,10 +17,8 @@ class BadScriptTest {
   private static final ScriptEngine ENGINE =
       ScriptEngine.create(
           new ScriptLimits(Duration.ofMillis(100), 200L << 20), UNINTERRUPTIBLE_OBJECTS::add);
-  private static final LoadedRelease RELEASE =
-      TestObject.compile(
-          ENGINE,
-          """
+  private static final String SOURCE =
+      """
       let counter = 0;
       var cache;
       const TABLE = { rows: [{ price: 1 }] };
@@ -75,9 +73,15 @@ class BadScriptTest {
           evaluate: () => new Function('return 1')(),
         },
       });
-      """);
+      """;
+  private static final LoadedRelease LIMITED_RELEASE = TestObject.compile(ENGINE, SOURCE);
 
-  private final TestObject object = new TestObject(RELEASE, ReloadMode.NEVER);
+  /**
+   * Without a watchdog, so that the short CPU limit cannot precede the error that a test expects.
+   */
+  private static final LoadedRelease UNLIMITED_RELEASE = TestObject.compile(SOURCE);
+
+  private TestObject object = new TestObject(UNLIMITED_RELEASE, ReloadMode.NEVER);
 
   @AfterAll
   static void closeEngine() {
@@ -105,6 +109,9 @@ class BadScriptTest {
     "endlessSends, at most 100000"
   })
   void stopsRunawayTurn(String name, String expectedMessage) {
+    if (expectedMessage.contains("limit")) {
+      object = new TestObject(LIMITED_RELEASE, ReloadMode.NEVER);
+    }
     UNINTERRUPTIBLE_OBJECTS.clear();
     String stateBefore = object.getState();
     object.start("wait");
@@ -125,7 +132,7 @@ class BadScriptTest {
       LoadedRelease release =
           TestObject.compile(
               engine,
-              "export default defineObject({ tick() { let base = 7n; base **= 2000000n; } });");
+              "export default defineObject({ tick() { let base = 7n; base **= 4000000n; } });");
 
       assertThat(instance.start(release, Invocation.TICK, new TestHost()).limitExceeded()).isTrue();
       assertThat(report).isCompletedWithValue("test/2");
