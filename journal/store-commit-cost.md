@@ -20,7 +20,11 @@ differences under about 15% mean little.
 
 - Overwriting halves both figures, so segments are zero-filled and recycled. They start at 64 KB and double up to 16 MB
   while they fill in under 2 s, which keeps small clusters small.
-- Wrong guess: that filling in large writes would make later small overwrites slower. No clear difference showed.
+- Wrong guess: that filling in large writes would make later small overwrites slower. No clear difference showed. It
+  does distort accounting: `write_bytes` in `/proc/PID/io` then rose by 1,024 KB per 16 KB overwrite while the device's
+  own counter rose by 16 KB. Segments that grew by large appends and were recycled can have the same effect.
+- `O_DIRECT` took 58, 50 and 49 µs of CPU per aligned 16 KB write and sync, against 87, 70 and 68 (a Python loop, 500
+  writes per run). Not adopted: writes and syncs were 7% of a store's CPU at half the target load, so it would gain 2%.
 - **One log for all shards was not built.** It would save about 27 µs per replica and commit when two shards' writes
   coincide and 38 µs when four do, which is at most a fifth of a commit, and nothing when they do not. It would also
   halve the sync latency of four busy shards on this disk. Against that, JRaft calls the log from one thread per group,
@@ -62,8 +66,8 @@ The remaining hand-offs are inside JRaft: the proposal queue, the disk thread an
 
 ## Disk bandwidth
 
-That run wrote twice as many bytes as it sent over the network, probably because each small commit rewrites a whole 4 KB
-page; larger batches are the remedy. At full load the estimated 3 x 90 MB/s of log would exceed the test disk's 240 MB/s,
+That run wrote twice as many bytes as it sent over the network, by `write_bytes`. Each small commit rewrites a whole 4 KB
+page, and the accounting above may add to it. At full load the estimated 3 x 90 MB/s of log would exceed the test disk's 240 MB/s,
 so the leader now compresses each entry with LZ4. On 1 MB of log from a small run of the example world, blocks of 2, 8
 and 32 KB shrank by factors of 1.5, 1.8 and 2.1, at 250 to 350 MB/s, or about 0.5 µs per 150-byte turn. A large world
 repeats object IDs less often and will compress less.

@@ -38,6 +38,7 @@ snapshot installation.
 | No candidate was ever eligible if the longest log was lost after being reported | The minimum position was fixed for the life of the process. A leaderless replica now repeats the query | A second model reading the code |
 | A leadership transfer left the group without service for good | Wrong guess: JRaft does not run a data entry's closure on success, the state machine must. The transfer waited for that closure | `StoreNodeTest`, and the same reading |
 | A received snapshot stayed on disk until the next restart | JRaft never closes the reader that it passes to `onSnapshotLoad` after a download | `StoreNodeTest`, waiting for the directory to change |
+| One damaged byte in a snapshot's metadata file made the node exit at every start instead of rebuilding | JRaft's parser trusts the lengths and type name in that file and throws unchecked exceptions. The file is now checked first | `chaos` with disk corruption |
 
 ## Not covered
 

@@ -11,6 +11,7 @@ import dev.leasehold.testkit.history.CheckReport;
 import dev.leasehold.testkit.history.TestWorld;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -18,14 +19,16 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class StoreMaintenanceClusterTest {
   @Test
-  void replacesAddsRemovesAndRestartsStoreNodesWithoutFailedCall(@TempDir Path directory)
-      throws Exception {
+  void replacesAddsRemovesAndRestartsStoreNodesWithoutFailedCall(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     try (LocalCluster cluster =
             LocalCluster.start(
                 directory.resolve("cluster"),
                 new ClusterSize(1, 3, 2),
                 TestWorld.writeTo(directory.resolve("world"), 1));
-        CheckedLoad load = CheckedLoad.start(cluster, LoadOptions.createSmall("stores"))) {
+        CheckedLoad load =
+            CheckedLoad.start(
+                cluster, LoadOptions.createSmall("stores"), directory.resolve("history.jsonl"))) {
       assertThat(runNodeCommand(cluster, "remove", "store-1"))
           .as("with only three store nodes")
           .isNotZero();

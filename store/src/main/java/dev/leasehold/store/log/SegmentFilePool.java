@@ -104,6 +104,8 @@ final class SegmentFilePool {
     Path file = Files.createTempFile(directory, "", ".segment");
     try (var output = Files.newOutputStream(file, StandardOpenOption.WRITE)) {
 
+      // Larger writes create large folios, which Linux counts whole in write_bytes on each
+      // overwrite.
       byte[] zeros = new byte[4096];
       for (int offset = 0; offset < byteCount; offset += zeros.length) {
         output.write(zeros);

@@ -1,19 +1,27 @@
 package dev.leasehold.store.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.alipay.sofa.jraft.entity.LocalStorageOutter.LocalSnapshotPbMeta;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.storage.CorruptDataException;
 import dev.leasehold.store.storage.DurableFiles;
 import dev.leasehold.store.storage.GroupDatabase;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Converts between a JRaft snapshot directory and a {@link GroupDatabase}. The database holds a
@@ -53,6 +61,44 @@ final class Snapshots {
     }
   }
 
+  /**
+   * Checks JRaft's metadata file, a class name and a message with a length before each. JRaft's own
+   * parser trusts all four.
+   */
+  static void verifyMetadataFile(Path snapshotDirectory) throws IOException {
+    Path file = snapshotDirectory.resolve(SnapshotReader.JRAFT_SNAPSHOT_META_FILE);
+    Set<String> fileNames = new HashSet<>();
+    DurableFiles.listDirectory(snapshotDirectory)
+        .forEach(path -> fileNames.add(path.getFileName().toString()));
+    byte[] content =
+        fileNames.remove(SnapshotReader.JRAFT_SNAPSHOT_META_FILE)
+            ? Files.readAllBytes(file)
+            : new byte[0];
+    byte[] typeName = LocalSnapshotPbMeta.getDescriptor().getFullName().getBytes(UTF_8);
+    int headerBytes = typeName.length + 2 * Integer.BYTES;
+    byte[] expectedHeader =
+        ByteBuffer.allocate(headerBytes)
+            .putInt(typeName.length)
+            .put(typeName)
+            .putInt(content.length - headerBytes)
+            .array();
+    try {
+      if (!Arrays.equals(Arrays.copyOf(content, headerBytes), expectedHeader)
+          || !LocalSnapshotPbMeta.parser()
+              .parseFrom(content, headerBytes, content.length - headerBytes)
+              .getFilesList()
+              .stream()
+              .map(LocalSnapshotPbMeta.File::getName)
+              .collect(Collectors.toSet())
+              .equals(fileNames)) {
+        throw new CorruptDataException(
+            file + " is missing, damaged or does not list the files beside it");
+      }
+    } catch (InvalidProtocolBufferException error) {
+      throw new CorruptDataException(file + " is damaged", error);
+    }
+  }
+
   static LocalSnapshotStorage openStorage(Path directory) throws IOException {
     DurableFiles.createDirectories(directory);
     RaftOptions options = new RaftOptions();
@@ -60,6 +106,10 @@ final class Snapshots {
     LocalSnapshotStorage storage = new LocalSnapshotStorage(directory.toString(), null, options);
     if (!storage.init(null)) {
       throw new IOException("Cannot open the snapshots in " + directory);
+    }
+    if (storage.getLastSnapshotIndex() != 0) {
+      verifyMetadataFile(
+          directory.resolve(SnapshotReader.JRAFT_SNAPSHOT_PREFIX + storage.getLastSnapshotIndex()));
     }
     return storage;
   }

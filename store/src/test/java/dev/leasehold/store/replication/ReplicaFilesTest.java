@@ -1,0 +1,39 @@
+package dev.leasehold.store.replication;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import dev.leasehold.store.storage.CorruptDataException;
+import dev.leasehold.store.storage.DatabaseOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplicaFilesTest {
+  @Test
+  void reportsAnyDamagedByteOfSnapshotMetadataAsCorruption(@TempDir Path directory)
+      throws IOException {
+    try (DatabaseOptions options = new DatabaseOptions()) {
+      ReplicaFiles.seedReplica(directory, List.of("a"), options, _ -> {});
+      new ReplicaFiles(directory, options, Runnable::run, _ -> {}).close();
+      Path file =
+          directory
+              .resolve("snapshots/snapshot_1")
+              .resolve(SnapshotReader.JRAFT_SNAPSHOT_META_FILE);
+      byte[] original = Files.readAllBytes(file);
+      for (int offset = 0; offset < original.length; offset++) {
+        byte[] damaged = original.clone();
+        damaged[offset] = (byte) ~damaged[offset];
+        Files.write(file, damaged);
+        assertThatThrownBy(
+                () -> new ReplicaFiles(directory, options, Runnable::run, _ -> {}).close(),
+                "offset %d",
+                offset)
+            .isInstanceOf(CorruptDataException.class);
+      }
+    }
+  }
+}
