@@ -25,6 +25,14 @@ method has 6% of the samples. So 40,000 unpipelined commands a second need about
 allocator rows are single runs on a shared machine whose runs differ by as much, so they prove nothing and neither setting
 was adopted. 40,000 connections were not measured: the machine allows 20,000 descriptors.
 
+In `bench --scale 0.5` on a 32-core VM, with ten gateways at 2,000 commands a second each, a command costs about 104 µs of
+gateway time, because nearly every message wakes an idle thread. Two profiles of about 440 samples each: reading and
+forwarding requests 25%, sends to clients 18%, sends to stores 15-16%, handling replies 12-15%, `epoll_pwait2` 10-11%.
+
+`experiments/paced-call-batches` holds the sends to stores for up to 1 ms. It was not measured, and not adopted because of
+this estimate: with Poisson arrivals and three stores it removes 27% of those sends at 2,000 calls a second and 45% at
+4,000. That is 4-7% of the gateway's time, of which the added timer wake-ups take back 2-3%, and it adds latency.
+
 ## Which error may be claimed
 
 `unavailable` and `overloaded` promise that nothing ran. `PendingCall` has one flag, set when a write attempt ends without

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,6 +23,7 @@ class FuzzRegressionTest {
   private static final int MUTATION_COUNT = 1000;
 
   @ParameterizedTest
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   @ValueSource(strings = {"codec", "frames", "http", "websocket", "object-log", "state-json"})
   void handlesMalformedInput(String name) throws Exception {
     FuzzTarget target = Fuzzer.createTarget(name);

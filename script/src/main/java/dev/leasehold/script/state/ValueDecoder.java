@@ -77,7 +77,7 @@ final class ValueDecoder {
       }
       case ValueEncoder.DOUBLE -> input.readDouble();
       case ValueEncoder.STRING -> readString();
-      case ValueEncoder.REFERENCE -> getNode(input.readLong());
+      case ValueEncoder.REFERENCE -> getNode(readChildId());
       default -> readNode(tag);
     };
   }
@@ -90,7 +90,7 @@ final class ValueDecoder {
       throw new DecodingException(
           "Saved state is nested more than " + StateTree.MAX_DEPTH + " levels deep");
     }
-    long nodeId = input.readLong();
+    long nodeId = readChildId();
     Node result =
         switch (tag) {
           case ValueEncoder.OBJECT -> {
@@ -124,6 +124,15 @@ final class ValueDecoder {
         };
     depth--;
     return result;
+  }
+
+  /** A root with a parent would make the chain of ancestors a cycle. */
+  private long readChildId() {
+    long nodeId = input.readLong();
+    if (nodeId == Node.ROOT_ID) {
+      throw new DecodingException("The object log uses the root node as a value");
+    }
+    return nodeId;
   }
 
   private Object[] readValues(Object[] values) {
