@@ -79,7 +79,7 @@ export default defineObject({
   },
 
   methods: {
-    /** @param {{item: string, buyout: number}} args */
+    /** @param ctx @param {{item: string, buyout: number}} args */
     async list(ctx, { item, buyout }) {
       const { state } = ctx;
       const seller = String(ctx.caller);
@@ -95,7 +95,7 @@ export default defineObject({
       return { item, buyout };
     },
 
-    /** Takes the bid into escrow and refunds the previous one. @param {{item: string, amount: number}} args */
+    /** Takes the bid into escrow and refunds the previous one. @param ctx @param {{item: string, amount: number}} args */
     async bid(ctx, { item, amount }) {
       const caller = String(ctx.caller);
       const { result } = await ctx.exchange(() => {
@@ -117,7 +117,7 @@ export default defineObject({
       return result;
     },
 
-    /** @param {{item: string, maxPrice: number}} args */
+    /** @param ctx @param {{item: string, maxPrice: number}} args */
     async buyOut(ctx, { item, maxPrice }) {
       const buyer = String(ctx.caller);
       const budget = await ctx.call(buyer, "getBudget"); // player -> auction house -> player
@@ -144,6 +144,7 @@ export default defineObject({
     /**
      * Lists the cheapest offers of one kind from `minPrice` up or, without `kind`, the first offers.
      *
+     * @param ctx
      * @param {{kind?: string, minPrice?: number}} args
      */
     search({ state }, { kind, minPrice = 0 }) {

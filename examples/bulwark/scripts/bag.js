@@ -4,7 +4,7 @@ import { defineObject } from "leasehold";
 export default defineObject({
   autoCreate: false,
 
-  /** @param {{capacity: number}} args */
+  /** @param ctx @param {{capacity: number}} args */
   init: (ctx, { capacity }) => ({ capacity }),
 
   canReceive: (ctx) => ctx.inventory.size < ctx.state.capacity,

@@ -7,11 +7,11 @@ const AUTO_CLOSE_DELAY_MS = 30_000;
 export default defineObject({
   autoCreate: false,
 
-  /** @param {{twin: string}} args */
+  /** @param ctx @param {{twin: string}} args */
   init: (ctx, { twin }) => ({ twin, isOpen: false }),
 
   methods: {
-    /** @param {{isOpen: boolean}} args */
+    /** @param ctx @param {{isOpen: boolean}} args */
     async setOpen(ctx, { isOpen }) {
       const { twin } = ctx.state;
       if (twin < ctx.id) {
@@ -24,7 +24,7 @@ export default defineObject({
       await ctx.call(twin, "mirror", { isOpen });
     },
 
-    /** @param {{isOpen: boolean}} args */
+    /** @param ctx @param {{isOpen: boolean}} args */
     mirror(ctx, { isOpen }) {
       ctx.state.isOpen = isOpen;
     },

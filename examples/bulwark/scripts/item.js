@@ -4,7 +4,7 @@ import { defineObject } from "leasehold";
 export default defineObject({
   autoCreate: false,
 
-  /** @param {{description?: string}} args */
+  /** @param ctx @param {{description?: string}} args */
   init: (ctx, { description = "" }) => ({ description }),
 
   canReceive: () => false,

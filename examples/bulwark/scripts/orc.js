@@ -130,7 +130,7 @@ export default defineObject({
       enterRoom(ctx);
     },
 
-    /** @param {{room: string, damage: number}} args `room` is where the attacker stands */
+    /** @param ctx @param {{room: string, damage: number}} args `room` is where the attacker stands */
     takeHit(ctx, { room, damage }) {
       const { state } = ctx;
       if (state.health === 0 || state.room !== room) refuse("not_here", { id: ctx.id });

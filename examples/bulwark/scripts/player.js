@@ -110,7 +110,7 @@ export default defineObject({
       return { isOpen };
     },
 
-    /** @param {{text: string}} args */
+    /** @param ctx @param {{text: string}} args */
     say: (ctx, { text }) => ctx.call(getRoom(ctx), "say", { text: requireText("text", text, 200) }),
 
     /** @param {{target?: string}} args without `target`, any orc in the room */
@@ -126,7 +126,7 @@ export default defineObject({
       return { target, damage, health, damageDealt: ctx.state.damageDealt };
     },
 
-    /** Sent by orcs. Players in Bulwark Reach are wounded but never die. @param {{damage: number}} args */
+    /** Sent by orcs. Players in Bulwark Reach are wounded but never die. @param ctx @param {{damage: number}} args */
     takeHit(ctx, { damage }) {
       const { state } = ctx;
       const health = (state.health = Math.max(1, state.health - damage));
@@ -135,10 +135,10 @@ export default defineObject({
       ctx.send(state.room, "reportHit", hit);
     },
 
-    /** @param {{item: string}} args */
+    /** @param ctx @param {{item: string}} args */
     take: (ctx, { item }) => moveItem(ctx, { item: requireItem(item), from: getRoom(ctx), to: ctx.id }),
 
-    /** @param {{item: string}} args */
+    /** @param ctx @param {{item: string}} args */
     drop: (ctx, { item }) => moveItem(ctx, { item: requireItem(item), from: ctx.id, to: getRoom(ctx) }),
 
     /** @param {{item: string, bag: string}} args */
@@ -165,21 +165,21 @@ export default defineObject({
       return ctx.call(await ctx.call(getRoom(ctx), "findShop"), "sell", { item });
     },
 
-    /** @param {{item: string, buyout: number}} args */
+    /** @param ctx @param {{item: string, buyout: number}} args */
     list: (ctx, { item, buyout }) =>
       ctx.call(AUCTION_HOUSE, "list", {
         item: requireItem(item),
         buyout: requireInteger("buyout", buyout, 1, MAX_PRICE),
       }),
 
-    /** @param {{item: string, amount: number}} args */
+    /** @param ctx @param {{item: string, amount: number}} args */
     bid: (ctx, { item, amount }) =>
       ctx.call(AUCTION_HOUSE, "bid", {
         item: requireItem(item),
         amount: requireInteger("amount", amount, 1, MAX_PRICE),
       }),
 
-    /** `maxPrice` protects against an item that was relisted at a higher price. @param {{item: string, maxPrice: number}} args */
+    /** `maxPrice` protects against an item that was relisted at a higher price. @param ctx @param {{item: string, maxPrice: number}} args */
     buyOut: (ctx, { item, maxPrice }) =>
       ctx.call(AUCTION_HOUSE, "buyOut", {
         item: requireItem(item),

@@ -32,7 +32,7 @@ function publishEvent(ctx, name, data) {
 export default defineObject({
   autoCreate: false,
 
-  /** @param {{name: string, description: string, exits: Record<string, Exit>, shop?: string}} args */
+  /** @param ctx @param {{name: string, description: string, exits: Record<string, Exit>, shop?: string}} args */
   init: (ctx, { name, description, exits, shop }) => ({
     name,
     description,
@@ -52,7 +52,7 @@ export default defineObject({
   },
 
   methods: {
-    /** @param {Occupant} occupant */
+    /** @param ctx @param {Occupant} occupant */
     enter(ctx, { name, x, y }) {
       const { state } = ctx;
       const id = String(ctx.caller);
@@ -73,6 +73,7 @@ export default defineObject({
     /**
      * Moves the caller to a tile and returns what it notices there.
      *
+     * @param ctx
      * @param {{x: number, y: number, enemy?: string | null}} args
      */
     step(ctx, { x, y, enemy }) {
@@ -89,7 +90,7 @@ export default defineObject({
       };
     },
 
-    /** @param {{text: string}} args */
+    /** @param ctx @param {{text: string}} args */
     say(ctx, { text }) {
       const { state } = ctx;
       const id = String(ctx.caller);
@@ -127,6 +128,7 @@ export default defineObject({
     /**
      * Returns the room behind an exit whose door, if any, is open.
      *
+     * @param ctx
      * @param {{direction?: string}} args without `direction`, a random exit
      */
     async findDestination(ctx, { direction }) {
@@ -138,7 +140,7 @@ export default defineObject({
       return room;
     },
 
-    /** @param {{direction: string}} args */
+    /** @param ctx @param {{direction: string}} args */
     findDoor: (ctx, { direction }) => ctx.state.exits[direction]?.door ?? refuse("no_door", { direction }),
 
     findShop: (ctx) => ctx.state.shop ?? refuse("no_shop"),

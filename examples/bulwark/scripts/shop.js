@@ -13,7 +13,7 @@ function getPrice(catalog, item) {
 export default defineObject({
   autoCreate: false,
 
-  /** @param {{catalog: Record<string, number>, minStock: number}} args prices by item kind */
+  /** @param ctx @param {{catalog: Record<string, number>, minStock: number}} args prices by item kind */
   init: (ctx, { catalog, minStock }) => ({
     catalog,
     minStock,
@@ -37,7 +37,7 @@ export default defineObject({
   },
 
   methods: {
-    /** @param {{item: string}} args */
+    /** @param ctx @param {{item: string}} args */
     async buy(ctx, { item }) {
       const buyer = String(ctx.caller);
       const budget = await ctx.call(buyer, "getBudget");
@@ -56,7 +56,7 @@ export default defineObject({
       return result;
     },
 
-    /** @param {{item: string}} args */
+    /** @param ctx @param {{item: string}} args */
     async sell(ctx, { item }) {
       const seller = String(ctx.caller);
       const { result } = await ctx.exchange(() => {

@@ -1,21 +1,14 @@
 package dev.leasehold.cli;
 
 import dev.leasehold.testkit.cluster.AdminClient;
+import dev.leasehold.testkit.cluster.HttpClients;
 import dev.leasehold.testkit.cluster.LocalCluster;
 import dev.leasehold.testkit.cluster.PrivateFiles;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.util.List;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -51,6 +44,14 @@ public final class ClusterOptions {
       description = "PEM certificate to trust for an https URL. Default: LEASEHOLD_CA_FILE.")
   private @Nullable Path certificateAuthorityFile;
 
+  public @Nullable Path getDataDirectory() {
+    return dataDirectory;
+  }
+
+  public @Nullable Path getCertificateAuthorityFile() {
+    return certificateAuthorityFile;
+  }
+
   /** Returns whether the command line names a cluster. */
   public boolean isSpecified() {
     return dataDirectory != null || urls != null;
@@ -85,6 +86,7 @@ public final class ClusterOptions {
     if (isLocal() || urlList == null) {
       LocalCluster cluster = openLocalCluster();
       return new AdminClient(
+          cluster.getHttpClient(),
           cluster.getWorkerUrls(),
           readToken(tokenFile == null ? cluster.getAdminTokenFile() : tokenFile));
     }
@@ -93,10 +95,7 @@ public final class ClusterOptions {
     if (tokenPath == null) {
       throw new IllegalArgumentException("--url requires --token-file");
     }
-    HttpClient.Builder http = AdminClient.createHttpClientBuilder();
-    if (certificateAuthorityFile != null) {
-      http.sslContext(createSslContext(certificateAuthorityFile));
-    }
+    HttpClient.Builder http = HttpClients.createBuilder(certificateAuthorityFile);
     List<URI> parsedUrls =
         List.of(urlList.split(",", -1)).stream().map(ClusterOptions::parseUrl).toList();
     return new AdminClient(http.build(), parsedUrls, readToken(Path.of(tokenPath)));
@@ -122,24 +121,5 @@ public final class ClusterOptions {
           "--url '" + text + "' must have the form http[s]://HOST:PORT");
     }
     return url;
-  }
-
-  private static SSLContext createSslContext(Path certificateFile) throws IOException {
-    try (InputStream input = Files.newInputStream(certificateFile)) {
-      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-      trusted.load(null, null);
-      for (Certificate certificate :
-          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-        trusted.setCertificateEntry("authority-" + trusted.size(), certificate);
-      }
-      TrustManagerFactory factory =
-          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      factory.init(trusted);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, factory.getTrustManagers(), null);
-      return context;
-    } catch (GeneralSecurityException e) {
-      throw new IOException("--ca-file " + certificateFile + " is not a PEM certificate", e);
-    }
   }
 }

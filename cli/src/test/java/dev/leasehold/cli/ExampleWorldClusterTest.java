@@ -44,7 +44,7 @@ class ExampleWorldClusterTest {
 
     CommandResult.execute("bench", "plot", reportFile, plotFile).requireSuccess();
     var plot = DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(plotFile.toFile());
-    assertThat(plot.getElementsByTagName("polyline").getLength()).isEqualTo(9);
+    assertThat(plot.getElementsByTagName("title").getLength()).isEqualTo(9);
   }
 
   @Test

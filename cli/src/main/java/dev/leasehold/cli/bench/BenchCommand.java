@@ -22,9 +22,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** {@code leasehold bench}. */
 @Command(
@@ -100,7 +98,11 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Also write the JSON report, with its timeline, to FILE.")
   private @Nullable Path reportFile;
 
-  @Spec private @Nullable CommandSpec command;
+  @Option(
+      names = "--tls",
+      description = "In a new cluster, use TLS between nodes and with clients.")
+  private boolean usesTls;
+
   @Mixin private final ClusterSizeOptions sizeOptions = new ClusterSizeOptions();
   @Mixin private final ClusterOptions clusterOptions = new ClusterOptions();
   @Mixin private final OutputOptions output = new OutputOptions();
@@ -113,13 +115,15 @@ public final class BenchCommand implements Callable<Integer> {
     BenchSupport.ClusterTask task =
         cluster -> printReport(new WorldBenchmark(cluster, options, progress).run());
     if (!clusterOptions.isSpecified()) {
-      return BenchSupport.runOnTemporaryCluster(size, progress, task);
+      return BenchSupport.runOnTemporaryCluster(size, usesTls, progress, task);
     }
     if (clusterOptions.isLocal()) {
       return BenchSupport.runOnLocalCluster(
-          requireNonNull(command).findOption("--data-dir").getValue(), size, progress, task);
+          requireNonNull(clusterOptions.getDataDirectory()), size, usesTls, progress, task);
     }
-    return task.run(TargetCluster.connect(clusterOptions.createAdminClient()));
+    return task.run(
+        TargetCluster.connect(
+            clusterOptions.createAdminClient(), clusterOptions.getCertificateAuthorityFile()));
   }
 
   private WorldOptions createOptions() {

@@ -27,10 +27,11 @@ final class BenchSupport {
   private BenchSupport() {}
 
   /** Runs {@code task} on a new cluster, whose files are deleted unless the task fails. */
-  static int runOnTemporaryCluster(ClusterSize size, Consumer<String> progress, ClusterTask task)
+  static int runOnTemporaryCluster(
+      ClusterSize size, boolean usesTls, Consumer<String> progress, ClusterTask task)
       throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory("leasehold-bench-");
-    int exitCode = runOnLocalCluster(directory, size, progress, task);
+    int exitCode = runOnLocalCluster(directory, size, usesTls, progress, task);
     if (exitCode == 0) {
       deleteDirectory(directory);
     }
@@ -45,14 +46,26 @@ final class BenchSupport {
     }
   }
 
-  /** Runs {@code task} on the cluster in {@code directory}; {@code size} applies to a new one. */
+  /**
+   * Runs {@code task} on the cluster in {@code directory}; {@code size} and {@code usesTls} apply
+   * to a new one.
+   */
   static int runOnLocalCluster(
-      Path directory, ClusterSize size, Consumer<String> progress, ClusterTask task)
+      Path directory,
+      ClusterSize size,
+      boolean usesTls,
+      Consumer<String> progress,
+      ClusterTask task)
       throws IOException, InterruptedException {
+    boolean isNew = !LocalCluster.exists(directory);
     LocalCluster local =
-        LocalCluster.exists(directory)
-            ? LocalCluster.open(directory)
-            : LocalCluster.create(directory, size, 0);
+        isNew ? LocalCluster.create(directory, size, 0) : LocalCluster.open(directory);
+    if (isNew && usesTls) {
+      local.enableTls();
+    } else if (usesTls && local.findAuthorityFile() == null) {
+      throw new IllegalArgumentException(
+          "the cluster in " + directory + " was created without --tls");
+    }
     progress.accept("Starting " + local.getNodes().size() + " nodes in " + directory);
     try (TargetCluster cluster = TargetCluster.start(local)) {
       return task.run(cluster);

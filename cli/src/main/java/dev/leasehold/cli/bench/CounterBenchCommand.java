@@ -92,6 +92,7 @@ final class CounterBenchCommand implements Callable<Integer> {
     Consumer<String> progress = BenchSupport.createProgressPrinter(output);
     return BenchSupport.runOnTemporaryCluster(
         sizeOptions.toClusterSize(3),
+        /* usesTls= */ false,
         progress,
         cluster ->
             BenchSupport.printReport(

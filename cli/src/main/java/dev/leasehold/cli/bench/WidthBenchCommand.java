@@ -52,6 +52,7 @@ final class WidthBenchCommand implements Callable<Integer> {
     Consumer<String> progress = BenchSupport.createProgressPrinter(output);
     return BenchSupport.runOnTemporaryCluster(
         sizeOptions.toClusterSize(3),
+        /* usesTls= */ false,
         progress,
         cluster ->
             BenchSupport.printReport(

@@ -1,10 +1,12 @@
 package dev.leasehold.testkit.bench;
 
+import dev.leasehold.testkit.bench.load.LatencySummary;
 import dev.leasehold.testkit.bench.measure.TimelineRecorder.Point;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
@@ -52,14 +54,17 @@ public final class TimelinePlot {
     drawPanel(
         "Command latency (ms)",
         /* isLogarithmic= */ true,
-        new Series("p50", point -> point.commands().p50Millis()),
-        new Series("p99", point -> point.commands().p99Millis()),
-        new Series("max", point -> point.commands().maxMillis()));
+        new Series("p50", selectLatency(Point::commands, LatencySummary::p50Millis)),
+        new Series("p99", selectLatency(Point::commands, LatencySummary::p99Millis)),
+        new Series("max", selectLatency(Point::commands, LatencySummary::maxMillis)));
     drawPanel(
         "Tick lateness (ms)",
         /* isLogarithmic= */ true,
-        new Series("p50", point -> point.usage().tickLateness().p50Millis()),
-        new Series("p99.9", point -> point.usage().tickLateness().p999Millis()));
+        new Series(
+            "p50", selectLatency(point -> point.usage().tickLateness(), LatencySummary::p50Millis)),
+        new Series(
+            "p99.9",
+            selectLatency(point -> point.usage().tickLateness(), LatencySummary::p999Millis)));
     drawPanel(
         "CPU (cores)",
         /* isLogarithmic= */ false,
@@ -119,23 +124,37 @@ public final class TimelinePlot {
           "end",
           COLORS.get(index),
           series[index].label());
-      svg.append(
-          "<polyline fill='none' stroke-width='1.5' stroke='" + COLORS.get(index) + "' points='");
-      for (Point point : points) {
-        double fraction =
-            Math.min(
-                1,
-                transform.applyAsDouble(series[index].value().applyAsDouble(point))
-                    / (stepCount * step));
-        svg.append(
-            computeX(point.second() + 0.5)
-                + ","
-                + Math.round(panelTop + PANEL_HEIGHT * (1 - fraction))
-                + " ");
-      }
-      svg.append("'/>\n");
+      drawCurve(
+          series[index], COLORS.get(index), transform.andThen(value -> value / (stepCount * step)));
     }
     panelTop += PANEL_PITCH;
+  }
+
+  /** Leaves a gap where the value is NaN. {@code toFraction} maps values to the panel's height. */
+  private void drawCurve(Series series, String color, DoubleUnaryOperator toFraction) {
+    svg.append("<path fill='none' stroke-width='1.5' stroke='" + color + "' d='");
+    boolean followsGap = true;
+    for (Point point : points) {
+      double fraction = Math.min(1, toFraction.applyAsDouble(series.value().applyAsDouble(point)));
+      if (!Double.isNaN(fraction)) {
+        svg.append(
+            (followsGap ? "M" : "L")
+                + computeX(point.second() + 0.5)
+                + " "
+                + Math.round(panelTop + PANEL_HEIGHT * (1 - fraction)));
+      }
+      followsGap = Double.isNaN(fraction);
+    }
+    svg.append("'><title>" + series.label() + "</title></path>\n");
+  }
+
+  /** A second in which nothing ran has no latency, rather than a latency of 0. */
+  private static ToDoubleFunction<Point> selectLatency(
+      Function<Point, LatencySummary> summary, ToDoubleFunction<LatencySummary> percentile) {
+    return point ->
+        summary.apply(point).count() == 0
+            ? Double.NaN
+            : percentile.applyAsDouble(summary.apply(point));
   }
 
   /**

@@ -69,7 +69,8 @@ public final class WorldBenchmark {
     List<SimulatedPlayer> players = createPlayers(model);
     try (var timeline = new TimelineRecorder(sampler);
         var generator = new LoadGenerator(players, violations)) {
-      generator.connectClients(api.getUrls(), timeline.getLatencies(), options.seed());
+      generator.connectClients(
+          api.getUrls(), cluster.getAuthorityFile(), timeline.getLatencies(), options.seed());
       sampler.setGeneratorProcesses(generator.listProcesses());
       var tickWindow = new TickWindow(api);
       injector.waitForTickingObjects(System.currentTimeMillis());

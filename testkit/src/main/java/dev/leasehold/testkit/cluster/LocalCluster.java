@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.transport.netty.CredentialFiles;
+import dev.leasehold.transport.netty.NodeCredentials;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
@@ -154,8 +155,28 @@ public final class LocalCluster implements AutoCloseable {
         .orElseThrow(() -> new IllegalArgumentException("the cluster has no node '" + name + "'"));
   }
 
+  /** Creates certificates, so that nodes started afterwards use TLS with each other and clients. */
+  public void enableTls() throws IOException {
+    CredentialFiles.createCertificates(
+        getCredentialsDirectory(), List.of(LocalNode.HOST), /* validityDays= */ 3650);
+  }
+
+  /** Returns the certificate that clients must trust, or null if the cluster does not use TLS. */
+  public @Nullable Path findAuthorityFile() {
+    Path file = getCredentialsDirectory().resolve(NodeCredentials.AUTHORITY_FILE);
+    return Files.exists(file) ? file : null;
+  }
+
+  /** Returns the node's URL, with the scheme that this cluster uses. */
+  public URI getUrl(LocalNode node) {
+    URI plainUrl = node.toUrl();
+    return findAuthorityFile() == null
+        ? plainUrl
+        : URI.create("https://" + plainUrl.getAuthority());
+  }
+
   public List<URI> getWorkerUrls() {
-    return getWorkers().stream().map(LocalNode::toUrl).toList();
+    return getWorkers().stream().map(this::getUrl).toList();
   }
 
   public Path getDataDirectory(String storeName) {
@@ -412,7 +433,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Completes with whether the node answers {@code path} with status 200 within 2 s. */
   CompletableFuture<Boolean> probe(LocalNode node, String path) {
     HttpRequest request =
-        HttpRequest.newBuilder(node.toUrl().resolve(path)).timeout(Duration.ofSeconds(2)).build();
+        HttpRequest.newBuilder(getUrl(node).resolve(path)).timeout(Duration.ofSeconds(2)).build();
     return getHttpClient()
         .sendAsync(request, BodyHandlers.discarding())
         .handle((response, failure) -> response != null && response.statusCode() == 200);
@@ -445,9 +466,9 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Creates the client on first use, because that takes longer than starting the processes. */
-  private synchronized HttpClient getHttpClient() {
+  public synchronized HttpClient getHttpClient() {
     if (http == null) {
-      http = AdminClient.createHttpClientBuilder().build();
+      http = HttpClients.createBuilder(findAuthorityFile()).build();
     }
     return http;
   }

@@ -37,7 +37,7 @@ final class LocalStatus {
       row.put("name", node.name())
           .put("role", node.role().getLabel())
           .put("up", up)
-          .put("url", node.toUrl().toString())
+          .put("url", cluster.getUrl(node).toString())
           .put("activeObjectCount", up ? row.path("activeObjectCount").asLong() : 0);
       Long pid = cluster.findProcess(node.name()).map(ProcessHandle::pid).orElse(null);
       if (pid != null || !up) {

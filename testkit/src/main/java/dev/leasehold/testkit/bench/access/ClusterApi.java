@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.protocol.CallIds;
 import dev.leasehold.testkit.bench.load.Waiting;
 import dev.leasehold.testkit.cluster.AdminClient;
+import dev.leasehold.testkit.cluster.HttpClients;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -15,6 +16,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The HTTP API for bulk use. Unlike {@link AdminClient}, it spreads requests over all workers and
@@ -44,11 +47,12 @@ public final class ClusterApi {
 
   private final AtomicInteger requestCount = new AtomicInteger();
 
-  ClusterApi(List<URI> urls, String token) {
+  ClusterApi(List<URI> urls, String token, @Nullable Path authorityFile) {
     this.urls = urls;
     this.token = token;
     httpClients =
-        Stream.generate(() -> AdminClient.createHttpClientBuilder().executor(Runnable::run).build())
+        Stream.generate(
+                () -> HttpClients.createBuilder(authorityFile).executor(Runnable::run).build())
             .limit(Math.min(urls.size(), MAX_HTTP_CLIENT_COUNT))
             .toList();
   }

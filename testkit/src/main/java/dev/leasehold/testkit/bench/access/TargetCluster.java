@@ -8,6 +8,7 @@ import dev.leasehold.testkit.cluster.LocalNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,20 +20,25 @@ public final class TargetCluster implements AutoCloseable {
 
   private final @Nullable LocalCluster local;
   private final AdminClient admin;
+  private final @Nullable Path authorityFile;
   private final ClusterApi api;
   private @Nullable Thread shutdownHook;
   private volatile List<Node> runningNodes = List.of();
 
-  private TargetCluster(@Nullable LocalCluster local, AdminClient admin) throws IOException {
+  private TargetCluster(
+      @Nullable LocalCluster local, AdminClient admin, @Nullable Path authorityFile)
+      throws IOException {
     this.local = local;
     this.admin = admin;
-    api = new ClusterApi(admin.getUrls(), admin.getToken());
+    this.authorityFile = authorityFile;
+    api = new ClusterApi(admin.getUrls(), admin.getToken(), authorityFile);
     refreshNodes();
   }
 
   /** Uses a cluster whose processes can be neither measured nor made to fail. */
-  public static TargetCluster connect(AdminClient admin) throws IOException {
-    return new TargetCluster(null, admin);
+  public static TargetCluster connect(AdminClient admin, @Nullable Path authorityFile)
+      throws IOException {
+    return new TargetCluster(null, admin, authorityFile);
   }
 
   /**
@@ -45,13 +51,18 @@ public final class TargetCluster implements AutoCloseable {
       Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
     local.waitUntilReady();
-    var cluster = new TargetCluster(local, local.createAdminClient());
+    var cluster = new TargetCluster(local, local.createAdminClient(), local.findAuthorityFile());
     cluster.shutdownHook = shutdownHook;
     return cluster;
   }
 
   public ClusterApi getApi() {
     return api;
+  }
+
+  /** Returns the certificate to trust for TLS in place of the system's, if there is one. */
+  public @Nullable Path getAuthorityFile() {
+    return authorityFile;
   }
 
   public AdminClient getAdminClient() {
@@ -100,7 +111,10 @@ public final class TargetCluster implements AutoCloseable {
                 process ->
                     nodes.add(
                         new Node(
-                            node.name(), node.role() == NodeRole.WORKER, node.toUrl(), process)));
+                            node.name(),
+                            node.role() == NodeRole.WORKER,
+                            local.getUrl(node),
+                            process)));
       }
     }
     runningNodes = nodes;

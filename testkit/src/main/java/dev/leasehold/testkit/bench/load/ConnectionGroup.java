@@ -21,13 +21,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConnectionGroup implements SocketPool.Listener {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final long CONNECT_INTERVAL_MICROS = 1000;
+  private static final int CONCURRENT_HANDSHAKE_COUNT = 32;
   private static final long LIVENESS_INTERVAL_MILLIS = 250;
 
   private final EventLoop loop;
   private final RandomGenerator arrivalRandom;
   private final Violations violations;
   private final List<ClientConnection> connections = new ArrayList<>();
+  private int startedConnectionCount;
   private int nextConnectionIndex;
   private long nextDueNanos;
   private @Nullable Future<?> arrivalTimer;
@@ -50,9 +51,8 @@ final class ConnectionGroup implements SocketPool.Listener {
     for (SimulatedClient client : clients) {
       connections.add(new ClientConnection(environment, connections.size(), client));
     }
-    for (int index = 0; index < connections.size(); index++) {
-      loop.schedule(
-          connections.get(index)::connect, index * CONNECT_INTERVAL_MICROS, TimeUnit.MICROSECONDS);
+    for (int count = 0; count < CONCURRENT_HANDSHAKE_COUNT; count++) {
+      loop.execute(this::startNextConnection);
     }
     loop.scheduleWithFixedDelay(
         this::checkLiveness, 0, LIVENESS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -83,6 +83,12 @@ final class ConnectionGroup implements SocketPool.Listener {
         .getNow();
   }
 
+  private void startNextConnection() {
+    if (startedConnectionCount < connections.size()) {
+      connections.get(startedConnectionCount++).connect();
+    }
+  }
+
   private void generateArrivals(double meanIntervalNanos, CommandStatistics statistics) {
     long nowNanos = System.nanoTime();
     while (nextDueNanos - nowNanos <= 0) {
@@ -107,6 +113,7 @@ final class ConnectionGroup implements SocketPool.Listener {
   @Override
   public void onConnected(int index) {
     connections.get(index).onConnected();
+    startNextConnection();
   }
 
   @Override

@@ -14,9 +14,14 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,9 +33,13 @@ final class DirectSocketPool implements SocketPool {
 
   private final EventLoop loop;
   private final Listener listener;
+  private final SslContext sslContext;
   private final Map<Integer, Channel> channels = new HashMap<>();
 
-  DirectSocketPool(EventLoop loop, Listener listener) {
+  DirectSocketPool(EventLoop loop, @Nullable Path authorityFile, Listener listener)
+      throws IOException {
+    SslContextBuilder tls = SslContextBuilder.forClient();
+    sslContext = (authorityFile == null ? tls : tls.trustManager(authorityFile.toFile())).build();
     this.loop = loop;
     this.listener = listener;
   }
@@ -53,6 +62,13 @@ final class DirectSocketPool implements SocketPool {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    if (gatewayUrl.getScheme().equals("https")) {
+                      channel
+                          .pipeline()
+                          .addLast(
+                              sslContext.newHandler(
+                                  channel.alloc(), gatewayUrl.getHost(), gatewayUrl.getPort()));
+                    }
                     channel
                         .pipeline()
                         .addLast(

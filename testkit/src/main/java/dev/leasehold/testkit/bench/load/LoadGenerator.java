@@ -6,6 +6,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** An open-loop load generator with one WebSocket connection per client. */
 public final class LoadGenerator implements AutoCloseable {
@@ -47,7 +49,8 @@ public final class LoadGenerator implements AutoCloseable {
   }
 
   /** Returns once every client is connected. */
-  public void connectClients(List<URI> gatewayUrls, LatencyTimeline timeline, long seed)
+  public void connectClients(
+      List<URI> gatewayUrls, @Nullable Path authorityFile, LatencyTimeline timeline, long seed)
       throws IOException {
     boolean needsRelays =
         ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
@@ -62,8 +65,8 @@ public final class LoadGenerator implements AutoCloseable {
           clients.subList(
               clients.size() * index / threadCount, clients.size() * (index + 1) / threadCount),
           needsRelays
-              ? new RelayedSocketPool(loop, group, processes::add)
-              : new DirectSocketPool(loop, group),
+              ? new RelayedSocketPool(loop, authorityFile, group, processes::add)
+              : new DirectSocketPool(loop, authorityFile, group),
           gatewayUrls,
           timeline);
     }

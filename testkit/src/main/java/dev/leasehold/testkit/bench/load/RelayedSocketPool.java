@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A pool whose sockets belong to a {@link SocketRelay} process, for runs with more connections than
@@ -21,18 +23,23 @@ final class RelayedSocketPool implements SocketPool {
   private final RelayChannel relay;
 
   /** Starts the process, which ends when {@code loop} shuts down. */
-  RelayedSocketPool(EventLoop loop, Listener listener, Consumer<ProcessHandle> onStarted)
+  RelayedSocketPool(
+      EventLoop loop,
+      @Nullable Path authorityFile,
+      Listener listener,
+      Consumer<ProcessHandle> onStarted)
       throws IOException {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx512m",
+                "-Xmx1g",
                 "-XX:+UseZGC",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-cp",
                 System.getProperty("java.class.path"),
-                SocketRelay.class.getName())
+                SocketRelay.class.getName(),
+                Objects.toString(authorityFile, ""))
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     onStarted.accept(process.toHandle());

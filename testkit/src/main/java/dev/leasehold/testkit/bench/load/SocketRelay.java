@@ -11,6 +11,8 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A child process that holds sockets for a {@link RelayedSocketPool}. It prints its loopback port,
@@ -20,12 +22,13 @@ public final class SocketRelay implements SocketPool.Listener {
   private final SocketPool pool;
   private final RelayChannel parent;
 
-  private SocketRelay(Channel channel) {
-    pool = new DirectSocketPool(channel.eventLoop(), this);
+  private SocketRelay(Channel channel, @Nullable Path authorityFile) throws IOException {
+    pool = new DirectSocketPool(channel.eventLoop(), authorityFile, this);
     parent = new RelayChannel(channel, this::handleRequest);
   }
 
   public static void main(String[] arguments) throws IOException {
+    Path authorityFile = arguments[0].isEmpty() ? null : Path.of(arguments[0]);
     Channel server =
         new ServerBootstrap()
             .group(NettySupport.createGroup(1))
@@ -33,9 +36,9 @@ public final class SocketRelay implements SocketPool.Listener {
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
-                  protected void initChannel(Channel channel) {
+                  protected void initChannel(Channel channel) throws IOException {
                     channel.parent().close();
-                    var _ = new SocketRelay(channel);
+                    var _ = new SocketRelay(channel, authorityFile);
                   }
                 })
             .bind(InetAddress.getLoopbackAddress(), 0)

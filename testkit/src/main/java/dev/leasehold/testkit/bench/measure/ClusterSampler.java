@@ -1,7 +1,7 @@
 package dev.leasehold.testkit.bench.measure;
 
 import dev.leasehold.testkit.bench.access.TargetCluster;
-import dev.leasehold.testkit.cluster.AdminClient;
+import dev.leasehold.testkit.cluster.HttpClients;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -24,13 +24,14 @@ public final class ClusterSampler {
   private static final Duration SCRAPE_TIMEOUT = Duration.ofSeconds(5);
 
   private final TargetCluster cluster;
-  private final HttpClient http = AdminClient.createHttpClientBuilder().build();
+  private final HttpClient http;
   private final Map<TargetCluster.Node, Sample> metricsByNode = new ConcurrentHashMap<>();
   private final Map<ProcessHandle, Sample> resourcesByProcess = new ConcurrentHashMap<>();
   private volatile List<ProcessHandle> generatorProcesses = List.of(ProcessHandle.current());
 
   public ClusterSampler(TargetCluster cluster) {
     this.cluster = cluster;
+    http = HttpClients.createBuilder(cluster.getAuthorityFile()).build();
   }
 
   public void setGeneratorProcesses(List<ProcessHandle> processes) {
