@@ -26,8 +26,7 @@ distribution archive has none and `bin/create-startup-cache` makes it.
 | `releases` | 1.4 s |
 
 Two smaller changes have no measured gain of their own. Picocli builds only the requested command. Plain HTTP commands
-skip the trust store and stop the selector thread before exit; `releases` took 1.6 s afterwards, though beside a cluster
-that had only just started.
+skip the trust store and stop the selector thread before exit; `releases` took 1.3 s afterwards, which is within noise.
 
 ## Options of local nodes
 

@@ -27,8 +27,13 @@ class ArchitectureTest {
     "dev.leasehold.gateway.forwarding.."
   };
 
+  private static final String TEST_DIRECTORY =
+      ArchitectureTest.class.getProtectionDomain().getCodeSource().getLocation().getPath();
+
   private static final JavaClasses CLASSES =
-      new ClassFileImporter().importPackages("dev.leasehold");
+      new ClassFileImporter()
+          .withImportOption(location -> !location.contains(TEST_DIRECTORY))
+          .importPackages("dev.leasehold");
 
   @Test
   void modulesDependOnlyOnLowerModules() {

@@ -12,6 +12,10 @@ import java.util.stream.IntStream;
 /** Checks whether loopback ports can be bound. */
 public final class Ports {
   private static final int BLOCK_SIZE = 64;
+  private static final int FIRST_PORT = 10_000;
+
+  /** On some systems, outgoing connections use ports from this one up. */
+  private static final int END_PORT = 16_000;
 
   /** Bound until this process ends. Each marks one block as taken for other processes. */
   private static final List<ServerSocket> RESERVATIONS = new ArrayList<>();
@@ -24,7 +28,11 @@ public final class Ports {
    */
   public static synchronized int reserveRange(int portCount) {
     for (int attempt = 0; attempt < 1000; attempt++) {
-      int markerPort = 10_000 + BLOCK_SIZE * ThreadLocalRandom.current().nextInt(330);
+      int markerPort =
+          FIRST_PORT
+              + BLOCK_SIZE
+                  * ThreadLocalRandom.current()
+                      .nextInt((END_PORT - FIRST_PORT - portCount) / BLOCK_SIZE);
       if (tryReserve(markerPort)
           && IntStream.rangeClosed(markerPort + 1, markerPort + portCount)
               .allMatch(Ports::isFree)) {
