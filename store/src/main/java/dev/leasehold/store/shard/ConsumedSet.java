@@ -21,6 +21,11 @@ final class ConsumedSet {
     set.missing().forEach(word -> missingWords.put(word.index(), word.bits()));
   }
 
+  /** Returns the number above the highest consumed one. */
+  long getEnd() {
+    return end;
+  }
+
   boolean contains(long sequence) {
     return sequence < end && (missingWords.get(sequence >>> 6) & (1L << sequence)) == 0;
   }

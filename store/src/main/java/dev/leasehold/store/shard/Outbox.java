@@ -48,15 +48,22 @@ final class Outbox {
   }
 
   void trim(ConsumedSet consumed) {
-    envelopes.removeIf(
-        envelope -> {
-          boolean isConsumed =
-              consumed.containsRange(envelope.firstSequence(), envelope.targets().size());
-          if (isConsumed) {
-            byteCount -= estimateBytes(envelope);
-          }
-          return isConsumed;
-        });
+    int endIndex = 0;
+    while (endIndex < envelopes.size()
+        && envelopes.get(endIndex).firstSequence() < consumed.getEnd()) {
+      endIndex++;
+    }
+    envelopes
+        .subList(0, endIndex)
+        .removeIf(
+            envelope -> {
+              boolean isConsumed =
+                  consumed.containsRange(envelope.firstSequence(), envelope.targets().size());
+              if (isConsumed) {
+                byteCount -= estimateBytes(envelope);
+              }
+              return isConsumed;
+            });
   }
 
   private void addEnvelope(ChannelMessage.Envelope envelope) {

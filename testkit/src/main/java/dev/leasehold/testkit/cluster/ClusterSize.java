@@ -10,7 +10,7 @@ public record ClusterSize(int workerCount, int storeCount, int shardCount) {
 
   /** Returns few shards on a small machine, where the fixed cost of a commit dominates. */
   public static int getDefaultShardCount() {
-    return Math.clamp(Runtime.getRuntime().availableProcessors() / 10, 3, 6);
+    return Math.clamp(Runtime.getRuntime().availableProcessors() / 5, 3, 6);
   }
 
   private static void requireInRange(String name, int value, int maximum) {
