@@ -66,3 +66,9 @@ tracked. Events are skipped for a connection with 2 MiB unsent, and reported as 
   undercounted them. Each queued part now counts 256 bytes more.
 - **A slow download looked stalled.** Netty's count of pending bytes falls only when a whole buffer is sent, so a large
   response that took over 30 s would have been cut off. The buffer's progress is now subtracted. This one has no test.
+
+## A race in a test
+
+`HttpApiTest.streamsEventsAndReportsGap` failed under Maven. The fake store numbered an event in a queued task, so the
+subscription could overtake an event that the test took to be in the past. The gateway's output was right for that order.
+`emitEvent` now returns only once the event has its number; the assertion is unchanged.

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** One in-memory shard leader that answers the methods of {@link TestWorlds} itself. */
@@ -48,14 +49,17 @@ public final class FakeStore implements Network, Connection {
     throw new UnsupportedOperationException();
   }
 
-  /** Emits the next event of {@code orc/1}. */
+  /** Emits the next event of {@code orc/1}, and returns once it has its number. */
   public void emitEvent(String name, String dataJson) {
     byte[] payload = ObjectEvent.CODEC.encode(new ObjectEvent(name, dataJson.getBytes(UTF_8)));
-    loop.execute(
-        () ->
-            sendToGateway(
-                new GatewayMessage.Results(
-                    List.of(), List.of(new GatewayMessage.Event("orc/1", ++eventCount, payload)))));
+    CompletableFuture.runAsync(
+            () ->
+                sendToGateway(
+                    new GatewayMessage.Results(
+                        List.of(),
+                        List.of(new GatewayMessage.Event("orc/1", ++eventCount, payload)))),
+            loop)
+        .join();
   }
 
   @Override
