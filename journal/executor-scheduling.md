@@ -23,6 +23,12 @@ They landed together, and the gain of each by itself is not measured.
 Withholding credit while an executor is loaded was rejected: the executor cannot tell a rebalancing
 grant from a failover grant, and a failover must not wait.
 
+## A wrong overload test
+
+The first overload test measured the shortest of 40 calls and then sent at three times that rate. On
+a faster machine it saw no rejection in 20,000 calls, all of which succeeded: the calibration had
+timed cold code. It now sends three calls for each one that completes, with the same assertions.
+
 ## Not built
 
 Running a call between two objects of one executor and one shard inside one batch would save a hop.

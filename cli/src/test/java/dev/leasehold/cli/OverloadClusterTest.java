@@ -27,9 +27,9 @@ class OverloadClusterTest {
       export default defineObject({
         init: () => ({ callCount: 0 }),
         methods: {
-          work(ctx) {
+          work(ctx, { count = 0 }) {
             let length = 0;
-            for (let index = 0; index < 10_000; index++) length += JSON.stringify([index]).length;
+            for (let index = 0; index < count; index++) length += JSON.stringify([index]).length;
             ctx.state.callCount += 1;
             return length;
           },
@@ -49,27 +49,31 @@ class OverloadClusterTest {
         LocalCluster.start(
             directory.resolve("cluster"), new ClusterSize(1, 1, 1), scripts.getParent())) {
       AdminClient client = cluster.createAdminClient();
+      int loopCount = calibrateLoopCount(client);
       AtomicInteger successCount = new AtomicInteger();
       AtomicInteger rejectionCount = new AtomicInteger();
       Callable<Integer> call =
           () -> {
             try {
-              client.call(OBJECT_ID, "work", Map.of(), null);
+              client.call(OBJECT_ID, "work", Map.of("count", loopCount), null);
               return successCount.incrementAndGet();
             } catch (AdminException error) {
               assertThat(error.getCode()).isEqualTo("overloaded");
               return rejectionCount.incrementAndGet();
             }
           };
-      long serviceTimeNanos = measureShortestCall(call);
 
       List<Future<Integer>> results = new ArrayList<>();
       try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-        long startNanos = System.nanoTime();
         while (rejectionCount.get() < REJECTION_COUNT && results.size() < 20_000) {
-          TimeUnit.NANOSECONDS.sleep(
-              startNanos + results.size() * serviceTimeNanos / 3 - System.nanoTime());
-          results.add(threads.submit(call));
+          // Three arrivals per completion are three times the capacity, however fast the JIT makes
+          // it.
+          boolean isIdle = results.size() == successCount.get() + rejectionCount.get();
+          if (isIdle || results.size() < 3 * successCount.get()) {
+            results.add(threads.submit(call));
+          } else {
+            Thread.sleep(1);
+          }
         }
       }
       for (Future<Integer> result : results) {
@@ -83,13 +87,16 @@ class OverloadClusterTest {
     }
   }
 
-  private static long measureShortestCall(Callable<Integer> call) throws Exception {
-    long shortestNanos = Long.MAX_VALUE;
-    for (int index = 0; index < 40; index++) {
+  /** Finds a loop count for which a call takes 40 ms, so that few connections fill the queue. */
+  private static int calibrateLoopCount(AdminClient client) throws Exception {
+    int loopCount = 2_000;
+    for (int index = 0; index < 60; index++) {
       long startNanos = System.nanoTime();
-      call.call();
-      shortestNanos = Math.min(shortestNanos, System.nanoTime() - startNanos);
+      client.call("forge/calibration", "work", Map.of("count", loopCount), null);
+      if (System.nanoTime() - startNanos < TimeUnit.MILLISECONDS.toNanos(40)) {
+        loopCount = Math.min(loopCount * 3 / 2, 60_000);
+      }
     }
-    return shortestNanos;
+    return loopCount;
   }
 }
