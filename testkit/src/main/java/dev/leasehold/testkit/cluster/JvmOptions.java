@@ -26,7 +26,7 @@ record JvmOptions(int coreCount, long memoryMebibytes) {
   /** Returns the defaults followed by {@code overrides}; the JVM uses an option's last value. */
   List<String> select(NodeRole role, int workerCount, int storeCount, List<String> overrides) {
     int peerCount = role == NodeRole.WORKER ? workerCount : storeCount;
-    long roleMebibytes = memoryMebibytes * (role == NodeRole.WORKER ? 28 : 12) / 100;
+    long roleMebibytes = memoryMebibytes * (role == NodeRole.WORKER ? 34 : 17) / 100;
     long heapMebibytes = Math.clamp(roleMebibytes / peerCount, 128, 8192);
     int processorCount =
         Math.clamp(Math.ceilDiv(2 * coreCount, peerCount), 2, Math.max(2, coreCount / 2));
@@ -43,6 +43,13 @@ record JvmOptions(int coreCount, long memoryMebibytes) {
       // A serial full collection of a larger heap could outlast a lease.
       options.add(heapMebibytes <= 384 ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
       options.add("-XX:MaxGCPauseMillis=25");
+      // Turns write to old objects everywhere, so a young collection has a high fixed cost. Left
+      // alone, G1 shrinks the young generation and refines the same cards repeatedly.
+      options.add("-XX:+UnlockDiagnosticVMOptions");
+      options.add("-XX:+UnlockExperimentalVMOptions");
+      options.add("-XX:-G1UseConcRefinement");
+      options.add("-XX:G1NewSizePercent=35");
+      options.add("-XX:MaxTenuringThreshold=2");
     }
     if (workerCount + storeCount > 2 * coreCount) {
       // Each JVM would repeat the same optimizing compilation, on cores that the load needs.
