@@ -17,7 +17,9 @@ class SimulationTest {
   }
 
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, 40);
+    // Seed 1654 resends a call under old settings; 108006 expires four leases of one object in a
+    // row.
+    return LongStream.concat(LongStream.rangeClosed(1, 40), LongStream.of(1654, 108_006));
   }
 
   @ParameterizedTest

@@ -18,12 +18,15 @@ import org.slf4j.LoggerFactory;
  *       the inputs that were pending have run. This is a probe; it costs one commit of delay.
  *   <li>An object that is granted with the mark was in a probe at another death. Such objects are
  *       probed one at a time.
- *   <li>An object whose worker dies twice more in such an isolated probe is quarantined.
+ *   <li>An object whose worker dies twice more in such an isolated probe is quarantined. The last
+ *       probe waits until the lease has been stable, so that a burst of unrelated faults does not
+ *       count.
  * </ol>
  */
 final class Isolation {
   private static final Logger LOGGER = LoggerFactory.getLogger(Isolation.class);
   private static final int MAX_FAILED_PROBE_COUNT = 3;
+  private static final long LAST_PROBE_DELAY_NANOS = 5_000_000_000L;
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(10);
 
   /** Ends the probe of a busy object, whose mailbox is never empty. */
@@ -31,6 +34,7 @@ final class Isolation {
 
   private enum Stage {
     UNMARKED,
+    DELAYED,
     QUEUED,
     COMMITTING_MARK,
     RUNNING
@@ -39,6 +43,7 @@ final class Isolation {
   /** The progress of one activation's probe. */
   static final class Probe {
     private boolean isMarked;
+    private boolean wasDelayed;
     private Stage stage = Stage.UNMARKED;
     private int visitCount;
 
@@ -82,6 +87,11 @@ final class Isolation {
               activeRelease,
               "Its worker died " + (failedProbeCount + 1) + " times in a row while running it"));
       return false;
+    }
+    if (probe.stage == Stage.UNMARKED
+        && failedProbeCount == MAX_FAILED_PROBE_COUNT - 1
+        && !probe.wasDelayed) {
+      delayProbe(activation, probe);
     }
     if (probe.stage == Stage.UNMARKED && failedProbeCount > 0) {
       probe.stage = Stage.QUEUED;
@@ -133,6 +143,19 @@ final class Isolation {
             activation.registration.getShardId(),
             new ShardRequest.SetQuarantine(activation.objectId, quarantine),
             REQUEST_TIMEOUT);
+  }
+
+  private void delayProbe(Activation activation, Probe probe) {
+    probe.stage = Stage.DELAYED;
+    probe.wasDelayed = true;
+    context
+        .getLoop()
+        .schedule(
+            LAST_PROBE_DELAY_NANOS,
+            () -> {
+              probe.stage = Stage.UNMARKED;
+              scheduler.wakeNow(activation);
+            });
   }
 
   private void removeSuspect(Activation activation) {
