@@ -38,6 +38,9 @@ public final class WorldBenchmark {
   /** Lets the previous phase's last commands finish, so that a fault does not count against it. */
   private static final Duration GAP_BEFORE_FAULT = Duration.ofSeconds(1);
 
+  /** An orc's respawn delay, and 1 s for its timer to run. */
+  private static final Duration RESPAWN_WAIT = Duration.ofSeconds(11);
+
   /** A run in which most commands are refused would check, and cost, too little. */
   private static final double MAX_REFUSED_FRACTION = 0.25;
 
@@ -82,6 +85,9 @@ public final class WorldBenchmark {
       generator.drainCommands();
       boolean isOnSchedule = Waiting.waitUntil(CATCH_UP_TIMEOUT, this::areTicksOnSchedule);
       tickWindow.pauseTicks();
+      // Timers fire while ticks are paused, and the snapshot is not atomic.
+      cluster.getAdminClient().waitUntilIdle(IDLE_TIMEOUT);
+      Waiting.sleepFor(RESPAWN_WAIT);
 
       var verifier = new WorldVerifier(model, readIdleWorld(), violations);
       // Ticks that an overloaded cluster has yet to run are late, not lost.
