@@ -11,7 +11,7 @@ gateway forwarding and script-step code before the first cluster ran.
 | A leadership transfer would leave a group without a serving leader for good | The transfer waited for the closure of a barrier task. In JRaft 1.4.1, `FSMCallerImpl.doCommitted` runs the closures of other entry types, but leaves those of data entries to the state machine | Fixed |
 | No replica could be elected until a restart | The minimum log position from the recovery gate was fixed, although the uncommitted tail that set it could then be lost | Fixed: recovery repeats while there is no leader |
 | Three bad calls to one object failed that method for all objects of the executor for 10 s, with a final error | The circuit breaker counted per function | Fixed: it counts per object first |
-| A worker that could send but not receive kept its objects for about 10 s without running them | It went on renewing until the transport's timeout | Open when last checked: it costs time only |
+| A worker that could send but not receive kept its objects for about 10 s without running them | It went on renewing until the transport's timeout | Open; it costs time only. The 10 s are derived, not measured. Pausing unanswered renewals would fix it, but could expire healthy workers during a store stall |
 | A send could overtake an unawaited `create` with a holder | The creation first needs a reservation round | Documented in `docs/execution.md` |
 | Suspected: a stale read during a membership change | `NodeImpl.readLeader` counts a majority of the new voters only, not of both configurations | Not reachable: voters change one at a time, so those majorities intersect |
 

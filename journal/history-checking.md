@@ -43,3 +43,16 @@ shows an application, and because held bytes become the late writes that fencing
 Six cold JVMs and the driver share 2 vCPUs in CI. The first two runs also lost one core to a stray process, and completed
 15 to 30 operations a second against an offered 80. The histories had no violation, but the first `hot-swap` run failed
 its own condition, with `overloaded` answers. The condition and the rate were left unchanged.
+
+## What the first 22 parallel seeds found
+
+16 passed. None of the 6 failures was a wrong answer.
+
+| Seeds | Failure | Cause | Change |
+|---|---|---|---|
+| 5 | A store node exited at start after bytes on its disk were inverted | JRaft's snapshot metadata has no checksum, and its parser throws unchecked exceptions, which the node treated as a defect of its own | Treated as corruption, so the replica is rebuilt |
+| 3, 4, 7, 12, 15 | A port was in use at the first start | Test ports were chosen below 32768, but that machine's ephemeral range began at 16384 | Test ports stay below 16000 |
+
+The first full-size `worker-kill` run was stopped by a 220 s limit while it printed nothing. The probable cause is the
+driver: it makes three calls for each of 45,000 objects, 64 at a time, and a third of its attempts go to the dead gateway
+and back off. That was calculated, not profiled.

@@ -1,0 +1,54 @@
+# Independent check
+
+A model that wrote no product code listed what the design and `docs/` promise, and checked the list against records of
+real processes, made with its own world scripts and its own HTTP and WebSocket client. `docs/testing.md` has the commands.
+Unless stated otherwise, a run had 3 workers and 3 store nodes on a 32-core virtual machine.
+
+## Runs
+
+These runs were made while the code was still changing, on several commits from fbb654a on. **All of them precede 3dcb089,
+so they are not a check of the final code.**
+
+| Run | Result |
+|---|---|
+| The 16 named scenarios, small; some on 2 vCPUs | Each passed at least once. Earlier failures are in `history-checking.md` |
+| `random`, seed 1 | Passed; 3,398 operations |
+| `random`, seeds 2 to 23 | 16 passed, with 65,442 operations. One found the corruption defect below, and 5 could not start because of a port collision |
+| Power loss of all nodes, three clusters at once | All passed: 35,758, 31,914 and 26,996 operations |
+| `worker-pause --full-size` | Passed; 196,815 operations and 550,977 ticks. The worker's objects all ticked again within 3.2 s, which includes up to 2 s of tick phase |
+| `auction-kill --full-size` | Passed; 29,078 operations |
+| `worker-kill --full-size` | No result: stopped after 220 s, before the check. The leases of the 15,000 objects had expired about 1 s after the kill |
+
+## Promises
+
+"Held" means that no history that was checked violates the promise.
+
+| Promise | Evidence | Result |
+|---|---|---|
+| P1: no outdated write is visible | Nonce digests in every history. A worker with 5,001 objects paused for 10 s: 1,185 stale writes rejected. `late-write` | Held |
+| P2: acknowledged calls survive; a call ID, send or timer takes effect once | Every history, the three power losses, and rolled-back, wiped and stale-majority disks | Held |
+| P3: linearizable objects; ticks neither lost nor doubled | Every history. Tick counts are not compared with elapsed time in `late-write`, `long-stop` and the power-loss runs | Held |
+| P3: a world stopped for over 60 s resumes from now | `long-stop` | Held |
+| P4: one holder per item, and no cycle | Every history with trades | Held |
+| P5: a worker without a lease runs nothing and answers `unavailable` | `worker-isolation`. "Runs nothing" rests on the worker's own turn counter | Held |
+| P6: handlers finish; trades are atomic | 1,331 purchases were suspended across the kill of the auction house's worker, and all finished | Held |
+| A command sent after `deploy` runs the new release; a swap fails no call | `hot-swap`, and swaps during random faults | Held on real processes. The simulator, with the same checker, found a violation in 3 of 5,000 seeds; 1649b6a addresses it |
+| Objects resume with no caller; a paused store expires no healthy worker | `worker-kill`, `store-pause` | Held |
+| Events are sent only once saved, in order | Two subscribers in every history | Held. That every number is covered by an event or a gap was not checked |
+| Saved errors, call ID conflict and expiry, references across `await`, timers, undo of one turn, refused exchanges, large state | `ContractClusterTest`: 2 workers and 1 store node on 2 vCPUs | Held |
+| A corrupt replica is rebuilt from its peers | Inverted bytes and torn log tails | Failed once, for snapshot metadata; 3fdb46b addresses it |
+
+## Not checked
+
+- A full or slow disk, clock jumps on real processes, TLS and player tokens under faults, and a power loss of only some nodes.
+- More than 4 workers, 3 store nodes or 3 shards, or more than one machine.
+- Backup, restore, import, membership changes, access control and script limits. Their authors' tests cover them, some with
+  this history checker on, but no fault was injected during them here.
+- Whether the power-loss test would notice a missing `fsync`: no such mutant was run.
+
+## Weaknesses seen
+
+- A worker that can send to the store but not receive keeps its objects until the transport's 8 s timeout.
+- With six cold JVMs on 2 vCPUs, the first call succeeded about 33 s after a kill of every node.
+- In the full-size `auction-kill` run, 1,000 contended purchases a second on one object gave 7,764 `overloaded` answers,
+  and 2,151 of 29,078 operations were trades. Two other full-size runs shared the machine.
