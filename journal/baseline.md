@@ -1,0 +1,58 @@
+# The baseline
+
+The tag `baseline` is commit `fbb654a`, the first on which `bench` passed with a worker kill. The world's behavior and
+the command mix are unchanged since. Latencies are in ms unless stated.
+
+## On 2 vCPUs (AMD EPYC, 24 GiB)
+
+Three workers, three store nodes and three shards, one run each, with `--faults worker-kill`. Neither had a violation.
+
+| Scale | Warm-up, calm | Turns/s | Cores | Commands p50 / p99 | Tick lateness p99.9 | Recovery | Load held |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.001 | 12 s, 4 s | 637 | 1.81 | 110 / 436 | 150 | 1.21 s for 121 objects | yes |
+| 0.004 | 24 s, 8 s | 2,369 | 1.85 | 1,614 / 9,175 | 1,000 | 2.19 s for 512 objects | no |
+
+0.001 is the largest scale that was seen to hold; scales between the two were not run. The machine is saturated at
+both, with 3.7 times the turns for the same CPU, so fixed costs dominate here and say little about the cost of a turn.
+
+## Against commit `77823c2` on 32 cores (AMD EPYC, 128 GiB)
+
+The commits ran alternately on one shared-host VM, each with its default JVM options. The baseline was built with the
+later root `pom.xml`, which corrects the scope of the epoll dependency.
+
+```sh
+bin/leasehold bench --scale 0.5 --shards 3 --warm-up 45 --duration 20 --seed SEED \
+  --faults worker-kill,worker-pause,store-kill --fault-duration 5
+```
+
+That is 10 workers, 1,000,000 objects, 75,000 ticks and 20,000 commands a second. The failed worker had 18,700 to 20,500
+objects. No run had a violation or an expired registration in a reported phase.
+
+| Figure | Baseline, seed 9101 | 9102 | 9103 | `77823c2`, seed 9101 | 9102 | 9103 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Load held | no | yes | no | no | no | no |
+| Commands p50 | 2,425 | 43.5 | 101 | 446 | 348 | 553 |
+| Commands p99 | 63,701 | 183 | 6,586 | 41,943 | 7,602 | 61,080 |
+| Commands p99.9 | 76,546 | 303 | 10,486 | 57,147 | 11,338 | 68,157 |
+| Retries in the calm phase | 161,112 | 0 | 27,095 | 157,547 | 85,327 | 214,043 |
+| Auction house p50 | 5,505 | 63.2 | 262 | 2,671 | 3,244 | 3,703 |
+| Tick lateness p99.9 | 1,000 | 50 | 500 | 1,000 | 10,000 | 1,000 |
+| Cores, workers + stores | 17.06 + 6.39 | 16.26 + 6.59 | 17.28 + 6.47 | 17.82 + 6.83 | 18.03 + 7.25 | 17.56 + 7.44 |
+| CPU per turn, µs | 77.2 | 75.3 | 74.6 | 82.7 | 83.5 | 86.1 |
+| Memory, GiB | 48.2 | 46.4 | 43.2 | 29.5 | 30.6 | 27.4 |
+| Disk writes, MB/s | 251 | 243 | 267 | 173 | 189 | 224 |
+| Loopback, MB/s | 231 | 226 | 246 | 173 | 175 | 165 |
+| Worker kill, s | 2.20 | 2.75 | 2.24 | 1.72 | 2.37 | 1.57 |
+| Worker pause, s | 3.51 | 2.33 | 2.66 | 2.67 | 2.49 | 2.60 |
+| Store leader kill, s | 1.33 | 1.24 | 1.30 | 0.57 | 0.46 | 0.53 |
+| Import, s | 39 | 19 | 20 | 18 | 16 | 16 |
+| vCPU wait for the host, s | 275.9 | 1.0 | 9.4 | 31.4 | 1.3 | 3.0 |
+
+**The later commit is worse in CPU and latency.** Its median CPU per turn is 11% higher, outside the baseline's range,
+and it held the load in no run. It is better in memory, disk and network bytes, import time and store failover. Its
+median recovery from a worker kill is lower, but the ranges overlap; the pause shows no difference.
+
+The first pair was disturbed by other tenants of the host. The cause of the regression was not profiled. The commits
+differ in heap sizes among much else, and the auction house's median latency, several times that of all commands,
+suggests that its executor was saturated. Commit `a26dadd` changed the collector's settings afterwards; this comparison
+does not include it.
