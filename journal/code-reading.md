@@ -26,6 +26,38 @@ order. `ExchangeInterleavingTest` found it minutes later. It also missed a call 
 | | An append is acknowledged only after the log storage has returned, and never after an error | Source: `AppendBatcher.flush` |
 | | A task with another expected term is refused. A full disk queue drops a task and accepts later ones, so the caller must bound its proposals | Source: `executeApplyingTasks` |
 | | A read index needs a heartbeat majority and a commit in the current term | Source: `readLeader` |
-| RocksDB | A flush and a checkpoint give synced files; nothing else is relied on after a restart | Only the calling code. The C++ source was not read. The power-loss run and the disk faults exercise it |
-| Netty | Writes on a channel keep their order; a failure closes it | Only the calling code. Every frame has a checksum |
-| GraalJS | Promise jobs of a failed step can be discarded; a running step can be interrupted | Only the calling code, which uses internal classes and one private field. The script module's tests exercise both |
+| RocksDB | A flush syncs its table file | Source: `BuildTable` |
+| | A checkpoint links the table files, syncs what it copies or creates, and syncs its directory. File deletion is disabled meanwhile | Source: `CreateCheckpointImpl`, `CopyFile`, `CreateFile`. `Snapshots.saveSnapshot` moves the files and syncs their new directory itself |
+| | A truncated manifest does not restore an older state unnoticed | RocksDB is not relied on: `log::Reader::ReadRecord` can accept a truncated tail. `Snapshots.verifyMetadata` compares the last key written with the snapshot's metadata |
+| Netty | Nothing is sent after a failed socket write | Source: `AbstractChannel.handleWriteError` closes the channel or its output |
+| | Any other failed write closes the channel | **False**: an encoder's or allocator's error fails only that write's promise (`AbstractUnsafe.write`, `notifyOutboundHandlerException`). See the second reading |
+| GraalJS | The job queue is newest first, so clearing it discards a failed step's jobs | Source: `JSAgent`, `PromiseReactionJobNode` |
+| | A script cannot catch `StoppedError`, and runs no `finally` block for it | Source: `TryCatchNode`, `TryFinallyNode`. Both do handle `StackOverflowError`, which `Transaction.reserveStack` allows for |
+| | The replacement nodes for async bodies and array destructuring treat exceptions and the iterator's end as the originals do | Source: `AsyncFunctionBodyNode`, `IteratorGetNextValueNode` |
+| | A private field is a property with a `HiddenKey` | Source: `NewPrivateNameNode`, `PrivateFieldAddNode` |
+
+## Second reading
+
+Another model that wrote none of the product made the RocksDB, Netty and GraalJS rows above. It ran nothing, so no finding
+below was reproduced. It found no way to lose stored data.
+
+| Defect | Cause | Result |
+|---|---|---|
+| A WebSocket subscriber can miss an event without a `gap` when direct memory is exhausted | Netty's frame encoder allocates a buffer. If that fails, only the write's future reports it, and `WebSocketConnection.sendFrame` ignores the future. Later frames are sent, and neither client checks that event IDs are consecutive | Open. Closing the connection after a failed write in `ClientConnection.write` would fix it |
+| Suspected: `FramedConnection` can send frames after one that Netty refused | The void promise reaches `exceptionCaught`, but `close` only schedules the closing, and `writeQueuedFrames` continues. The omitted frames are whole, so checksums pass | Open. The only trigger found is heap exhaustion, at which the launcher's options end the process |
+| `Map.prototype.set.call(map, key, value)` changes a module-level map. The change is neither saved nor undone, and other objects see it | `SharedData.disableMutators` shadows the methods on the instance only, and `JSMapSetNode` does not check for freezing. Sets and dates are protected in the same way | Open. `map.set(key, value)` is refused, so a mistake is unlikely to cause it |
+
+### The benchmark's wait for respawns
+
+`WorldBenchmark` now waits 11 s before its final snapshot. No assertion changed, and the tick bounds are fixed before the
+wait. One case is no longer covered: every orc is alive in the snapshot, and its `enter` overwrites the room's entry, so a
+lost `leave` of a dying orc is invisible. Before, that was visible only for orcs still dead at the snapshot. A lost respawn
+timer passes, as it did before. Requiring positive `health` of every orc would now detect it.
+
+### Not checked
+
+| Library | Source that was read | Not read |
+|---|---|---|
+| RocksDB 11.8.1 | Upstream files at several commits, some old; none confirmed to be this release | The JNI layer, syncing of compaction output, manifest recovery, range deletions, snapshot isolation, iterator bounds and what `verifyChecksum` covers |
+| Netty 4.2.21 | An old upstream frame encoder, and excerpts of third-party copies of unknown versions, some decompiled | `SslHandler`, the epoll transport, write order in the outbound buffer, and moving a channel between loops in `PreambleHandler` |
+| GraalJS 25.0.3 | This release's sources | Safepoints, interruption of regular expressions, async generators, shape caches and context options. Of the calling code: `ArrayView`, `RecordView`, `ViewFactory`, `ViewTable`, `ModuleLoader` and the `ctx` functions. Whether `reserveStack` reserves enough was not measured |
