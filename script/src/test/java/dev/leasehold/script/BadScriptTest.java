@@ -50,6 +50,8 @@ class BadScriptTest {
       };
       const WRITES = {
         letVariable() { counter++; }, varVariable() { cache ??= {}; }, constant() { TABLE.rows[0].price++; },
+        mapByPrototype() { Map.prototype.set.call(NAMES, 'x', 1); },
+        dateByPrototype() { Date.prototype.setTime.call(EPOCH, 1); },
         map() { NAMES.set('x', 1); }, mapValue() { NAMES.get('orc').count++; }, date() { EPOCH.setTime(1); },
         closure: () => getNextId(1), privateField: () => SEQUENCE.advance(1), staticField() { Sequence.total++; },
         declaration() { getBonus = () => 1; }, functionProperty() { getBonus.leak = 1; },
@@ -150,6 +152,8 @@ class BadScriptTest {
             "privateField",
             "declaration",
             "map",
+            "mapByPrototype",
+            "dateByPrototype",
             "date")) {
       assertThat(runFault(name)).as(name).contains("module-level");
     }

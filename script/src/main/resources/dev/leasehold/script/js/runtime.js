@@ -95,6 +95,21 @@ defineBuiltIn(globalThis, "console", {
   error: natives.error,
 });
 
+// SharedData hides the mutators of a module-level Map, Set or Date behind own methods that throw.
+// These wrappers send a call such as `Map.prototype.set.call(value)` to those methods too.
+for (const prototype of [Map.prototype, Set.prototype, Date.prototype]) {
+  for (const name of Object.getOwnPropertyNames(prototype)) {
+    if (!/^(set.*|add|delete|clear|getOrInsert.*)$/.test(name)) continue;
+    const mutator = Reflect.get(prototype, name);
+    /** @this {any} @param {unknown[]} args */
+    const guardedMutator = function (...args) {
+      const isReadOnly = Object.hasOwn(this, name) && !Object.isExtensible(this);
+      return (isReadOnly ? this[name] : mutator).apply(this, args);
+    };
+    defineBuiltIn(prototype, name, guardedMutator);
+  }
+}
+
 // A frozen property of a prototype forbids assigning that key on any object that inherits it, as in
 // `error.name = "X"` or `scores["constructor"] = 1`. An accessor keeps such assignments working.
 const ERROR_TYPES = [Error, AggregateError, RangeError, ReferenceError, SyntaxError, TypeError];
