@@ -3,6 +3,7 @@ package dev.leasehold.gateway.connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -56,7 +57,9 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   /** Queues {@code message}, which has {@code byteCount} bytes, until the loop iteration ends. */
   public ChannelFuture write(Object message, int byteCount) {
-    ChannelFuture written = channel.write(message);
+    // Later messages must not follow one that failed to encode: the client would miss it unnoticed.
+    ChannelFuture written =
+        channel.write(message).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     undrainedBytes += byteCount;
     unflushedBytes += byteCount;
     if (unflushedBytes > MAX_UNFLUSHED_BYTES) {
