@@ -104,6 +104,8 @@ public final class WorldVerifier {
         (id, object) -> {
           if (object.getCounter("health") > 0) {
             occupantsByRoom.computeIfAbsent(object.room(), _ -> new HashSet<>()).add(id);
+          } else if (id.startsWith("orc/")) {
+            violations.add(id + " did not respawn");
           }
         });
     for (int room = 0; room < model.layout.getRoomCount(); room++) {
