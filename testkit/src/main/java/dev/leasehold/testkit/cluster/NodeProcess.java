@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * The operating system process of one local node. It is found through a PID file, so it can be
@@ -18,6 +19,7 @@ import java.util.Optional;
 final class NodeProcess {
   private static final String MAIN_CLASS = "dev.leasehold.cli.Main";
   private static final String STARTUP_CACHE = "startup.aot";
+  private static final Duration EXEC_TIMEOUT = Duration.ofSeconds(10);
 
   private final LocalNode node;
   private final Path pidFile;
@@ -67,7 +69,13 @@ final class NodeProcess {
             libraryDirectory == null
                 ? System.getProperty("java.class.path")
                 : libraryDirectory + "/*");
-    PrivateFiles.write(pidFile, Long.toString(builder.start().pid()));
+    Process process = builder.start();
+    PrivateFiles.write(pidFile, Long.toString(process.pid()));
+    // start() can return during exec, while the command line is empty and find() reports an exit.
+    long deadlineNanos = System.nanoTime() + EXEC_TIMEOUT.toNanos();
+    while (process.isAlive() && find().isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(1_000_000);
+    }
   }
 
   /** Returns the process if it is running or paused. */
