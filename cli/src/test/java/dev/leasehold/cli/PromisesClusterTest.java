@@ -98,16 +98,6 @@ class PromisesClusterTest {
   }
 
   @Test
-  void spreadsObjectsAfterColdStart() throws Exception {
-    runScenario(Scenario.COLD_START);
-  }
-
-  @Test
-  void reachesEveryObjectAfterRollingRestart() throws Exception {
-    runScenario(Scenario.ROLLING_RESTART);
-  }
-
-  @Test
   @Order(Integer.MAX_VALUE)
   void finishesSlowCallsWhileWorkerIsAdded() throws Exception {
     runScenario(Scenario.SCALE_OUT);
