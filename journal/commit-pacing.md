@@ -45,3 +45,30 @@ The optimizing compiler lowered workers to 10.2 cores at the end of its run, but
 p99 rose to 4 s, so it is not the default.
 
 Not built: unlogged queries between objects, calls within one batch, and the Rhino engine.
+
+## Full scale
+
+| Run, 20 workers | Result |
+|---|---|
+| 3 shards, 900 MB worker heaps, G1 with a 25 ms pause goal | Collapsed: 135,000 of 211,000 calls/s and almost no commands. An entry took 112 ms. Collector threads used 8.1 cores and executors 8.2 |
+| 6 shards, 1,100 MB with a fixed 480 MB young generation, no concurrent refinement | Full rates; 40.6 µs per turn; p99 1.3 s. Collector threads used 1.2 cores and executors 12.1. An entry took 7.5 ms |
+| The same as defaults: young generation at least 35% of a heap that may shrink; newer executor scheduling | Commands fell behind: p99 18 s. An entry took 10 ms. Stopped by a 400 s limit while a restarted store node had been catching up for 50 s |
+
+Two wrong guesses came from half scale: that three shards suffice, and that smaller heaps are free. A young collection
+has a fixed cost near the pause goal, so G1 shrank the young generation to its minimum and collected all the time. With
+a large one, pauses are 37 to 123 ms every 2.5 s in workers and 57 to 109 ms every 1.2 s in stores. A chain crosses
+several processes, so it usually meets one. These pauses are the next bottleneck.
+
+The last row is a regression that was not explained. baseline.md shows one too, at half scale, for a commit with the newer
+executor scheduling (`0bff33a`) and log compression; the best half-scale rows above have neither. Bisect those two first.
+
+## A false violation
+
+An overloaded run reported an orc missing from its room. A restart of the same data showed the orc in the room, with full
+health after 200 damage: its respawn timer had fired between the reads of the room and the orc. The benchmark now waits
+for respawns before its final snapshot. An independent reading found that this hides a lost `leave` of a dying orc, and
+asked for the check that every orc has respawned, which was added.
+
+That run offered three times the capacity (about 23,600 commands/s on 12 cores) for 15 s. Memory stayed at 9.8 to 9.9 GiB,
+ticks kept their rate, object calls stayed at 51,000 to 58,000/s, and 5,297 attempts got `overloaded`. Recovery of latency
+was not shown: the base load was already at capacity, so the generator's backlog never drained.

@@ -34,3 +34,11 @@ These are reasoned, not compared by measurement. Heap size and `ActiveProcessorC
 because each JVM otherwise sizes itself for the whole machine. Serial GC is used only for small heaps, where a full
 collection is well below the lease duration. With more than two nodes per core, C2 is off, because every JVM would repeat
 the same compilations on cores that the load needs.
+
+## A started node reported as exited
+
+`demo` once failed in CI with "worker-1 has exited" directly after restarting that worker, whose log had no error. A node
+is recognized by its command line, which Linux shows as empty during `exec`, and `ProcessBuilder.start` can return then.
+That cause was inferred, not reproduced. Starting a node now waits until its command line is visible.
+
+The heap shares and collector settings were later measured; see commit-pacing.md.

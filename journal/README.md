@@ -1,0 +1,34 @@
+# Journal
+
+One file per decision, with its options, numbers and failures. Start with [the initial decisions](initial-decisions.md).
+
+- [Containing bad scripts](bad-script-containment.md)
+- [The baseline](baseline.md)
+- [Benchmark design](benchmark-design.md)
+- [Reading the code against the promises and the libraries](code-reading.md)
+- [A codec derived from record declarations](codec.md)
+- [From 268 to 64 µs of CPU per turn](commit-pacing.md)
+- [The control group: long polls, soft heartbeats and relayed commands](control-group.md)
+- [The exchange protocol](exchange-protocol.md)
+- [Scheduling on a saturated executor](executor-scheduling.md)
+- [Fuzzing the decoders](fuzzing.md)
+- [Gateway: threads, outcomes and slow clients](gateway.md)
+- [Checking histories without a search](history-checking.md)
+- [Hot swap on the worker](hot-swap.md)
+- [Import, audit and backup](import-and-backup.md)
+- [Independent check](independent-check.md)
+- [Decisions taken before the first line of code](initial-decisions.md)
+- [Links, and what happens after one breaks](links-and-resynchronization.md)
+- [Starting many JVMs on one machine](local-cluster-jvm-options.md)
+- [A new user's trial: a farm game from the documentation](new-user-trial.md)
+- [Rehearsing the operations manual](operations-rehearsal.md)
+- [Suspended handlers are replayed against the object log](script-replay.md)
+- [How scripts see the Java-owned state](script-state-views.md)
+- [The CPU cost of a script step](script-turn-cost.md)
+- [What a shard keeps in memory](shard-memory.md)
+- [The deterministic simulator](simulator.md)
+- [The cost of a commit](store-commit-cost.md)
+- [Quick elections without spurious ones](store-elections.md)
+- [Store membership without the control group](store-membership.md)
+- [A restarted replica does not trust its disk](store-recovery-gate.md)
+- [Tick schedule](tick-schedule.md)
