@@ -201,6 +201,9 @@ final class Placement extends LeaderTerm.BufferedOutput {
         requestOwner(object);
       } else if (session.isAttached()) {
         partialImages.add(term.state.objects.readPartialImage(object));
+      } else {
+        // The session that replaced this one may have compared its leases already.
+        term.proposer.propose(new Command.Revoke(object.id, object.epoch));
       }
     }
     term.readInBackground(

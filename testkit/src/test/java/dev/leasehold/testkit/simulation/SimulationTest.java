@@ -19,7 +19,8 @@ class SimulationTest {
   static LongStream listSeeds() {
     // Seed 1654 resends a call under old settings; 108006 expires four leases of one object in a
     // row.
-    return LongStream.concat(LongStream.rangeClosed(1, 40), LongStream.of(1654, 108_006));
+    // In 302841, an acquisition commits after its session was replaced.
+    return LongStream.concat(LongStream.rangeClosed(1, 40), LongStream.of(1654, 108_006, 302_841));
   }
 
   @ParameterizedTest
