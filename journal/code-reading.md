@@ -61,3 +61,5 @@ timer passes, as it did before. Requiring positive `health` of every orc would n
 | RocksDB 11.8.1 | Upstream files at several commits, some old; none confirmed to be this release | The JNI layer, syncing of compaction output, manifest recovery, range deletions, snapshot isolation, iterator bounds and what `verifyChecksum` covers |
 | Netty 4.2.21 | An old upstream frame encoder, and excerpts of third-party copies of unknown versions, some decompiled | `SslHandler`, the epoll transport, write order in the outbound buffer, and moving a channel between loops in `PreambleHandler` |
 | GraalJS 25.0.3 | This release's sources | Safepoints, interruption of regular expressions, async generators, shape caches and context options. Of the calling code: `ArrayView`, `RecordView`, `ViewFactory`, `ViewTable`, `ModuleLoader` and the `ctx` functions. Whether `reserveStack` reserves enough was not measured |
+
+The ignored WebSocket write and the prototype mutators were fixed afterwards. The second has a test; the first has none.

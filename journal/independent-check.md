@@ -52,3 +52,19 @@ so they are not a check of the final code.**
 - With six cold JVMs on 2 vCPUs, the first call succeeded about 33 s after a kill of every node.
 - In the full-size `auction-kill` run, 1,000 contended purchases a second on one object gave 7,764 `overloaded` answers,
   and 2,151 of 29,078 operations were trades. Two other full-size runs shared the machine.
+
+## Later runs of the same checkers
+
+The shard's author started these, so they use the independent world, client and checkers but are not an independent check.
+
+| Commit | Run | Result |
+|---|---|---|
+| a26dadd | `random` seeds 5 and 101 to 130 | All passed |
+| a26dadd | `worker-kill --full-size` | Passed; all 15,001 objects ticked again within 1,927 ms |
+| a26dadd | 10,000 simulator seeds from 100001 | One failed; see simulator.md |
+| da7c655 | `random` seeds 201 to 230; 10,000 simulator seeds from 200001 | All passed |
+| da7c655 | Two clusters under load: a full disk for 15 s, a cap of 300 operations/s for 10 s, then a power loss | Both passed, with about 157,000 operations each. All three stores of the one examined logged the full disk. The cap barely slowed the load, so it is weak evidence |
+| d7263c5 | `random` seeds 301 to 330; 10,000 simulator seeds from 300001 | One simulator seed failed; see simulator.md |
+| a9ea6f3 | `random` seeds 401 to 430; 10,000 simulator seeds from 400001 | All passed; the simulator ran 7,697,297 operations and 377,907 faults |
+
+Two of four batches of 10,000 seeds each found one new defect, so one clean batch does not show that none is left.
