@@ -12,8 +12,8 @@ import dev.leasehold.testkit.cluster.ClusterSize;
 import dev.leasehold.testkit.cluster.LocalCluster;
 import dev.leasehold.testkit.data.DataClient;
 import dev.leasehold.testkit.data.DataRoute;
+import dev.leasehold.testkit.data.ImportSession;
 import dev.leasehold.testkit.data.ImportSource;
-import dev.leasehold.testkit.data.Importer;
 import dev.leasehold.testkit.history.CheckReport;
 import dev.leasehold.testkit.history.TestWorld;
 import dev.leasehold.worker.bulk.ImportBatch;
@@ -28,6 +28,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -125,19 +126,29 @@ final class DataClusterTest {
     // A stream that cannot be reopened is empty in the second pass, which ends the import halfway.
     ByteArrayInputStream secondPart =
         new ByteArrayInputStream(String.join("\n", lines.subList(201, 401)).getBytes(UTF_8));
-    Importer importer =
-        new Importer(
-            client,
-            List.of(
-                new ImportSource("first", () -> new ByteArrayInputStream(firstPart)),
-                new ImportSource("second", () -> secondPart)),
-            _ -> {});
-    importer.checkLines();
-    assertThatThrownBy(importer::writeObjects).hasMessageContaining("the file changed");
+    try (ImportSession session = new ImportSession(client)) {
+      List<ImportSource> sources =
+          List.of(
+              new ImportSource("first", () -> new ByteArrayInputStream(firstPart)),
+              new ImportSource("second", () -> secondPart));
+      assertThatThrownBy(() -> session.importSources(sources, _ -> {}))
+          .hasMessageContaining("the file changed");
+    }
+    JsonNode cancellation = runCommand("import", "--cancel").requireJson();
+    assertThat(cancellation.path("releasedCount").asInt()).isEqualTo(200);
+    assertThat(cancellation.path("reservedHolders"))
+        .map(JsonNode::asText)
+        .containsExactly("vault/chest");
+    CompletableFuture<CommandResult> earlyCall =
+        CompletableFuture.supplyAsync(
+            () -> runCommand("call", "vault/chest", "stop"), Thread.ofPlatform()::start);
+    waitUntil(() -> client.get("/v1/admin/idle").path("queuedInputCount").asInt() > 0);
 
     JsonNode result = runCommand("import", writeLines(lines.toArray(String[]::new))).requireJson();
 
     assertThat(result.path("existingCount").asInt()).isEqualTo(200);
+    earlyCall.join().requireSuccess();
+    assertThat(client.inspect("vault/chest").path("state")).hasToString("{\"isStopped\":true}");
     assertThat(client.inspect("vault/chest").path("inventory")).hasSize(400);
     runCommand("import", writeLines(lines.toArray(String[]::new))).requireSuccess();
     runCommand("audit").requireSuccess();

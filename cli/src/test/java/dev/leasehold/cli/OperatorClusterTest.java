@@ -60,6 +60,7 @@ class OperatorClusterTest {
             return Math.min(sum, ctx.state.count);
           },
           getLabel: () => "LABEL",
+          getCaller: (ctx) => ctx.caller,
         },
       });
       """;
@@ -141,6 +142,17 @@ class OperatorClusterTest {
         .requireSuccess();
 
     assertThat(callForInteger("probe/edit", "add")).isEqualTo(41);
+  }
+
+  @Test
+  void callsOnBehalfOfAnotherCaller() throws Exception {
+    callForInteger("probe/caller", "add");
+
+    assertThat(
+            readJson("call", "probe/caller", "getCaller", "--caller", "player/zoë+1")
+                .path("result")
+                .asText())
+        .isEqualTo("player/zoë+1");
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -41,12 +42,18 @@ public final class CallCommand extends AdminCommand {
   private String callId =
       CallIds.createUuidV7(System.currentTimeMillis(), ThreadLocalRandom.current());
 
+  @Option(
+      names = "--caller",
+      paramLabel = "ID",
+      description = "The value of ctx.caller, such as player/ann. Default: the token's subject.")
+  private @Nullable String caller;
+
   @Override
   void execute(AdminClient client) throws IOException, InterruptedException {
     Object body = JsonArguments.read(arguments);
     for (int attempt = 1; ; attempt++) {
       try {
-        JsonNode reply = client.call(objectId, method, body, callId);
+        JsonNode reply = client.call(objectId, method, body, callId, caller);
         output.print(reply, reply.path("result").toPrettyString());
         return;
       } catch (IOException e) {

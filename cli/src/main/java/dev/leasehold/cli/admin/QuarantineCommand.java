@@ -17,7 +17,9 @@ import picocli.CommandLine.Parameters;
       QuarantineCommand.Lift.class
     })
 public final class QuarantineCommand {
-  @Command(name = "list", description = "List quarantined objects.")
+  @Command(
+      name = "list",
+      description = "List quarantined objects, and those whose migration has failed.")
   static final class ListObjects extends AdminCommand {
     @Mixin private final PageOptions page = new PageOptions();
 

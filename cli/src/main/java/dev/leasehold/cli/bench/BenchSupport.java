@@ -22,6 +22,11 @@ final class BenchSupport {
     int run(TargetCluster cluster) throws IOException, InterruptedException;
   }
 
+  /** A benchmark that times single kinds of operation. */
+  interface OperationBenchmark {
+    OperationReport run(TargetCluster cluster, Consumer<String> progress) throws IOException;
+  }
+
   static final ObjectMapper JSON = new ObjectMapper();
 
   private BenchSupport() {}
@@ -84,10 +89,20 @@ final class BenchSupport {
             .flush();
   }
 
-  /** Prints {@code report} and returns the exit code. */
-  static int printReport(OutputOptions output, OperationReport report) {
-    output.print(JSON.valueToTree(report), report.formatText());
-    return report.violationCount() == 0 ? 0 : 1;
+  /** Runs {@code benchmark} on a temporary cluster, prints its report and returns the exit code. */
+  static int runOperationBenchmark(
+      ClusterSizeOptions sizeOptions, OutputOptions output, OperationBenchmark benchmark)
+      throws IOException, InterruptedException {
+    Consumer<String> progress = createProgressPrinter(output);
+    return runOnTemporaryCluster(
+        sizeOptions.toClusterSize(3),
+        /* usesTls= */ false,
+        progress,
+        cluster -> {
+          OperationReport report = benchmark.run(cluster, progress);
+          output.print(JSON.valueToTree(report), report.formatText());
+          return report.violationCount() == 0 ? 0 : 1;
+        });
   }
 
   static Duration parseSeconds(String option, double seconds) {

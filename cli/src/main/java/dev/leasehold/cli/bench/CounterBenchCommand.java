@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -89,13 +88,9 @@ final class CounterBenchCommand implements Callable<Integer> {
             chainsPerSecond,
             BenchSupport.parseSeconds("--duration", durationSeconds),
             seed);
-    Consumer<String> progress = BenchSupport.createProgressPrinter(output);
-    return BenchSupport.runOnTemporaryCluster(
-        sizeOptions.toClusterSize(3),
-        /* usesTls= */ false,
-        progress,
-        cluster ->
-            BenchSupport.printReport(
-                output, new CounterBenchmark(cluster, options, progress).run()));
+    return BenchSupport.runOperationBenchmark(
+        sizeOptions,
+        output,
+        (cluster, progress) -> new CounterBenchmark(cluster, options, progress).run());
   }
 }

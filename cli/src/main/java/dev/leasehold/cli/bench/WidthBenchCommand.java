@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,7 +33,7 @@ final class WidthBenchCommand implements Callable<Integer> {
   @Option(
       names = "--duration",
       paramLabel = "SECONDS",
-      defaultValue = "1",
+      defaultValue = "0.5",
       description = "Length of each measurement. Default: ${DEFAULT-VALUE}.")
   private double durationSeconds;
 
@@ -49,14 +48,10 @@ final class WidthBenchCommand implements Callable<Integer> {
     }
     BenchSupport.requireInRange("--sizes", sizeCount, 1, 3);
     Duration duration = BenchSupport.parseSeconds("--duration", durationSeconds);
-    Consumer<String> progress = BenchSupport.createProgressPrinter(output);
-    return BenchSupport.runOnTemporaryCluster(
-        sizeOptions.toClusterSize(3),
-        /* usesTls= */ false,
-        progress,
-        cluster ->
-            BenchSupport.printReport(
-                output,
-                new WidthBenchmark(cluster, duration, progress).run(featureNames, sizeCount)));
+    return BenchSupport.runOperationBenchmark(
+        sizeOptions,
+        output,
+        (cluster, progress) ->
+            new WidthBenchmark(cluster, duration, progress).run(featureNames, sizeCount));
   }
 }

@@ -1,12 +1,12 @@
 package dev.leasehold.cli.data;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.leasehold.cli.ClusterOptions;
 import dev.leasehold.cli.OutputOptions;
 import dev.leasehold.testkit.cluster.AdminClient;
-import dev.leasehold.testkit.cluster.PrivateFiles;
+import dev.leasehold.testkit.data.ImportCanceller;
+import dev.leasehold.testkit.data.ImportSession;
 import dev.leasehold.testkit.data.ImportSource;
 import dev.leasehold.testkit.data.Importer;
 import java.io.IOException;
@@ -15,8 +15,9 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,31 +27,60 @@ import picocli.CommandLine.Parameters;
     name = "import",
     description = "Create objects from a JSON Lines file.",
     footer =
-        "%nThe whole file is checked before anything is written. Existing objects stay as they are, so an interrupted import can be run again. Ticks are paused until it has finished.")
+        "%nThe whole file is checked before anything is written. Existing objects stay as they are, so an interrupted import can be run again. Calls to an object of the file wait until it is imported.")
 public final class ImportCommand implements Callable<Integer> {
   private static final int LISTED_ID_COUNT = 5;
 
-  @Parameters(paramLabel = "FILE", description = "One object per line, or - for standard input.")
-  private Path file = Path.of("");
+  private interface SourceTask<T> {
+    T run(List<ImportSource> sources) throws IOException, InterruptedException;
+  }
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "FILE",
+      description = "One object per line, or - for standard input.")
+  private @Nullable Path file;
 
   @Option(names = "--dry-run", description = "Check the file and write nothing.")
   private boolean isDryRun;
 
   @Option(
-      names = "--keep-ticking",
+      names = "--cancel",
       description =
-          "Do not pause ticks. Safe if no tick calls an object of the file before it is imported.")
-  private boolean keepsTicking;
+          "Instead of importing, release the IDs that interrupted imports have not written.")
+  private boolean cancelsImports;
 
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
   @Mixin private final OutputOptions output = new OutputOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (cancelsImports ? (file != null || isDryRun) : file == null) {
+      throw new IllegalArgumentException("give either FILE [--dry-run] or --cancel");
+    }
     AdminClient client = cluster.createAdminClient();
+    Consumer<String> progress = output.getErrorWriter()::println;
+    if (file == null) {
+      printCancellation(
+          CutRetries.runWithRetries(output, () -> ImportCanceller.cancelImports(client, progress)));
+    } else if (isDryRun) {
+      int objectCount =
+          runOnFile(file, sources -> new Importer(client, sources, progress).checkLines());
+      output.print(
+          JsonNodeFactory.instance.objectNode().put("objectCount", objectCount),
+          "The file has " + objectCount + " valid objects. Nothing was written.");
+    } else {
+      try (ImportSession session = new ImportSession(client)) {
+        printResult(runOnFile(file, sources -> session.importSources(sources, progress)));
+      }
+    }
+    return 0;
+  }
+
+  private static <T> T runOnFile(Path file, SourceTask<T> task)
+      throws IOException, InterruptedException {
     if (Files.isRegularFile(file)) {
-      importFile(client, file);
-      return 0;
+      return task.run(List.of(new ImportSource(file.toString(), () -> Files.newInputStream(file))));
     }
     // The import reads its input twice, which a pipe does not allow.
     Path copy = Files.createTempFile("leasehold-", ".jsonl");
@@ -60,81 +90,42 @@ public final class ImportCommand implements Callable<Integer> {
           OutputStream copyStream = Files.newOutputStream(copy)) {
         input.transferTo(copyStream);
       }
-      importFile(client, copy);
+      return task.run(List.of(new ImportSource(file.toString(), () -> Files.newInputStream(copy))));
     } finally {
       Files.delete(copy);
     }
-    return 0;
   }
 
-  private void importFile(AdminClient client, Path input) throws IOException, InterruptedException {
-    Importer importer =
-        new Importer(
-            client,
-            List.of(new ImportSource(file.toString(), () -> Files.newInputStream(input))),
-            output.getErrorWriter()::println);
-    int objectCount = importer.checkLines();
-    if (isDryRun) {
-      output.print(
-          JsonNodeFactory.instance.objectNode().put("objectCount", objectCount),
-          "The file has " + objectCount + " valid objects. Nothing was written.");
-      return;
-    }
-    Importer.Result result =
-        keepsTicking ? importer.writeObjects() : writeWithTicksPaused(client, importer);
+  private void printResult(Importer.Result result) {
     List<String> existingIds = result.existingObjectIds();
     String text = "Imported " + result.importedCount() + " objects.";
     if (!existingIds.isEmpty()) {
       text +=
-          " %d already existed and were left unchanged: %s%s"
-              .formatted(
-                  existingIds.size(),
-                  String.join(", ", existingIds.stream().limit(LISTED_ID_COUNT).toList()),
-                  existingIds.size() > LISTED_ID_COUNT ? ", ..." : "");
+          " %d already existed and were left unchanged: %s"
+              .formatted(existingIds.size(), abbreviateIds(existingIds));
     }
     output.print(
         JsonNodeFactory.instance
             .objectNode()
-            .put("objectCount", objectCount)
+            .put("objectCount", result.importedCount() + existingIds.size())
             .put("importedCount", result.importedCount())
             .put("existingCount", existingIds.size()),
         text);
   }
 
-  /**
-   * Ticks stay paused after an interruption. A marker file lets the next run tell that pause from
-   * an operator's.
-   */
-  private Importer.Result writeWithTicksPaused(AdminClient client, Importer importer)
-      throws IOException, InterruptedException {
-    UUID importKey =
-        UUID.nameUUIDFromBytes(
-            (client.getToken() + file.toAbsolutePath().normalize()).getBytes(UTF_8));
-    Path marker =
-        Path.of(System.getProperty("java.io.tmpdir"), "leasehold-import-" + importKey + ".paused");
-    if (!client.get("/v1/admin/idle").path("ticksPaused").asBoolean()) {
-      PrivateFiles.write(
-          marker, "An unfinished import paused the ticks of " + client.getUrls().getFirst());
-      client.setTicksPaused(true);
+  private void printCancellation(ImportCanceller.Result result) {
+    List<String> holders = result.reservedHolders();
+    String text = "Released " + result.releasedCount() + " IDs.";
+    if (!holders.isEmpty()) {
+      text +=
+          " %d hold imported items, and stay reserved until their lines are imported with those of the items: %s"
+              .formatted(holders.size(), abbreviateIds(holders));
     }
-    Importer.Result result;
-    try {
-      result = importer.writeObjects();
-    } catch (IOException error) {
-      output
-          .getErrorWriter()
-          .println(
-              "The import is incomplete and ticks are paused. Run it again, or run 'leasehold ticks resume'.");
-      throw error;
-    }
-    if (Files.exists(marker)) {
-      client.setTicksPaused(false);
-      Files.deleteIfExists(marker);
-    } else {
-      output
-          .getErrorWriter()
-          .println("Ticks were paused before the import; 'leasehold ticks resume' starts them.");
-    }
-    return result;
+    output.print(new ObjectMapper().valueToTree(result), text);
+  }
+
+  private static String abbreviateIds(List<String> ids) {
+    return String.join(", ", ids.stream().limit(LISTED_ID_COUNT).toList())
+        + (ids.size() > LISTED_ID_COUNT ? ", ..." : "");
   }
 }

@@ -12,11 +12,15 @@ import dev.leasehold.transport.control.ControlClient;
 import dev.leasehold.worker.bulk.CheckedBatch;
 import dev.leasehold.worker.bulk.ImportBatch;
 import dev.leasehold.worker.bulk.ObjectLineParser;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Converts batches of import lines and passes the objects to their shards. */
 final class ImportRoutes {
+  /** Short, so that a shard without a leader does not delay the next renewal on the others. */
+  private static final Duration PHASE_TIMEOUT = Duration.ofSeconds(4);
+
   private final ControlClient control;
   private final ShardRequests shards;
 
@@ -30,6 +34,22 @@ final class ImportRoutes {
         routes, DataRoute.CHECK_LINES, batch -> CheckedBatch.checkLines(batch, fetchManifest()));
     DataRoutes.addBinaryRoute(routes, DataRoute.FIND_OBJECTS, this::findObjects);
     DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_LINES, this::importLines);
+    DataRoutes.addBinaryRoute(
+        routes,
+        DataRoute.RESERVE_IDS,
+        request ->
+            mergeExistingIds(
+                shards.sendByObjectId(
+                    request.objectIds(),
+                    objectId -> objectId,
+                    objectIds -> new ShardRequest.ReserveIds(objectIds, request.isReserved()))));
+    DataRoutes.addBinaryRoute(
+        routes,
+        DataRoute.SET_IMPORT_PHASE,
+        request -> {
+          shards.sendToAllShards(request, PHASE_TIMEOUT);
+          return new ShardResponse.Done();
+        });
   }
 
   private ShardResponse.ObjectPage findObjects(ShardRequest.FindObjects request) {
@@ -55,11 +75,14 @@ final class ImportRoutes {
             ErrorCode.INVALID_REQUEST, "a line is no longer valid: " + error.getMessage(), error);
       }
     }
+    return mergeExistingIds(
+        shards.sendByObjectId(
+            objects, ShardRequest.ImportedObject::objectId, ShardRequest.ImportObjects::new));
+  }
+
+  private static ShardResponse.Imported mergeExistingIds(List<ShardResponse> responses) {
     return new ShardResponse.Imported(
-        shards
-            .sendByObjectId(
-                objects, ShardRequest.ImportedObject::objectId, ShardRequest.ImportObjects::new)
-            .stream()
+        responses.stream()
             .flatMap(response -> ((ShardResponse.Imported) response).existingObjectIds().stream())
             .toList());
   }

@@ -1,13 +1,17 @@
 package dev.leasehold.cli.node;
 
 import dev.leasehold.gateway.ApiException;
+import dev.leasehold.gateway.admin.ClusterAccess;
 import dev.leasehold.gateway.auth.Tokens;
 import dev.leasehold.gateway.http.RouteRequest;
 import dev.leasehold.gateway.http.RouteResponse;
 import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.auth.Role;
-import dev.leasehold.protocol.auth.TokenKey;
+import dev.leasehold.protocol.control.ClusterConfiguration;
+import dev.leasehold.protocol.release.PlayerAccess;
+import dev.leasehold.protocol.release.TypeManifest;
+import dev.leasehold.transport.control.ControlClient;
 import java.io.IOException;
 import java.net.URLConnection;
 import java.nio.file.Files;
@@ -19,7 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves a world's browser client, and stands in for a login server during development. */
 public final class GameRoutes {
@@ -33,21 +37,28 @@ public final class GameRoutes {
    * needs no credentials, so it always issues the token of a new player, never of an existing one.
    * The file routes match every path, so register them last.
    */
-  public static void register(
-      Routes routes,
-      Path publicDirectory,
-      Supplier<List<TokenKey>> keys,
-      Supplier<List<String>> workerUrls) {
-
+  public static void register(Routes routes, Path publicDirectory, ClusterAccess cluster) {
+    ControlClient control = cluster.getControl();
     routes.addPublic(
         "/guest-token",
-        _ -> {
-          String player = "player/guest-" + UUID.randomUUID();
+        request -> {
+          ClusterConfiguration configuration = control.getConfiguration();
+          int release = configuration.settings().activeRelease();
+          List<TypeManifest> types =
+              release == 0 ? List.of() : control.fetchRelease(release).join().manifest().types();
+          String player =
+              selectGuestType(types, request.getQueryParameter("type"))
+                  + "/guest-"
+                  + UUID.randomUUID();
           String token =
               Tokens.issue(
-                  keys.get().getLast(), Role.PLAYER, player, Instant.now(), TOKEN_LIFETIME);
+                  configuration.tokenKeys().getLast(),
+                  Role.PLAYER,
+                  player,
+                  Instant.now(),
+                  TOKEN_LIFETIME);
           return RouteResponse.json(
-              Map.of("player", player, "token", token, "urls", workerUrls.get()));
+              Map.of("player", player, "token", token, "urls", cluster.fetchWorkerUrls()));
         });
     StringBuilder template = new StringBuilder();
     for (int depth = 0; depth < MAX_PATH_DEPTH; depth++) {
@@ -55,6 +66,34 @@ public final class GameRoutes {
           template.append("/{").append(depth).append('}').toString(),
           request -> readFile(publicDirectory, request));
     }
+  }
+
+  /**
+   * Returns {@code requestedType}, else {@code player} if that type exists, else the one type with
+   * "self" access.
+   */
+  static String selectGuestType(List<TypeManifest> types, @Nullable String requestedType) {
+    String preferredType = Objects.requireNonNullElse(requestedType, "player");
+    if (types.stream().anyMatch(type -> type.name().equals(preferredType))) {
+      return preferredType;
+    }
+    if (requestedType != null) {
+      throw new ApiException(
+          ErrorCode.NOT_FOUND, "the active release has no type " + requestedType);
+    }
+    List<String> candidates =
+        types.stream()
+            .filter(type -> type.playerAccess().containsValue(PlayerAccess.SELF))
+            .map(TypeManifest::name)
+            .toList();
+    if (candidates.size() > 1) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          "the types "
+              + candidates
+              + " have \"self\" access; choose one with /guest-token?type=TYPE");
+    }
+    return candidates.isEmpty() ? preferredType : candidates.getFirst();
   }
 
   /** Refuses hidden files, and any path or symbolic link that leads out of {@code directory}. */

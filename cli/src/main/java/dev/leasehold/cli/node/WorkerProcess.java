@@ -125,11 +125,7 @@ final class WorkerProcess implements NodeAgent, AutoCloseable {
     AdminRoutes.register(routes, cluster, deployer, gateway::callObject);
     DataRoutes.register(routes, cluster, gateway::callObject);
     if (options.gameDirectory != null) {
-      GameRoutes.register(
-          routes,
-          options.gameDirectory,
-          () -> control.getConfiguration().tokenKeys(),
-          cluster::fetchWorkerUrls);
+      GameRoutes.register(routes, options.gameDirectory, cluster);
     }
     gateway.followConfiguration(control);
     maintainAdminToken(options.adminTokenFile);

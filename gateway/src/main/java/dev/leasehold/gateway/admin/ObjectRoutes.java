@@ -96,10 +96,19 @@ final class ObjectRoutes {
             .put("tickNumber", header.tickNumber())
             .put("ticking", (header.flags() & ObjectFlags.TICKING) != 0)
             .put("worker", object.workerName())
-            .put("quarantineReason", quarantine == null ? null : quarantine.reason());
+            .put("quarantineReason", findQuarantineReason(header));
       }
     }
     return RouteResponse.json(listing);
+  }
+
+  private static @Nullable String findQuarantineReason(ObjectHeader header) {
+    if (header.quarantine() != null) {
+      return header.quarantine().reason();
+    }
+    return (header.flags() & ObjectFlags.MIGRATION_FAILED) == 0
+        ? null
+        : "its migration failed; 'inspect' shows the error. Deploy a corrected release, or edit its state";
   }
 
   private RouteResponse listHandlers(RouteRequest request) throws IOException {

@@ -100,7 +100,8 @@ final class PendingCall {
     ObjectReply.Failure refusal = requireNonNull(plan).refusal();
     return refusal == null
         ? new ObjectReply.Failure(
-            ErrorCode.NOT_FOUND, "object " + call.objectId() + " does not exist")
+            ErrorCode.NOT_FOUND,
+            "object " + call.objectId() + " does not exist" + plan.absenceHint())
         : qualifyFailure(refusal);
   }
 

@@ -115,7 +115,7 @@ final class ShardCalls {
           refuseOrRetry(
               call,
               ErrorCode.UNAVAILABLE,
-              "the object is quarantined, or no worker started the call within its timeout");
+              "no worker started the call within its timeout, or the object waits for an unfinished import");
       case CALL_ID_CONFLICT ->
           finishCall(
               call,

@@ -56,11 +56,14 @@ public final class WorldView {
               null));
     }
     if (isQuery) {
-      return CallPlan.allow(CallMode.READ);
+      return CallPlan.QUERY;
     }
-    boolean mayCreate =
-        type.autoCreate() && isPermitted(role, subject, objectId, PlayerAccess.SELF);
-    return CallPlan.allow(mayCreate ? CallMode.CREATE : CallMode.WRITE);
+    if (!type.autoCreate()) {
+      return CallPlan.WITHOUT_AUTO_CREATE;
+    }
+    return isPermitted(role, subject, objectId, PlayerAccess.SELF)
+        ? CallPlan.allow(CallMode.CREATE)
+        : CallPlan.PLAYER_ON_OTHER_OBJECT;
   }
 
   ObjectReply.@Nullable Failure findSubscriptionRefusal(

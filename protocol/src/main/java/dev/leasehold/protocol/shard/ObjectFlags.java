@@ -38,7 +38,14 @@ public final class ObjectFlags {
   /** Status: the owner is about to run a suspect input in isolation. */
   public static final int PROBING = 1 << 8;
 
-  public static final int STATUS_MASK = EXISTS | TICKING | OPEN_WORK | DESTROYED | PROBING;
+  /** Set by the shard alone: an import will create the object, which gets no owner until then. */
+  public static final int IMPORT_RESERVED = 1 << 9;
+
+  /** Status: the object runs no script, because the active release cannot migrate its state. */
+  public static final int MIGRATION_FAILED = 1 << 10;
+
+  public static final int STATUS_MASK =
+      EXISTS | TICKING | OPEN_WORK | DESTROYED | PROBING | MIGRATION_FAILED;
 
   private ObjectFlags() {}
 }

@@ -99,4 +99,18 @@ public sealed interface ShardRequest {
   /** Answered with a {@link ShardResponse.ObjectPage} of those that exist or were destroyed. */
   @Tag(14)
   record FindObjects(List<String> objectIds) implements ShardRequest {}
+
+  /**
+   * The phase ends by itself unless it is renewed within 6 s. Answered with {@link
+   * ShardResponse.Done}.
+   */
+  @Tag(20)
+  record SetImportPhase(long importId, ImportPhase phase) implements ShardRequest {}
+
+  /**
+   * Sets or clears {@link ObjectFlags#IMPORT_RESERVED} of those that never existed. Answered with
+   * {@link ShardResponse.Imported}.
+   */
+  @Tag(21)
+  record ReserveIds(List<String> objectIds, boolean isReserved) implements ShardRequest {}
 }

@@ -145,6 +145,7 @@ final class CallDispatcher {
     boolean mayExist =
         object.hasAnyFlag(ObjectFlags.EXISTS | ObjectFlags.OPEN_WORK)
             || queueSize > 0
+            || (request.mode() == CallMode.WRITE && placement.getImportGate().mayBeImported(object))
             || (request.mode() == CallMode.CREATE && !object.hasAnyFlag(ObjectFlags.DESTROYED));
     if (request.mode() == CallMode.LOOKUP || !mayExist) {
       // An owner that has not resynchronized may still resend a record of an earlier attempt.

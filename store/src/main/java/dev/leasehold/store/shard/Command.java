@@ -3,6 +3,7 @@ package dev.leasehold.store.shard;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
 import dev.leasehold.protocol.shard.ChannelMessage;
+import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.WorldSettings;
@@ -67,4 +68,10 @@ sealed interface Command {
 
   @Tag(11)
   record Import(List<ShardRequest.ImportedObject> objects) implements Command {}
+
+  @Tag(30)
+  record SetImportPhase(long importId, ImportPhase phase) implements Command {}
+
+  @Tag(31)
+  record ReserveIds(List<String> objectIds, boolean isReserved) implements Command {}
 }

@@ -4,6 +4,7 @@ import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.protocol.shard.ShardRequest;
@@ -69,6 +70,11 @@ final class CommandApplier {
           setQuarantine(state.objects.load(set.objectId()), set.quarantine());
       case Command.DeleteDeadLetter delete ->
           state.deadLetters.delete(delete.objectId(), delete.version());
+      case Command.SetImportPhase(long importId, ImportPhase phase) ->
+          state.importPhases.compute(importId, (_, _) -> phase == ImportPhase.ENDED ? null : phase);
+      case Command.ReserveIds reserve -> {
+        return reserveIds(reserve);
+      }
       case Command.Import imported -> {
         return importObjects(imported.objects());
       }
@@ -242,7 +248,7 @@ final class CommandApplier {
     }
     for (String objectId : acquire.objectIds()) {
       StoredObject object = state.objects.load(objectId);
-      if (object.owner == null) {
+      if (object.owner == null && !object.hasAnyFlag(ObjectFlags.IMPORT_RESERVED)) {
         object.epoch++;
         registration.addObject(object);
         state.objects.markModified(object);
@@ -284,12 +290,24 @@ final class CommandApplier {
     if (settings.version() <= state.settings.version()) {
       return;
     }
+    if (settings.activeRelease() > state.settings.activeRelease()) {
+      clearMigrationFailures();
+    }
     state.settings = settings;
     observer.onSettingsChanged();
     state.objects.getCachedObjects().stream()
         .filter(object -> isObsolete(object.quarantine))
         .toList()
         .forEach(object -> setQuarantine(object, null));
+  }
+
+  private void clearMigrationFailures() {
+    for (StoredObject object : state.objects.getCachedObjects()) {
+      if (object.hasAnyFlag(ObjectFlags.MIGRATION_FAILED)) {
+        object.flags &= ~ObjectFlags.MIGRATION_FAILED;
+        state.objects.markModified(object);
+      }
+    }
   }
 
   private boolean isObsolete(@Nullable Quarantine quarantine) {
@@ -303,11 +321,26 @@ final class CommandApplier {
     revokeLease(object);
   }
 
+  private ShardResponse reserveIds(Command.ReserveIds command) {
+    List<String> existingObjectIds = new ArrayList<>();
+    for (String objectId : command.objectIds()) {
+      StoredObject object = state.objects.load(objectId);
+      if (!object.isAbsent()) {
+        existingObjectIds.add(objectId);
+      } else if (object.hasAnyFlag(ObjectFlags.IMPORT_RESERVED) != command.isReserved()) {
+        object.flags ^= ObjectFlags.IMPORT_RESERVED;
+        revokeLease(object);
+      }
+      state.objects.evictIfUnused(object);
+    }
+    return new ShardResponse.Imported(existingObjectIds);
+  }
+
   private ShardResponse importObjects(List<ShardRequest.ImportedObject> objects) {
     List<String> existingObjectIds = new ArrayList<>();
     for (ShardRequest.ImportedObject imported : objects) {
       StoredObject object = state.objects.load(imported.objectId());
-      if (object.hasAnyFlag(ObjectFlags.EXISTS | ObjectFlags.DESTROYED | ObjectFlags.OPEN_WORK)) {
+      if (!object.isAbsent()) {
         existingObjectIds.add(object.id);
         state.objects.evictIfUnused(object);
         continue;

@@ -78,7 +78,7 @@ final class ObjectLister {
           case ALL -> object.hasAnyFlag(ObjectFlags.EXISTS);
           case ACTIVE -> object.hasAnyFlag(ObjectFlags.EXISTS) && object.owner != null;
           case OPEN_WORK -> object.hasAnyFlag(ObjectFlags.OPEN_WORK);
-          case QUARANTINED -> object.quarantine != null;
+          case QUARANTINED -> object.isBlocked();
         };
     return matchesFilter && object.id.startsWith(request.prefix());
   }

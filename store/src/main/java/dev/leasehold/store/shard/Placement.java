@@ -20,6 +20,7 @@ final class Placement extends LeaderTerm.BufferedOutput {
   private static final int CANDIDATE_COUNT = 32;
 
   private final LeaderTerm term;
+  private final ImportGate importGate;
   private final List<WorkerSession> sessions = new ArrayList<>();
   // An object that moves to the first queue stays in the second, where its state marks it as stale.
   private final ArrayDeque<ObjectQueue> waitingWithInput = new ArrayDeque<>();
@@ -32,6 +33,11 @@ final class Placement extends LeaderTerm.BufferedOutput {
 
   Placement(LeaderTerm term) {
     this.term = term;
+    importGate = new ImportGate(term, this::updateUnowned);
+  }
+
+  ImportGate getImportGate() {
+    return importGate;
   }
 
   /** Returns the attached sessions. */
@@ -141,7 +147,11 @@ final class Placement extends LeaderTerm.BufferedOutput {
       Map<WorkerSession, List<StoredObject>> assignments) {
     while (!queues.isEmpty()) {
       ObjectQueue queue = queues.getFirst();
-      if (queue.placementState == expectedState) {
+      if (queue.placementState == expectedState
+          && importGate.delayObject(queue.object, queue.size > 0)) {
+        queue.placementState = PlacementState.NONE;
+        unownedCount--;
+      } else if (queue.placementState == expectedState) {
         WorkerSession session = selectSession(queue.object.id);
         if (session == null) {
           return;

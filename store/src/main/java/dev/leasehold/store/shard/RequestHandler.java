@@ -48,7 +48,18 @@ final class RequestHandler {
       case ShardRequest.DeleteDeadLetter delete ->
           term.proposer.propose(
               new Command.DeleteDeadLetter(delete.objectId(), delete.version()), callback);
-      case ShardRequest.ImportObjects imported -> importObjects(imported.objects(), callback);
+      case ShardRequest.ImportObjects imported ->
+          proposeForObjects(
+              imported.objects().stream().map(ShardRequest.ImportedObject::objectId).toList(),
+              new Command.Import(imported.objects()),
+              callback);
+      case ShardRequest.SetImportPhase set ->
+          placement.getImportGate().setPhase(set.importId(), set.phase(), callback);
+      case ShardRequest.ReserveIds reserve ->
+          proposeForObjects(
+              reserve.objectIds(),
+              new Command.ReserveIds(reserve.objectIds(), reserve.isReserved()),
+              callback);
       case ShardRequest.MoveObject move -> moveObject(move, MOVE_POLL_COUNT, callback);
       case ShardRequest.HoldChannels hold -> callback.accept(cuts.holdChannels(hold.cutId()));
       case ShardRequest.CaptureCut capture -> callback.accept(cuts.captureCut(capture.cutId()));
@@ -92,20 +103,19 @@ final class RequestHandler {
         state.getExpiredRegistrationCount());
   }
 
-  private void importObjects(
-      List<ShardRequest.ImportedObject> objects, Consumer<ShardResponse> callback) {
-    for (ShardRequest.ImportedObject object : objects) {
-      if (!ObjectIds.isValid(object.objectId())
-          || ObjectIds.getShardId(object.objectId(), term.context.shardCount())
-              != term.context.shardId()) {
+  private void proposeForObjects(
+      List<String> objectIds, Command command, Consumer<ShardResponse> callback) {
+    for (String objectId : objectIds) {
+      if (!ObjectIds.isValid(objectId)
+          || ObjectIds.getShardId(objectId, term.context.shardCount()) != term.context.shardId()) {
         callback.accept(
             new ShardResponse.Failure(
                 ErrorCode.INVALID_REQUEST,
-                object.objectId() + " is not an object ID of shard " + term.context.shardId()));
+                objectId + " is not an object ID of shard " + term.context.shardId()));
         return;
       }
     }
-    term.proposer.propose(new Command.Import(objects), callback);
+    term.proposer.propose(command, callback);
   }
 
   private void moveObject(

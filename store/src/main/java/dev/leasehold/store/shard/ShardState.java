@@ -1,6 +1,7 @@
 package dev.leasehold.store.shard;
 
 import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.WorldSettings;
 import dev.leasehold.store.group.Checkpoint;
@@ -26,6 +27,12 @@ final class ShardState {
 
   /** Indexed by source shard. */
   final ConsumedSet[] consumedSets;
+
+  /**
+   * The running imports by ID. They are not checkpointed: each renews its entry every second, and
+   * no command reads it.
+   */
+  final Map<Long, ImportPhase> importPhases = new LinkedHashMap<>();
 
   WorldSettings settings;
   long lastRegistrationId;

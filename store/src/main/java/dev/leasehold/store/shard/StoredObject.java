@@ -95,6 +95,16 @@ final class StoredObject {
     return (flags & mask) != 0;
   }
 
+  /** Returns whether nothing has used the ID, so that a call or an import may create the object. */
+  boolean isAbsent() {
+    return !hasAnyFlag(ObjectFlags.EXISTS | ObjectFlags.DESTROYED | ObjectFlags.OPEN_WORK);
+  }
+
+  /** Returns whether a quarantine or a failed migration keeps the object from running script. */
+  boolean isBlocked() {
+    return quarantine != null || hasAnyFlag(ObjectFlags.MIGRATION_FAILED);
+  }
+
   boolean hasPendingWork() {
     return hasAnyFlag(ObjectFlags.TICKING | ObjectFlags.OPEN_WORK);
   }
@@ -105,7 +115,7 @@ final class StoredObject {
 
   /** Returns whether every replica keeps the object in memory. */
   boolean isResident() {
-    return owner != null || hasPendingWork() || quarantine != null;
+    return owner != null || hasPendingWork() || isBlocked();
   }
 
   ObjectHeader toHeader() {

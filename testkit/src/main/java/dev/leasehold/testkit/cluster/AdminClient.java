@@ -146,8 +146,25 @@ public final class AdminClient {
   /** Makes one attempt at a call and returns {@code {result, version}}. */
   public JsonNode call(String objectId, String method, Object arguments, @Nullable String callId)
       throws IOException, InterruptedException {
+    return call(objectId, method, arguments, callId, null);
+  }
+
+  /**
+   * Makes one attempt at a call on behalf of {@code caller}, or if that is null of the token's
+   * subject.
+   */
+  public JsonNode call(
+      String objectId,
+      String method,
+      Object arguments,
+      @Nullable String callId,
+      @Nullable String caller)
+      throws IOException, InterruptedException {
     String path = formatObjectPath(objectId) + "/calls/" + encode(method);
     HttpRequest.Builder request = createRequest(path).POST(toJson(arguments));
+    if (caller != null) {
+      request.header("Leasehold-Caller", encode(caller));
+    }
     return readJson(send(callId == null ? request : request.header("Idempotency-Key", callId)));
   }
 

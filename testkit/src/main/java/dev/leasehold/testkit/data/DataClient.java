@@ -10,6 +10,8 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ public final class DataClient {
   public static final String PATH_PREFIX = "/v1/admin/data/1/";
 
   private static final int MAX_ATTEMPT_COUNT = 3;
+  private static final int ID_BATCH_SIZE = 2_000;
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(90);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
@@ -57,6 +60,27 @@ public final class DataClient {
             return route.responseCodec().decode(response.readAllBytes());
           }
         });
+  }
+
+  /**
+   * Sends {@code objectIds} in parallel batches, and passes each response to {@code
+   * responseHandler} on its own thread.
+   */
+  <Q, R> void sendInBatches(
+      DataRoute<Q, R> route,
+      List<String> objectIds,
+      Function<List<String>, Q> createRequest,
+      Consumer<R> responseHandler)
+      throws IOException, InterruptedException {
+    try (TaskGroup tasks = new TaskGroup(getConcurrency())) {
+      for (int start = 0; start < objectIds.size(); start += ID_BATCH_SIZE) {
+        List<String> batch =
+            objectIds.subList(start, Math.min(objectIds.size(), start + ID_BATCH_SIZE));
+        tasks.submitTask(
+            () -> responseHandler.accept(sendRequest(route, createRequest.apply(batch))));
+      }
+      tasks.awaitTasks();
+    }
   }
 
   /** Returns the object's inspection, or null if it does not exist. */

@@ -24,6 +24,10 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
       defineRoute("import-lines", ImportBatch.class, ShardResponse.Imported.class);
   public static final DataRoute<ShardRequest.FindObjects, ShardResponse.ObjectPage> FIND_OBJECTS =
       defineRoute("find-objects", ShardRequest.FindObjects.class, ShardResponse.ObjectPage.class);
+  public static final DataRoute<ShardRequest.ReserveIds, ShardResponse.Imported> RESERVE_IDS =
+      defineRoute("reserve-ids", ShardRequest.ReserveIds.class, ShardResponse.Imported.class);
+  public static final DataRoute<ShardRequest.SetImportPhase, ShardResponse.Done> SET_IMPORT_PHASE =
+      defineRoute("set-import-phase", ShardRequest.SetImportPhase.class, ShardResponse.Done.class);
   public static final DataRoute<ShardResponse.Done, Cut> TAKE_CUT =
       defineRoute("take-cut", ShardResponse.Done.class, Cut.class);
   public static final DataRoute<Cut, ShardResponse.Done> RELEASE_CUT =

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * never overwrites.
  */
 final class ExistingObjects {
-  private static final int LOOKUP_BATCH_SIZE = 2_000;
+
   private static final Duration NOTIFICATION_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -154,19 +154,11 @@ final class ExistingObjects {
         .getInventories()
         .values()
         .forEach(items -> items.forEach(item -> linkedIds.add(item.line.id())));
-    try (TaskGroup tasks = new TaskGroup(client.getConcurrency())) {
-      for (int start = 0; start < linkedIds.size(); start += LOOKUP_BATCH_SIZE) {
-        List<String> batch =
-            linkedIds.subList(start, Math.min(linkedIds.size(), start + LOOKUP_BATCH_SIZE));
-        tasks.submitTask(
-            () ->
-                client
-                    .sendRequest(DataRoute.FIND_OBJECTS, new ShardRequest.FindObjects(batch))
-                    .objects()
-                    .forEach(object -> addHeader(object.header())));
-      }
-      tasks.awaitTasks();
-    }
+    client.sendInBatches(
+        DataRoute.FIND_OBJECTS,
+        linkedIds,
+        ShardRequest.FindObjects::new,
+        page -> page.objects().forEach(object -> addHeader(object.header())));
   }
 
   private void addHeader(ObjectHeader header) {
@@ -186,7 +178,7 @@ final class ExistingObjects {
               holder
                   + " does not list "
                   + item.line.id()
-                  + "; a call may have created that holder during the import. Run 'leasehold audit'");
+                  + "; another import may have created that holder. Run 'leasehold audit'");
         }
         Thread.sleep(POLL_INTERVAL);
         heldItems = fetchHeldItems(holder);

@@ -63,6 +63,10 @@ final class ImportIndex {
     return entries.size();
   }
 
+  List<String> listObjectIds() {
+    return List.copyOf(entries.keySet());
+  }
+
   boolean containsObject(String objectId) {
     return entries.containsKey(objectId);
   }

@@ -2,6 +2,7 @@ package dev.leasehold.testkit.data;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.testkit.cluster.AdminClient;
 import dev.leasehold.testkit.data.ImportIndex.Entry;
 import dev.leasehold.testkit.data.LineReader.NumberedLine;
@@ -25,10 +26,10 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
- * Imports JSON Lines in two passes: call {@link #checkLines}, which changes nothing, and then
- * {@link #writeObjects}. Workers parse and convert the lines; this process keeps only IDs and
- * holders. Objects that exist are left as they are, so an import can be repeated. The caller should
- * pause ticks for the second pass, or an imported object's tick could create one that comes later.
+ * Imports JSON Lines for an {@link ImportSession}: {@link #checkLines}, which changes nothing, then
+ * {@link #reserveIds} and {@link #writeObjects}. Workers parse and convert the lines; this process
+ * keeps only IDs and holders. Objects that exist are left as they are, so an import can be
+ * repeated.
  */
 public final class Importer {
   /** {@code existingObjectIds} were in the cluster already, and are unchanged. */
@@ -108,8 +109,17 @@ public final class Importer {
     return index.size();
   }
 
+  /** Ensures that only an import can create the absent objects of the file. */
+  void reserveIds() throws IOException, InterruptedException {
+    client.sendInBatches(
+        DataRoute.RESERVE_IDS,
+        index.listObjectIds(),
+        batch -> new ShardRequest.ReserveIds(batch, true),
+        response -> existing.addObjects(response.existingObjectIds()));
+  }
+
   /** Creates the objects. When it returns, they are durable. */
-  public Result writeObjects() throws IOException, InterruptedException {
+  Result writeObjects() throws IOException, InterruptedException {
     Progress progress =
         new Progress(progressListener, "Imported", "of " + index.size() + " objects");
     Map<Integer, List<Entry>> laterStages =

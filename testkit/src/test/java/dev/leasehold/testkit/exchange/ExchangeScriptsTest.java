@@ -24,6 +24,15 @@ import org.junit.jupiter.api.Test;
  */
 final class ExchangeScriptsTest {
   private static final ObjectMapper JSON = new ObjectMapper();
+  private static final String BAG_SCRIPT =
+      """
+      import { defineObject } from "leasehold";
+      export default defineObject({
+        init: () => ({}),
+        canReceive: (ctx) => ctx.inventory.size < 3,
+        methods: { countItems: (ctx) => ctx.inventory.size },
+      });
+      """;
   private static SimulatedWorld world;
 
   private final SimulatedCluster cluster =
@@ -35,7 +44,12 @@ final class ExchangeScriptsTest {
     try (var source = ExchangeScriptsTest.class.getResourceAsStream("/exchange/box.js")) {
       world =
           new SimulatedWorld(
-              List.of(Map.of("scripts/box.js", new String(source.readAllBytes(), UTF_8))));
+              List.of(
+                  Map.of(
+                      "scripts/bag.js",
+                      BAG_SCRIPT,
+                      "scripts/box.js",
+                      new String(source.readAllBytes(), UTF_8))));
     }
   }
 
@@ -65,6 +79,25 @@ final class ExchangeScriptsTest {
     assertObject(
         "box/buyer",
         "{'initialHolder':null,'hooks':['received box/sword','gave 3'],'saleCount':0,'items':['box/sword'],'gold':7}");
+  }
+
+  @Test
+  void concurrentCreationsRespectTheCapacityThatCanReceiveChecks() throws IOException {
+    callMethod("bag/1", "countItems", "{}");
+    var creations =
+        IntStream.range(0, 10)
+            .mapToObj(
+                index ->
+                    submitCall(
+                        "box/" + index,
+                        "create",
+                        "{'id':'box/item" + index + "','holder':'bag/1'}"))
+            .toList();
+
+    assertThat(creations.stream().map(cluster::waitFor))
+        .filteredOn(ObjectReply.Success.class::isInstance)
+        .hasSize(3);
+    assertThat(callMethod("bag/1", "countItems", "{}").asInt()).isEqualTo(3);
   }
 
   @Test

@@ -65,6 +65,9 @@ class HotSwapTest extends ExecutorTestBase {
     assertThat(awaitFailure(submitCall("actor/a", "append", "{'entry':'refused'}")).message())
         .contains("cannot be migrated", "defective migration", "actor.js:");
     cluster.runFor(Duration.ofSeconds(40));
+    assertThat(cluster.listObjects(ShardRequest.ObjectFilter.QUARANTINED))
+        .extracting(object -> object.header().objectId())
+        .containsExactly("actor/a");
     cluster.waitFor(cluster.deployNextRelease());
     cluster.runFor(Duration.ofSeconds(6));
     assertThat(getEntries("actor/a")).containsExactly("old", "migrated-2", "migrated-3", "timer");

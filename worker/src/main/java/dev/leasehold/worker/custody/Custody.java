@@ -60,6 +60,7 @@ public final class Custody implements CustodyView {
   private long moveCount;
   private long lastSequence;
   private long snapshotSequence;
+  private int scriptReadCount;
 
   /**
    * Returns whether {@code currency} has 1 to {@link #MAX_CURRENCY_LENGTH} characters and survives
@@ -74,6 +75,17 @@ public final class Custody implements CustodyView {
   @Override
   public @Nullable String getHolder() {
     return holder;
+  }
+
+  /** Returns this object for one access by a script. */
+  public CustodyView getScriptView() {
+    scriptReadCount++;
+    return this;
+  }
+
+  /** Returns a number that changes with every {@link #getScriptView}. */
+  public int getScriptReadCount() {
+    return scriptReadCount;
   }
 
   public long getMoveCount() {

@@ -94,6 +94,11 @@ public final class ExchangeAgent {
           custody.addItem(sender, moveCount);
         }
       }
+      case Step.RetryExclusively(ExchangeId id, int attempt) -> {
+        createInitiator(host).handleVote(sender, new Step.Retry(id.sequence(), attempt));
+        host.sendStep(sender, Step.CODEC.encode(new Step.Retried(id)));
+      }
+      case Step.Retried(ExchangeId id) -> createParticipant(host).handleRetried(id);
       case Step.Vote vote -> createInitiator(host).handleVote(sender, vote);
       case Step.Settled acknowledgement -> createInitiator(host).handleSettled(acknowledgement);
       case Step.CreateResult result -> createInitiator(host).handleCreateResult(result);
@@ -135,12 +140,32 @@ public final class ExchangeAgent {
       return;
     }
     current.recordChange(new RemoveFirstReadyWaiter());
-    if (waiter.request().id().initiator().equals(objectId)) {
+    if (!waiter.isQueued()
+        && current.peekReadyWaiter() != null
+        && HookChecker.hasCheckingHook(host)) {
+      retryExclusively(host, waiter.request());
+    } else if (waiter.request().id().initiator().equals(objectId)) {
       createInitiator(host).resumeExchange(waiter.request());
     } else if (waiter.isQueued()) {
       createParticipant(host).handleReserve(waiter.request());
     } else {
       createParticipant(host).sendRetry(waiter.request());
+    }
+  }
+
+  /**
+   * Lets one loser retry while the others wait. Hooks may admit one exchange at a time, and waking
+   * all n losers after each would cost n^2 attempts.
+   */
+  private void retryExclusively(ExchangeHost host, Step.Reserve request) {
+    ExchangeId id = request.id();
+    getOrCreateState().recordChange(new ExchangeChange.BlockReadyLosers(id));
+    if (id.initiator().equals(objectId)) {
+      createInitiator(host).resumeExchange(request);
+      createParticipant(host).handleRetried(id);
+    } else {
+      host.sendStep(
+          id.initiator(), Step.CODEC.encode(new Step.RetryExclusively(id, request.attempt())));
     }
   }
 

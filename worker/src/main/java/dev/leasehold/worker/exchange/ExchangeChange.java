@@ -75,4 +75,8 @@ sealed interface ExchangeChange {
   /** See {@link Participant#handleSettle}. */
   @Tag(14)
   record DeferSettlement(Step.Settle settlement) implements ExchangeChange {}
+
+  /** Makes the ready waiters that are not queued wait for {@code blocker}. */
+  @Tag(15)
+  record BlockReadyLosers(ExchangeId blocker) implements ExchangeChange {}
 }

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ final class ExchangeState {
   private final Deque<AddHook> pendingHooks = new ArrayDeque<>(0);
   private final List<ExchangeChange> unwrittenChanges = new ArrayList<>();
   private long lastSequence;
+  private int reservedMoveCount;
   private boolean isImportPending;
 
   ExchangeState(String objectId, Custody custody, long lastSequence) {
@@ -128,6 +130,20 @@ final class ExchangeState {
 
   boolean hasReservationsOrWaiters() {
     return !reservations.isEmpty() || !blockedWaiters.isEmpty() || !readyWaiters.isEmpty();
+  }
+
+  boolean hasReservationOrQueuedRequest(ExchangeId id) {
+    return reservations.containsKey(id)
+        || Stream.concat(blockedWaiters.stream(), readyWaiters.stream())
+            .anyMatch(waiter -> waiter.isQueued() && waiter.request().id().equals(id));
+  }
+
+  /**
+   * Returns the number of items that open exchanges may still bring or leave here, beyond the
+   * unreserved ones.
+   */
+  int getReservedMoveCount() {
+    return reservedMoveCount;
   }
 
   boolean isImportPending() {
@@ -228,6 +244,14 @@ final class ExchangeState {
       case AddWaiter waiter ->
           (waiter.blocker() == null ? readyWaiters : blockedWaiters).add(waiter);
       case RemoveFirstReadyWaiter _ -> readyWaiters.removeFirst();
+      case ExchangeChange.BlockReadyLosers(ExchangeId blocker) -> {
+        for (AddWaiter waiter : readyWaiters) {
+          if (!waiter.isQueued()) {
+            blockedWaiters.add(new AddWaiter(waiter.request(), false, blocker));
+          }
+        }
+        readyWaiters.removeIf(waiter -> !waiter.isQueued());
+      }
       case SetImportPending(boolean isPending) -> isImportPending = isPending;
       case DeferSettlement deferred ->
           deferredSettlements.put(deferred.settlement().id(), deferred);
@@ -265,6 +289,7 @@ final class ExchangeState {
    * to remove it.
    */
   private void markReservation(Step.Reserve request, int sign) {
+    reservedMoveCount += sign * request.legs().moves().size();
     for (Move move : request.legs().moves()) {
       if (objectId.equals(move.from())) {
         custody.setReserved(move.item(), sign > 0);

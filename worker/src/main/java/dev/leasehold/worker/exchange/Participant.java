@@ -2,7 +2,6 @@ package dev.leasehold.worker.exchange;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.custody.Move;
 import dev.leasehold.protocol.custody.MoveRecord;
 import dev.leasehold.protocol.custody.Transfer;
@@ -23,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An object's role as giver, receiver, holder or item, for the length of one turn. */
 final class Participant {
-  private static final Failure QUARANTINED =
-      new Failure(ErrorCode.SCRIPT_ERROR, null, "the object is quarantined", null);
-
   private final String objectId;
   private final Custody custody;
   private final ExchangeState state;
@@ -128,14 +124,9 @@ final class Participant {
   /** Like {@link #checkRequest}, and then asks {@code canGive} and {@code canReceive}. */
   Verdict evaluateRequest(Step.Reserve request) {
     Verdict verdict = checkRequest(request);
-    if (!(verdict instanceof Available)) {
-      return verdict;
-    }
-    Failure failure = askHook(Hook.CAN_GIVE, request);
-    if (failure == null) {
-      failure = askHook(Hook.CAN_RECEIVE, request);
-    }
-    return failure == null ? verdict : new Impossible(failure);
+    return verdict instanceof Available && HookChecker.hasCheckingHook(host)
+        ? new HookChecker(objectId, custody, host, request).checkRequest(state)
+        : verdict;
   }
 
   /**
@@ -151,6 +142,13 @@ final class Participant {
             : new Step.Reserve(request.id(), request.attempt(), Plans.NO_LEGS, List.of());
     state.recordChange(new AddWaiter(saved, isQueued, blocker));
     return isQueued;
+  }
+
+  /** Wakes the waiters behind an exchange that has retried, unless its end here will do that. */
+  void handleRetried(ExchangeId id) {
+    if (!state.hasReservationOrQueuedRequest(id)) {
+      endReservations(id);
+    }
   }
 
   void endReservations(ExchangeId id) {
@@ -250,30 +248,6 @@ final class Participant {
         moveCounts,
         reportsHolder ? custody.getHolder() : null,
         !host.hasHook(Hook.CAN_RECEIVE));
-  }
-
-  private @Nullable Failure askHook(Hook hook, Step.Reserve request) {
-    if (!host.hasHook(hook)) {
-      return null;
-    }
-    List<String> legJsons = new ArrayList<>();
-    for (Move move : request.legs().moves()) {
-      if (objectId.equals(hook == Hook.CAN_GIVE ? move.from() : move.to())) {
-        legJsons.add(ExchangeJson.formatLeg(request.id(), move));
-      }
-    }
-    for (Transfer transfer : request.legs().transfers()) {
-      if (objectId.equals(hook == Hook.CAN_GIVE ? transfer.from() : transfer.to())) {
-        legJsons.add(ExchangeJson.formatLeg(request.id(), transfer));
-      }
-    }
-    for (String legJson : legJsons) {
-      Failure failure = host.canRunScript() ? host.runHook(hook, legJson) : QUARANTINED;
-      if (failure != null) {
-        return Refusals.rejectedByHook(objectId, hook, legJson, failure);
-      }
-    }
-    return null;
   }
 
   private void sendReply(ExchangeId id, Step reply) {

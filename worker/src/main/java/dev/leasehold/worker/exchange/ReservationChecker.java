@@ -62,7 +62,7 @@ final class ReservationChecker {
     if (!objectExists) {
       return new Impossible(Refusals.noSuchObject(objectId));
     }
-    int itemCount = custody.getItemCount();
+    int itemCount = custody.getItemCount() + state.getReservedMoveCount();
     for (Move move : legs.moves()) {
       if (objectId.equals(move.to())) {
         if (custody.isReserved(move.item())) {

@@ -91,4 +91,15 @@ sealed interface Step {
    */
   @Tag(10)
   record AddImportedItem(long moveCount) implements Step {}
+
+  /**
+   * A {@link Retry} for which the participant's other losers wait. It is answered with {@link
+   * Retried}, also if it is stale.
+   */
+  @Tag(11)
+  record RetryExclusively(ExchangeId id, int attempt) implements Step {}
+
+  /** Follows the new attempt's {@link Reserve}, if the participant gets one. */
+  @Tag(12)
+  record Retried(ExchangeId id) implements Step {}
 }

@@ -139,6 +139,7 @@ final class Activation {
         | (isDestroyed ? ObjectFlags.DESTROYED : 0)
         | (isTicking ? ObjectFlags.TICKING : 0)
         | (getLog().hasOpenWork() ? ObjectFlags.OPEN_WORK : 0)
+        | (blockingFailure != null && quarantine == null ? ObjectFlags.MIGRATION_FAILED : 0)
         | (probe == null ? 0 : probe.getRecordFlags());
   }
 }

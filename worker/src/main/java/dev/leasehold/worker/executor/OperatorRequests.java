@@ -117,7 +117,7 @@ final class OperatorRequests {
       json.writeStartObject();
       json.writeStringField("name", timer.name());
       json.writeStringField("method", timer.method());
-      json.writeNumberField("dueTimeMillis", timer.dueTimeMillis());
+      json.writeNumberField("dueTimeMs", timer.dueTimeMillis());
       json.writeEndObject();
     }
     json.writeEndArray();

@@ -85,7 +85,9 @@ final class ReleaseBinder {
                 .failure();
     if (failure == null) {
       adoptRelease(activation);
-    } else {
+    }
+    turn.finish();
+    if (failure != null) {
       activation.blockingFailure =
           ScriptFailure.createScriptError(
               "%s cannot be migrated from stateVersion %d to %d, and keeps its state until a corrected release is deployed: %s"
@@ -94,8 +96,9 @@ final class ReleaseBinder {
                       stateVersion,
                       type.manifest.stateVersion(),
                       failure.message()));
+      // Publishes the status flag. A record outside a turn leaves the object's version unchanged.
+      turn.writeRecord(activation, 0);
     }
-    turn.finish();
   }
 
   private static void adoptRelease(Activation activation) {

@@ -77,11 +77,10 @@ final class ScheduleRunner {
 
   private long getTimerDelayMillis(Activation activation) {
     ObjectTimer timer = activation.getSchedule().getEarliestTimer();
-    // An import pauses ticks. A timer could otherwise create an object that is still to be
-    // imported.
-    boolean awaitsImport =
+    // A world that is imported while ticks are paused stays as the file describes it.
+    boolean isPaused =
         activation.isFreshImport && activation.registration.getSettings().ticksPaused();
-    return timer == null || awaitsImport || !activation.acceptsNewWork()
+    return timer == null || isPaused || !activation.acceptsNewWork()
         ? TimerWheel.NEVER
         : timer.dueTimeMillis() - clock.getWallTimeMillis();
   }

@@ -87,7 +87,7 @@ final class ScriptBridge implements ScriptHost {
 
   @Override
   public CustodyView getCustody() {
-    return getAgent().getCustody();
+    return getAgent().getCustody().getScriptView();
   }
 
   @Override

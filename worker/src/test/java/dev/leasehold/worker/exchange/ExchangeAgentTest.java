@@ -13,8 +13,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ExchangeAgentTest {
   private final TestWorld world = new TestWorld(1);
@@ -69,6 +72,80 @@ final class ExchangeAgentTest {
 
     assertThat(second.outcome).isEqualTo("rejected");
     assertThat(world.listItems(buyer.id)).containsExactly("sword/1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7, 200})
+  void concurrentDeliveriesFillACapacityExactlyInLinearlyManyMessages(int capacity) {
+    limitItemCount(buyer, capacity);
+    for (int index = 0; index < 200; index++) {
+      world.addItem("ring/" + index, world.addRoot("giver/" + index, 0).id);
+    }
+    long initialMessageCount = world.messageCount;
+    List<Operation> deliveries =
+        IntStream.range(0, 200)
+            .mapToObj(
+                index ->
+                    world.startExchange(
+                        "giver/" + index,
+                        () ->
+                            createMoves(
+                                new Move("ring/" + index, "giver/" + index, buyer.id, null))))
+            .toList();
+    world.runUntilIdle();
+
+    assertThat(world.listItems(buyer.id)).hasSize(capacity);
+    assertThat(deliveries)
+        .filteredOn(delivery -> "rejected".equals(delivery.outcome))
+        .hasSize(200 - capacity);
+    assertThat(world.messageCount - initialMessageCount).isLessThan(200 * 20);
+  }
+
+  @Test
+  void hookSeesTheEarlierLegsOfItsExchange() {
+    world.addItem("sword/2", shop.id);
+    limitItemCount(buyer, 1);
+    Move first = new Move("sword/1", shop.id, buyer.id, null);
+    Move second = new Move("sword/2", shop.id, buyer.id, null);
+
+    assertThat(runExchange(shop.id, createMoves(first, second)).outcome).isEqualTo("rejected");
+    assertThat(runExchange(shop.id, createMoves(first)).outcome).isEqualTo("ok");
+    assertThat(
+            runExchange(shop.id, createMoves(second, new Move("sword/1", buyer.id, shop.id, null)))
+                .outcome)
+        .isEqualTo("ok");
+    assertThat(world.listItems(buyer.id)).containsExactly("sword/2");
+  }
+
+  @Test
+  void reservedItemWhoseDepartureAbortsStillCountsAgainstTheCapacity() {
+    world.addItem("ring/1", buyer.id);
+    limitItemCount(buyer, 1);
+    TestObject other = world.addRoot("auction/1", 0);
+    Operation departure =
+        world.startExchange(
+            other.id, () -> createMoves(new Move("ring/1", buyer.id, other.id, null)));
+    world.deliverStep(other.id, buyer.id);
+    world.startExchange(shop.id, () -> createSale("sword/1", 0));
+    world.deliverStep(shop.id, buyer.id);
+    other.agent.abortExchanges(other, departure.handlerId);
+    other.writeRecord();
+    world.runUntilIdle();
+
+    assertThat(world.listItems(buyer.id)).containsExactly("ring/1");
+  }
+
+  @Test
+  void canGiveSeesWhatOnGivenCountedForConcurrentExchanges() {
+    AtomicInteger paymentCount = new AtomicInteger();
+    buyer.hooks.put(Hook.CAN_GIVE, _ -> paymentCount.get() < 3);
+    buyer.hooks.put(Hook.ON_GIVEN, _ -> paymentCount.incrementAndGet() > 0);
+    for (int index = 0; index < 8; index++) {
+      world.startExchange(index % 2 == 0 ? shop.id : buyer.id, () -> createPayment(1, shop.id));
+    }
+    world.runUntilIdle();
+
+    assertThat(shop.getCustody().getBalance("gold")).isEqualTo(3);
   }
 
   @Test
@@ -233,6 +310,15 @@ final class ExchangeAgentTest {
             "lost_item ring/1",
             "wrong_holder bag/1",
             "containment_cycle bag/1");
+  }
+
+  private static void limitItemCount(TestObject holder, int capacity) {
+    holder.hooks.put(
+        Hook.CAN_RECEIVE, _ -> holder.getCustody().getScriptView().getItemCount() < capacity);
+  }
+
+  private static Legs createMoves(Move... moves) {
+    return new Legs(List.of(moves), List.of(), List.of());
   }
 
   private Operation runExchange(String initiator, Legs legs) {

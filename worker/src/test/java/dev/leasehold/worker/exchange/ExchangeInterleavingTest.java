@@ -10,6 +10,7 @@ import dev.leasehold.worker.audit.AuditReport;
 import dev.leasehold.worker.exchange.TestWorld.Operation;
 import dev.leasehold.worker.exchange.TestWorld.TestObject;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -66,6 +67,7 @@ final class ExchangeInterleavingTest {
     final Map<String, String> expectedHolders = new HashMap<>();
     final Map<String, Long> expectedMoveCounts = new HashMap<>();
     final Map<String, Long> expectedGold = new HashMap<>();
+    final Map<String, Integer> capacities = new HashMap<>();
 
     int expectedHookCount;
     int hookCount;
@@ -87,6 +89,13 @@ final class ExchangeInterleavingTest {
         world.addItem(items.getLast(), chooseFrom(roots));
       }
       world.getObject("player/1").hooks.put(Hook.CAN_RECEIVE, _ -> random.nextInt(8) > 0);
+      for (String holder : List.of("player/2", "bag/0")) {
+        TestObject object = world.getObject(holder);
+        int capacity = Math.max(1, object.getCustody().getItemCount());
+        capacities.put(holder, capacity);
+        object.hooks.put(
+            Hook.CAN_RECEIVE, _ -> object.getCustody().getScriptView().getItemCount() < capacity);
+      }
       int maxStepsBetweenStarts = 2 + random.nextInt(30);
       for (int index = 0; index < 250; index++) {
         startRandomOperation(index);
@@ -196,12 +205,22 @@ final class ExchangeInterleavingTest {
         expectedGold.merge(transfer.to(), transfer.amount(), Long::sum);
         expectedHookCount += transfer.amount() > 0 && transfer.to().equals("player/0") ? 1 : 0;
       }
+      checkCapacities();
       return true;
+    }
+
+    void checkCapacities() {
+      capacities.forEach(
+          (holder, capacity) ->
+              assertThat(Collections.frequency(expectedHolders.values(), holder))
+                  .as(holder)
+                  .isLessThanOrEqualTo(capacity));
     }
 
     void applyLifecycleChange(TestObject object) {
       if (object.exists) {
         assertThat(setExpectedHolder(object.id, object.getCustody().getHolder())).isNull();
+        checkCapacities();
       } else {
         assertThat(expectedHolders).doesNotContainValue(object.id);
         expectedHolders.remove(object.id);

@@ -1,7 +1,7 @@
 package dev.leasehold.testkit.bench.access;
 
+import dev.leasehold.testkit.data.ImportSession;
 import dev.leasehold.testkit.data.ImportSource;
-import dev.leasehold.testkit.data.Importer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -37,10 +37,8 @@ public final class BulkImport {
                                     .mapToObj(chunks)
                                     .iterator())))
             .toList();
-    try {
-      var importer = new Importer(cluster.getAdminClient(), sources, _ -> {});
-      importer.checkLines();
-      importer.writeObjects();
+    try (var session = new ImportSession(cluster.getAdminClient())) {
+      session.importSources(sources, _ -> {});
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {

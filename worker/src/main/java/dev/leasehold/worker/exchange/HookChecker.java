@@ -1,0 +1,105 @@
+package dev.leasehold.worker.exchange;
+
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.custody.Move;
+import dev.leasehold.protocol.custody.Transfer;
+import dev.leasehold.worker.custody.Custody;
+import dev.leasehold.worker.exchange.ReservationChecker.Available;
+import dev.leasehold.worker.exchange.ReservationChecker.Blocked;
+import dev.leasehold.worker.exchange.ReservationChecker.Impossible;
+import dev.leasehold.worker.exchange.ReservationChecker.Verdict;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks {@code canGive} and {@code canReceive} about one request that {@link ReservationChecker} has
+ * admitted. It changes nothing.
+ *
+ * <p>The answers are those of a serial execution. Each leg sees custody as the request's earlier
+ * legs leave it, and an answer that another open exchange could change does not count.
+ */
+final class HookChecker {
+  private static final Failure QUARANTINED =
+      new Failure(ErrorCode.SCRIPT_ERROR, null, "the object is quarantined", null);
+
+  private final String objectId;
+  private final Custody custody;
+  private final ExchangeHost host;
+  private final Step.Reserve request;
+  private boolean hasRunHook;
+
+  HookChecker(String objectId, Custody custody, ExchangeHost host, Step.Reserve request) {
+    this.objectId = objectId;
+    this.custody = custody;
+    this.host = host;
+    this.request = request;
+  }
+
+  static boolean hasCheckingHook(ExchangeHost host) {
+    return host.hasHook(Hook.CAN_GIVE) || host.hasHook(Hook.CAN_RECEIVE);
+  }
+
+  Verdict checkRequest(ExchangeState state) {
+    int savepoint = custody.getSavepoint();
+    int scriptReadCount = custody.getScriptReadCount();
+    Failure failure = checkLegs(Hook.CAN_GIVE);
+    if (failure == null) {
+      failure = checkLegs(Hook.CAN_RECEIVE);
+    }
+    custody.rollBack(savepoint);
+
+    // Another exchange can change custody, and through its hooks the script state.
+    boolean dependsOnOthers =
+        custody.getScriptReadCount() != scriptReadCount
+            || (hasRunHook && (host.hasHook(Hook.ON_GIVEN) || host.hasHook(Hook.ON_RECEIVED)));
+    ExchangeId blocker =
+        dependsOnOthers
+            ? state.findOldestReservation(request.id(), HookChecker::changesCustody)
+            : null;
+    if (blocker != null) {
+      return new Blocked(blocker);
+    }
+    return failure == null ? new Available() : new Impossible(failure);
+  }
+
+  private static boolean changesCustody(Step.Reserve reservation) {
+    return !reservation.legs().moves().isEmpty() || !reservation.legs().transfers().isEmpty();
+  }
+
+  /** Asks {@code hook} about each of its legs, and applies the leg provisionally. */
+  private @Nullable Failure checkLegs(Hook hook) {
+    boolean isGiving = hook == Hook.CAN_GIVE;
+    boolean hasHook = host.hasHook(hook);
+    for (Move move : request.legs().moves()) {
+      if (objectId.equals(isGiving ? move.from() : move.to())) {
+        Failure failure =
+            hasHook ? askHook(hook, ExchangeJson.formatLeg(request.id(), move)) : null;
+        if (failure != null) {
+          return failure;
+        }
+        if (isGiving) {
+          custody.removeItem(move.item());
+        } else {
+          custody.addItem(move.item(), 0);
+        }
+      }
+    }
+    for (Transfer transfer : request.legs().transfers()) {
+      if (objectId.equals(isGiving ? transfer.from() : transfer.to())) {
+        Failure failure =
+            hasHook ? askHook(hook, ExchangeJson.formatLeg(request.id(), transfer)) : null;
+        if (failure != null) {
+          return failure;
+        }
+        custody.adjustBalance(
+            transfer.currency(), isGiving ? -transfer.amount() : transfer.amount());
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Failure askHook(Hook hook, String legJson) {
+    hasRunHook |= host.canRunScript();
+    Failure failure = host.canRunScript() ? host.runHook(hook, legJson) : QUARANTINED;
+    return failure == null ? null : Refusals.rejectedByHook(objectId, hook, legJson, failure);
+  }
+}
