@@ -11,9 +11,7 @@ import java.util.function.Consumer;
 
 /** Releases the IDs that interrupted imports have reserved. */
 public final class ImportCanceller {
-  /**
-   * The {@code reservedHolders} stay reserved, because imported items name them as their holder
-   */
+  /** The {@code reservedHolders} stay reserved, because imported items name them as their holder */
   public record Result(int releasedCount, List<String> reservedHolders) {}
 
   private ImportCanceller() {}
