@@ -75,9 +75,11 @@ final class Segment implements AutoCloseable {
   static @Nullable Segment open(Path path) throws IOException {
     byte[] bytes;
     try (var input = Files.newInputStream(path)) {
-      bytes = Arrays.copyOf(input.readNBytes(HEADER_BYTES), HEADER_BYTES);
+      // A record behind a header of zeros proves that the header was lost.
+      int byteCount = FIRST_RECORD_OFFSET + RECORD_HEADER_BYTES;
+      bytes = Arrays.copyOf(input.readNBytes(byteCount), byteCount);
     }
-    if (Arrays.equals(bytes, new byte[HEADER_BYTES])) {
+    if (Arrays.equals(bytes, new byte[bytes.length])) {
       return null;
     }
     ByteBuffer header = ByteBuffer.wrap(bytes);

@@ -103,8 +103,8 @@ final class Checkpointer {
         writerExecutor);
   }
 
-  /** Starts verifying the checksums of the whole database, unless that is in progress. */
-  void startVerification() {
+  /** Starts {@code verifier} in the background, unless a verification is in progress. */
+  void startVerification(DatabaseTask verifier) {
     if (database == null || !verification.isDone()) {
       return;
     }
@@ -113,7 +113,7 @@ final class Checkpointer {
         CompletableFuture.runAsync(
             () -> {
               try (target) {
-                target.verifyChecksums();
+                verifier.run(target);
               } catch (IOException error) {
                 errorHandler.accept(error);
               }

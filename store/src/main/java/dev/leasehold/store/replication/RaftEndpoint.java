@@ -42,6 +42,9 @@ final class RaftEndpoint {
       PeerTransport.createError(
           RaftError.EPERM, "The candidate's log is behind one that was reported during recovery");
 
+  private static final ErrorResponse FAILED_LOG =
+      PeerTransport.createError(RaftError.EIO, "The replica cannot write its log");
+
   private final int groupId;
   private final ReplicaContext context;
   private final NodeImpl node;
@@ -135,9 +138,10 @@ final class RaftEndpoint {
             yield response -> {
               snapshotTransferCount.decrementAndGet();
               if (response instanceof ErrorResponse error
-                  && error.getErrorCode() == RaftError.UNKNOWN.getNumber()) {
-                snapshotFailureListener
-                    .run(); // The peer received the files and could not load them.
+                  && (error.getErrorCode() == RaftError.UNKNOWN.getNumber()
+                      || error.getErrorCode() == RaftError.EIO.getNumber())) {
+                // The peer could not copy or load the files.
+                snapshotFailureListener.run();
               }
               context.blockingExecutor().execute(() -> callback.accept(response));
             };
@@ -242,7 +246,8 @@ final class RaftEndpoint {
     invokeHandler(
         response -> {
           unsyncedBytes.addAndGet(-byteCount);
-          responder.accept(response);
+          // JRaft acknowledges a resent entry that it has in memory, even if writing it has failed.
+          responder.accept(files.logStorage.hasFailed() ? FAILED_LOG : response);
         },
         done -> node.handleAppendEntriesRequest(throttleCommitIndex(request), done));
   }

@@ -32,6 +32,8 @@ final class RaftLogStorage implements LogStorage {
   private final Consumer<IOException> errorHandler;
   private final NavigableMap<Long, LogEntry> configurations = new ConcurrentSkipListMap<>();
 
+  private volatile boolean hasFailed;
+
   private interface Modification {
     void run() throws IOException;
   }
@@ -42,6 +44,13 @@ final class RaftLogStorage implements LogStorage {
     for (long index : log.getRecoveredConfigurationIndexes()) {
       configurations.put(index, toEntry(requireNonNull(log.readRecord(index))));
     }
+  }
+
+  /**
+   * Returns whether a modification has failed, so that JRaft may hold entries that are not stored.
+   */
+  boolean hasFailed() {
+    return hasFailed;
   }
 
   @Nullable LogEntry findLastConfiguration() {
@@ -151,8 +160,12 @@ final class RaftLogStorage implements LogStorage {
       modification.run();
       return true;
     } catch (IOException error) {
+      hasFailed = true;
       errorHandler.accept(error);
       return false;
+    } catch (RuntimeException | Error error) {
+      hasFailed = true;
+      throw error;
     }
   }
 

@@ -122,7 +122,7 @@ final class RaftStateMachine extends StateMachineAdapter {
           () -> {
             checkpointer.restoreState(reference.retain());
             if (!isReceived) {
-              checkpointer.startVerification();
+              checkpointer.startVerification(GroupDatabase::verifyChecksums);
             }
           });
       host.getLoop().execute(reference::close);

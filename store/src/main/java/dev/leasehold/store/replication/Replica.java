@@ -161,7 +161,9 @@ public final class Replica implements AutoCloseable {
             files,
             stateMachine,
             merged.lastPosition(),
-            () -> executeOnGroupLoop(checkpointer::startVerification));
+            () ->
+                executeOnGroupLoop(
+                    () -> checkpointer.startVerification(_ -> files.verifySnapshot())));
     if (!new RaftNodeOptions(context, files, stateMachine, newEndpoint, merged.voters())
         .initializeNode(node)) {
       reportFailure(new IOException("JRaft failed to start"));

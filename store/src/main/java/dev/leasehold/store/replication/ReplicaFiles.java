@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,12 +30,16 @@ public final class ReplicaFiles implements AutoCloseable {
   private static final String SNAPSHOT_DIRECTORY = "snapshots";
   private static final String WORKING_DIRECTORY = "working";
 
+  /** A peer with a full disk fails every transfer, and each verification reads all data. */
+  private static final long MIN_VERIFICATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
+
   private final Path directory;
   private final DatabaseOptions databaseOptions;
   final VoteStorage votes;
   final SegmentLog log;
   final RaftLogStorage logStorage;
   private volatile @Nullable SnapshotMeta snapshot;
+  private volatile long nextVerificationNanos = System.nanoTime();
 
   ReplicaFiles(
       Path directory,
@@ -104,15 +109,43 @@ public final class ReplicaFiles implements AutoCloseable {
 
   /** Creates a working copy of the snapshot. */
   GroupDatabase openDatabase(SnapshotReader reader) throws IOException {
+    return openDatabase(Path.of(reader.getPath()), reader.load());
+  }
+
+  private GroupDatabase openDatabase(Path snapshotPath, @Nullable SnapshotMeta metadata)
+      throws IOException {
     GroupDatabase database =
-        GroupDatabase.open(
-            createWorkingDirectory(directory), Path.of(reader.getPath()), databaseOptions);
+        GroupDatabase.open(createWorkingDirectory(directory), snapshotPath, databaseOptions);
     try {
-      Snapshots.verifyMetadata(database, reader);
+      Snapshots.verifyMetadata(database, snapshotPath, metadata);
       return database;
     } catch (IOException error) {
       database.close();
       throw error;
+    }
+  }
+
+  /** Checks the files that a peer copies, of which the working database shares only some. */
+  void verifySnapshot() throws IOException {
+    SnapshotMeta metadata = snapshot;
+    if (metadata == null || System.nanoTime() - nextVerificationNanos < 0) {
+      return;
+    }
+    Path path =
+        getSnapshotDirectory()
+            .resolve(SnapshotReader.JRAFT_SNAPSHOT_PREFIX + metadata.getLastIncludedIndex());
+    if (Files.notExists(path)) {
+      return; // JRaft has yet to rename the new snapshot.
+    }
+    nextVerificationNanos = System.nanoTime() + MIN_VERIFICATION_INTERVAL_NANOS;
+    try (GroupDatabase database = openDatabase(path, metadata)) {
+      database.verifyChecksums();
+      Snapshots.verifyMetadataFile(path);
+    } catch (IOException error) {
+      // A snapshot that was replaced meanwhile has been deleted.
+      if (metadata.equals(snapshot)) {
+        throw error;
+      }
     }
   }
 

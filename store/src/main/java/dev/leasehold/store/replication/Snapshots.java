@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts between a JRaft snapshot directory and a {@link GroupDatabase}. The database holds a
@@ -49,12 +50,11 @@ final class Snapshots {
     DurableFiles.syncPath(directory);
   }
 
-  static void verifyMetadata(GroupDatabase database, SnapshotReader reader) throws IOException {
+  static void verifyMetadata(
+      GroupDatabase database, Path directory, @Nullable SnapshotMeta metadata) throws IOException {
     try (StorageView view = database.createView(_ -> {})) {
-      if (reader.load() == null
-          || !Arrays.equals(view.get(METADATA_KEY), reader.load().toByteArray())) {
-        throw new CorruptDataException(
-            reader.getPath() + " has state that does not match its metadata");
+      if (metadata == null || !Arrays.equals(view.get(METADATA_KEY), metadata.toByteArray())) {
+        throw new CorruptDataException(directory + " has state that does not match its metadata");
       }
     } catch (UncheckedIOException error) {
       throw error.getCause();

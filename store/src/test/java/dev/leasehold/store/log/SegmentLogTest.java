@@ -9,11 +9,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -107,6 +109,17 @@ class SegmentLogTest {
     try (SegmentLog log = openLog()) {
       assertThat(log.readLastRecord()).isEqualTo(createRecord(2, 2, 75));
     }
+  }
+
+  @Test
+  void reportsZeroedHeaderOfUsedSegment() throws IOException {
+    try (SegmentLog log = openLog()) {
+      log.appendRecords(List.of(createRecord(1, 1, 75)));
+    }
+    for (Path file : DurableFiles.listDirectory(directory)) {
+      Files.write(file, new byte[512], StandardOpenOption.WRITE);
+    }
+    assertThatThrownBy(this::openLog).isInstanceOf(CorruptDataException.class);
   }
 
   @ParameterizedTest

@@ -2,7 +2,10 @@ package dev.leasehold.store.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
@@ -11,11 +14,13 @@ import com.google.protobuf.BytesValue;
 import com.google.protobuf.Message;
 import dev.leasehold.store.StoreNode;
 import dev.leasehold.store.StoreNodeConfig;
+import dev.leasehold.store.log.SegmentFault;
 import dev.leasehold.store.peer.PeerMessage;
 import dev.leasehold.store.peer.PeerTransport;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -29,6 +34,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -122,9 +129,7 @@ class RecoveredVoterTest {
     }
   }
 
-  @Test
-  @Timeout(60)
-  void votesOnlyInNewTermsForCompleteLogs(@TempDir Path directory) throws Exception {
+  private StoreNode startNode(Path directory, List<Throwable> fatalErrors) throws IOException {
     for (String name : List.of("a", "b", "c")) {
       try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
         addresses.put(name, "127.0.0.1:" + socket.getLocalPort());
@@ -132,10 +137,72 @@ class RecoveredVoterTest {
     }
     StoreNodeConfig config =
         new StoreNodeConfig("b", directory, "test", 1, addresses, addresses.get("b"), null, false);
+    return StoreNode.start(config, network, new SimpleMeterRegistry(), fatalErrors::add);
+  }
+
+  /**
+   * Sends b one entry of {@code byteCount} bytes, or a heartbeat for 0. The result tells whether b
+   * acknowledged it.
+   */
+  private static CompletableFuture<Boolean> sendAppend(
+      PeerTransport leader, long previousIndex, int byteCount) {
+    AppendEntriesRequest.Builder request =
+        AppendEntriesRequest.newBuilder()
+            .setGroupId("g")
+            .setServerId("c:1")
+            .setPeerId("b:1")
+            .setTerm(4)
+            .setPrevLogTerm(previousIndex == 0 ? 0 : 4)
+            .setPrevLogIndex(previousIndex)
+            .setCommittedIndex(0);
+    if (byteCount > 0) {
+      request
+          .setData(ByteString.copyFrom(new byte[byteCount]))
+          .addEntriesBuilder()
+          .setTerm(4)
+          .setType(EntryType.ENTRY_TYPE_DATA)
+          .setDataLen(byteCount);
+    }
+    CompletableFuture<Message> response = new CompletableFuture<>();
+    leader.sendRequest("b", 0, request.build(), response::complete);
+    return response.thenApply(
+        message -> message instanceof AppendEntriesResponse append && append.getSuccess());
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void doesNotAcknowledgeResentEntryWhoseWriteFailed(@TempDir Path directory) throws Exception {
     List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     try (loop;
-        StoreNode _ =
-            StoreNode.start(config, network, new SimpleMeterRegistry(), fatalErrors::add)) {
+        StoreNode _ = startNode(directory, fatalErrors)) {
+      startPeer("a");
+      PeerTransport leader = startPeer("c");
+      Path logDirectory = directory.resolve("groups/shard-0/log");
+      while (!sendAppend(leader, 0, 10).get()
+          || SegmentFault.findPreparedSegment(logDirectory).isEmpty()) {
+        Thread.sleep(50);
+      }
+      SegmentFault fault =
+          new SegmentFault(SegmentFault.findPreparedSegment(logDirectory).orElseThrow(), directory);
+
+      CompletableFuture<Boolean> original =
+          sendAppend(leader, 1, SegmentFault.SEGMENT_FILLING_BYTES);
+      CompletableFuture<Boolean> resent = sendAppend(leader, 1, SegmentFault.SEGMENT_FILLING_BYTES);
+      assertThat(sendAppend(leader, 2, 0).get()).as("b has entry 2 in memory").isTrue();
+      fault.failWrites();
+
+      assertThat(List.of(original.get(), resent.get())).containsExactly(false, false);
+      assertThat(fatalErrors).isEmpty();
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void votesOnlyInNewTermsForCompleteLogs(@TempDir Path directory) throws Exception {
+    List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+    try (loop;
+        StoreNode _ = startNode(directory, fatalErrors)) {
       startPeer("a");
       PeerTransport candidate = startPeer("c");
       assertThat(requestVote(candidate, 3, 10)).as("a term that b may have voted in").isFalse();

@@ -43,6 +43,7 @@ public final class CheckedLoad implements AutoCloseable {
   private final RecordingClient client;
   private final TaskGroup operations;
   private final TaskGroup backgroundTasks = new TaskGroup(256);
+  private final TaskGroup subscribers = new TaskGroup(SUBSCRIBED_COUNTER_COUNT);
   private final Set<String> succeededTokens = ConcurrentHashMap.newKeySet();
 
   private CheckedLoad(LocalCluster cluster, LoadOptions options, Path historyFile)
@@ -112,7 +113,10 @@ public final class CheckedLoad implements AutoCloseable {
     backgroundTasks.close();
     backgroundTasks.rethrowFailure();
     operations.awaitCompletion();
-    return FinalStates.collect(cluster, client, recorder);
+    History history = FinalStates.collect(cluster, client, recorder);
+    subscribers.rethrowFailure();
+    client.finishSubscriptions(history);
+    return new History(recorder.copyEvents());
   }
 
   public RecordingClient getClient() {
@@ -122,6 +126,7 @@ public final class CheckedLoad implements AutoCloseable {
   @Override
   public void close() throws IOException {
     backgroundTasks.close();
+    subscribers.close();
     operations.close();
     client.close();
     recorder.close();
@@ -165,7 +170,7 @@ public final class CheckedLoad implements AutoCloseable {
         });
     List<String> counterIds = workload.listCounterIds();
     for (String counterId : counterIds.subList(0, SUBSCRIBED_COUNTER_COUNT)) {
-      backgroundTasks.tryStart("subscriber", () -> client.recordEvents(counterId));
+      subscribers.tryStart("subscriber", () -> client.recordEvents(counterId));
     }
     backgroundTasks.tryStart(
         "inspector",

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.leasehold.testkit.cluster.LocalCluster;
 import dev.leasehold.testkit.cluster.LocalNode;
+import dev.leasehold.testkit.history.History;
 import dev.leasehold.testkit.history.HistoryEvent;
 import dev.leasehold.testkit.history.HistoryEvent.Completion;
 import dev.leasehold.testkit.history.Operation;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -32,6 +34,9 @@ public final class RecordingClient implements AutoCloseable {
   private final LocalCluster cluster;
   private final HistoryRecorder recorder;
   private final ApiConnections connections;
+
+  /** For each subscribed object, the last event number that was recorded. */
+  private final Map<String, Long> lastEventNumbers = new ConcurrentHashMap<>();
 
   RecordingClient(LocalCluster cluster, HistoryRecorder recorder) throws IOException {
     this.cluster = cluster;
@@ -128,6 +133,7 @@ public final class RecordingClient implements AutoCloseable {
   /** Records the events of {@code objectId}, across reconnects, until the thread is interrupted. */
   void recordEvents(String objectId) throws InterruptedException {
     long lastEventNumber = 0;
+    lastEventNumbers.put(objectId, lastEventNumber);
     while (true) {
       try (BufferedReader reader =
           new BufferedReader(
@@ -149,7 +155,17 @@ public final class RecordingClient implements AutoCloseable {
                       recorder.getTimeMicros(),
                       lastEventNumber,
                       ApiConnections.JSON.readTree(fields.getOrDefault("data", ""))));
+            } else if ("gap".equals(fields.get("event"))) {
+              JsonNode gap = ApiConnections.JSON.readTree(fields.getOrDefault("data", ""));
+              lastEventNumber = Long.parseLong(fields.getOrDefault("id", ""));
+              recorder.record(
+                  new HistoryEvent.EventGap(
+                      objectId,
+                      recorder.getTimeMicros(),
+                      gap.path("from").asLong(),
+                      gap.path("to").asLong()));
             }
+            lastEventNumbers.put(objectId, lastEventNumber);
             fields.clear();
           }
         }
@@ -159,6 +175,19 @@ public final class RecordingClient implements AutoCloseable {
         // A killed gateway ends the stream; the next iteration resumes it elsewhere.
       }
       Thread.sleep(200);
+    }
+  }
+
+  /**
+   * Waits until each subscriber has reached the last event in the final logs of {@code history}.
+   */
+  void finishSubscriptions(History history) throws Exception {
+    for (String objectId : lastEventNumbers.keySet()) {
+      int eventCount = history.getLog(objectId).listEmittingEntries().size();
+      TaskGroup.waitUntil(
+          "the subscriber of %s has reached event %d".formatted(objectId, eventCount),
+          () -> lastEventNumbers.getOrDefault(objectId, 0L) >= eventCount);
+      recorder.record(new HistoryEvent.EndOfEvents(objectId));
     }
   }
 

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The checks that a history must pass: one per promise, one for hot swap, and one of the run
- * itself.
+ * The checks that a history must pass: one per promise, one each for hot swap and events, and one
+ * of the run itself.
  */
 public enum Check {
   P1("no outdated write is visible"),
@@ -15,6 +15,7 @@ public enum Check {
   P5("no answer without a lease"),
   P6("handlers finish; trades are atomic"),
   HOT_SWAP("releases and migrations apply in order"),
+  EVENTS("subscribers get every event or a gap, in order"),
   COVERAGE("the run had enough successes and faults");
 
   private final String description;
@@ -37,6 +38,7 @@ public enum Check {
       case P5 -> LeaseChecker.check(history, violations::add);
       case P6 -> CompletionChecker.check(history, violations::add);
       case HOT_SWAP -> ReleaseChecker.check(history, violations::add);
+      case EVENTS -> EventChecker.check(history, violations::add);
       case COVERAGE -> CoverageChecker.check(history, violations::add);
     }
     return violations;

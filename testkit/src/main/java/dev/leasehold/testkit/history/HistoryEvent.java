@@ -17,6 +17,8 @@ import com.fasterxml.jackson.databind.node.TextNode;
   @JsonSubTypes.Type(value = HistoryEvent.Completion.class, name = "completion"),
   @JsonSubTypes.Type(value = HistoryEvent.Inspection.class, name = "inspection"),
   @JsonSubTypes.Type(value = HistoryEvent.Notification.class, name = "notification"),
+  @JsonSubTypes.Type(value = HistoryEvent.EventGap.class, name = "eventGap"),
+  @JsonSubTypes.Type(value = HistoryEvent.EndOfEvents.class, name = "endOfEvents"),
   @JsonSubTypes.Type(value = HistoryEvent.Fault.class, name = "fault"),
   @JsonSubTypes.Type(value = HistoryEvent.Deployment.class, name = "deployment"),
   @JsonSubTypes.Type(value = HistoryEvent.FinalState.class, name = "finalState")
@@ -98,6 +100,13 @@ public sealed interface HistoryEvent {
   /** An event that a subscriber of {@code object} received; {@code data} is an observation. */
   record Notification(String object, long timeMicros, long eventNumber, JsonNode data)
       implements HistoryEvent {}
+
+  /** The subscriber of {@code object} was told that it will not get these events, inclusive. */
+  record EventGap(String object, long timeMicros, long fromNumber, long toNumber)
+      implements HistoryEvent {}
+
+  /** The world has settled, and the subscriber of {@code object} has had time to catch up. */
+  record EndOfEvents(String object) implements HistoryEvent {}
 
   /** A fault or operator action that was in force during the whole interval. */
   record Fault(String kind, String target, long startMicros, long endMicros)

@@ -59,6 +59,11 @@ public final class ObjectLog {
         .toList();
   }
 
+  /** Returns the entries whose turns emitted an event, one each. */
+  public List<Entry> listEmittingEntries() {
+    return entries.stream().filter(entry -> entry.detail().asText().equals("event")).toList();
+  }
+
   public @Nullable Entry findEntry(String token) {
     return firstEntryByToken.get(token);
   }

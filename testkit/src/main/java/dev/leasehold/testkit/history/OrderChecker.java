@@ -1,11 +1,7 @@
 package dev.leasehold.testkit.history;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.leasehold.testkit.history.HistoryEvent.Notification;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -27,7 +23,6 @@ final class OrderChecker {
               checkTickNumbers(object, history.getLog(object), document, violations);
               checkSendAndVersionOrder(history, object, violations);
             });
-    checkNotifications(history, violations);
     if (history.getHeader().checksTickSchedule()) {
       for (Call call : history.getCalls()) {
         ObjectLog.Entry stop = history.findFirstEntry(call.operation());
@@ -100,25 +95,6 @@ final class OrderChecker {
                   .formatted(entry.token(), object, version, previousVersion));
         }
         previousVersion = version;
-      }
-    }
-  }
-
-  /** Event numbers must follow the log's order, and one number must always carry the same data. */
-  private static void checkNotifications(History history, Consumer<String> violations) {
-    List<Notification> notifications = new ArrayList<>(history.listEvents(Notification.class));
-    notifications.sort(
-        Comparator.comparing(Notification::object).thenComparingLong(Notification::eventNumber));
-    for (int index = 1; index < notifications.size(); index++) {
-      Notification previous = notifications.get(index - 1);
-      Notification current = notifications.get(index);
-      if (previous.object().equals(current.object())
-          && Long.signum(current.eventNumber() - previous.eventNumber())
-              != Long.signum(
-                  current.data().path("length").asLong()
-                      - previous.data().path("length").asLong())) {
-        violations.accept(
-            "event numbers disagree with the log's order: %s and %s".formatted(previous, current));
       }
     }
   }

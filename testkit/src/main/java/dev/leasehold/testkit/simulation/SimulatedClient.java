@@ -4,12 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.leasehold.gateway.forwarding.Call;
-import dev.leasehold.gateway.forwarding.Subscriber;
-import dev.leasehold.gateway.forwarding.Subscription;
 import dev.leasehold.gateway.json.Arguments;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.auth.Role;
-import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.CallKey;
@@ -18,6 +15,7 @@ import dev.leasehold.testkit.history.HistoryEvent;
 import dev.leasehold.testkit.history.Operation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +30,7 @@ final class SimulatedClient {
 
   private final SimulatedCluster cluster;
   private final List<HistoryEvent> history;
+  private final List<String> subscribedObjectIds = new ArrayList<>();
   private long attemptCount;
   private int openOperationCount;
 
@@ -56,6 +55,7 @@ final class SimulatedClient {
   }
 
   void recordFinalStates(List<String> objectIds) {
+    subscribedObjectIds.forEach(objectId -> history.add(new HistoryEvent.EndOfEvents(objectId)));
     List<CompletableFuture<ObjectReply>> replies =
         objectIds.stream()
             .map(
@@ -77,41 +77,10 @@ final class SimulatedClient {
     }
   }
 
-  /**
-   * Records the events of {@code objectId} through a random worker, until that worker is killed.
-   */
+  /** Records the events of {@code objectId} until {@link #recordFinalStates}. */
   void recordEvents(String objectId) {
-    cluster
-        .pickRandom(cluster.workers.values())
-        .forwarder
-        .subscribe(
-            new Subscription(
-                Role.SERVICE,
-                CALLER,
-                objectId,
-                0,
-                new Subscriber() {
-                  @Override
-                  public void onStarted(long afterNumber) {}
-
-                  @Override
-                  public boolean isCongested() {
-                    return false;
-                  }
-
-                  @Override
-                  public void onEvent(long number, ObjectEvent event) {
-                    history.add(
-                        new HistoryEvent.Notification(
-                            objectId, cluster.getTimeMicros(), number, parseJson(event.data())));
-                  }
-
-                  @Override
-                  public void onGap(long fromNumber, long toNumber) {}
-
-                  @Override
-                  public void onFailure(ObjectReply.Failure failure) {}
-                }));
+    subscribedObjectIds.add(objectId);
+    new SimulatedSubscriber(cluster, history, objectId).maintainSubscription();
   }
 
   private void sendAttempt(Operation operation, int remainingAttempts) {
@@ -173,7 +142,7 @@ final class SimulatedClient {
     };
   }
 
-  private static JsonNode parseJson(byte[] json) {
+  static JsonNode parseJson(byte[] json) {
     try {
       return JSON.readTree(json);
     } catch (IOException error) {

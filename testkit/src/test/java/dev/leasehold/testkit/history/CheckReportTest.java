@@ -9,6 +9,7 @@ import dev.leasehold.testkit.history.HistoryEvent.Inspection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,6 +68,50 @@ class CheckReportTest {
     history.removeLastEntry(COUNTER);
     history.appendEntry(COUNTER, "fenced");
     assertViolation(Check.P1, "but the final log has digest");
+  }
+
+  @Test
+  void acceptsEventsWithReportedGap() {
+    List<JsonNode> events = emitEvents(3);
+    history.addEvent(new HistoryEvent.EventGap(COUNTER, 0, 1, 2));
+    receiveEvent(3, events.get(2));
+    history.addEvent(new HistoryEvent.EndOfEvents(COUNTER));
+    assertThat(Check.EVENTS.findViolations(new History(history.buildEvents()))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void detectsRepeatedOrSilentlySkippedEvent(int secondNumber) {
+    List<JsonNode> events = emitEvents(3);
+    receiveEvent(1, events.getFirst());
+    receiveEvent(secondNumber, events.get(secondNumber - 1));
+    assertViolation(Check.EVENTS, "where 2 was expected");
+  }
+
+  @Test
+  void detectsEventLostBeforeItWasNumbered() {
+    receiveEvent(1, emitEvents(2).getLast());
+    assertViolation(Check.EVENTS, "is not the one that the final log emitted");
+  }
+
+  @Test
+  void detectsSubscriptionThatFellSilent() {
+    receiveEvent(1, emitEvents(2).getFirst());
+    history.addEvent(new HistoryEvent.EndOfEvents(COUNTER));
+    assertViolation(Check.EVENTS, "ended at event 1 of 2");
+  }
+
+  private List<JsonNode> emitEvents(int count) {
+    List<JsonNode> events = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      events.add(history.appendEntry(COUNTER, "event" + index, "event"));
+    }
+    return events;
+  }
+
+  private void receiveEvent(long number, JsonNode data) {
+    history.addEvent(
+        new HistoryEvent.Notification(COUNTER, history.advanceMillis(1), number, data));
   }
 
   @Test

@@ -75,7 +75,7 @@ final class HistoryBuilder {
     return appendEntry(object, token, Map.of());
   }
 
-  JsonNode appendEntry(String object, String token, Map<String, ?> detail) {
+  JsonNode appendEntry(String object, String token, Object detail) {
     getLog(object)
         .addObject()
         .put("token", token)

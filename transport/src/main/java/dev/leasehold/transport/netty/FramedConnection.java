@@ -3,11 +3,13 @@ package dev.leasehold.transport.netty;
 import dev.leasehold.transport.Connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
@@ -32,6 +34,9 @@ final class FramedConnection extends ChannelInboundHandlerAdapter implements Con
   private static final int HEARTBEAT_LENGTH = -1;
   private static final int WRITE_BUFFER_BYTES = 256 << 10;
   private static final long MAX_UNSENT_BYTES = 3L * MAX_FRAME_BYTES;
+
+  /** The buffer of a longer frame grows as it arrives, so a false length allocates little. */
+  private static final int MAX_INITIAL_PAYLOAD_BYTES = 4 << 20;
 
   /**
    * Silence is counted in timer runs, not in time, so a pause of this loop is not blamed on the
@@ -138,7 +143,7 @@ final class FramedConnection extends ChannelInboundHandlerAdapter implements Con
       int frameBytes = HEADER_BYTES + frame.length;
       if (buffer == null || buffer.writableBytes() < frameBytes) {
         if (buffer != null) {
-          channel.write(buffer, channel.voidPromise());
+          writeBuffer(buffer);
         }
         buffer =
             channel
@@ -151,12 +156,18 @@ final class FramedConnection extends ChannelInboundHandlerAdapter implements Con
       writtenBytes += frameBytes;
     }
     if (buffer != null) {
-      channel.writeAndFlush(buffer, channel.voidPromise());
+      writeBuffer(buffer);
+      channel.flush();
       hasWrittenInInterval = true;
     }
     if (queuedBytes.addAndGet(-writtenBytes) != 0) {
       loop.execute(this::flushQueue);
     }
+  }
+
+  /** Netty can fail one write and accept the next, which would omit whole frames unnoticed. */
+  private void writeBuffer(ByteBuf buffer) {
+    channel.write(buffer).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
   }
 
   @Override
@@ -196,7 +207,7 @@ final class FramedConnection extends ChannelInboundHandlerAdapter implements Con
       closeAfterError("invalid frame length " + length);
       return;
     }
-    payload = new byte[length];
+    payload = new byte[Math.min(length, MAX_INITIAL_PAYLOAD_BYTES)];
     payloadOffset = 0;
   }
 
@@ -205,6 +216,10 @@ final class FramedConnection extends ChannelInboundHandlerAdapter implements Con
     input.readBytes(frame, payloadOffset, count);
     payloadOffset += count;
     if (payloadOffset < frame.length) {
+      return;
+    }
+    if (frame.length < header.getInt(0)) {
+      payload = Arrays.copyOf(frame, Math.min(4 * frame.length, header.getInt(0)));
       return;
     }
     payload = null;

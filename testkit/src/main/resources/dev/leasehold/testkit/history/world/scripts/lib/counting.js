@@ -24,7 +24,7 @@ export const counterDefinition = {
       return [appendEntry(ctx, token)];
     },
     append(ctx, { token }) {
-      const observation = appendEntry(ctx, token);
+      const observation = appendEntry(ctx, token, "event");
       ctx.emit("appended", observation);
       return [observation];
     },

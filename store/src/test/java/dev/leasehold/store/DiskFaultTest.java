@@ -1,0 +1,83 @@
+package dev.leasehold.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.store.log.SegmentFault;
+import dev.leasehold.store.peer.ReplicaStatus;
+import dev.leasehold.store.storage.DurableFiles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Faults of the disk under a running leader, which is node a. */
+@EnabledOnOs(OS.LINUX)
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class DiskFaultTest {
+  @TempDir Path directory;
+  private StoreFixture cluster;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    cluster = new StoreFixture(directory, 1, "a", "b", "c");
+    cluster.checkpointLogBytes = 1 << 30;
+    cluster.startNodes("a", "b", "c");
+    cluster.appendElements(1);
+    cluster.waitUntilReady();
+    cluster.waitUntil(() -> getShardStatus("a").isLeader());
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  private ReplicaStatus getShardStatus(String name) {
+    return cluster.nodes.get(name).listReplicas().getFirst();
+  }
+
+  @Test
+  void leaderWithStalledDiskKeepsCommittingAndHandsOver() throws Exception {
+    Path logDirectory = directory.resolve("a/groups/shard-0/log");
+    cluster.waitUntil(() -> SegmentFault.findPreparedSegment(logDirectory).isPresent());
+    SegmentFault fault =
+        new SegmentFault(SegmentFault.findPreparedSegment(logDirectory).orElseThrow(), directory);
+    try {
+      byte[] element = new byte[SegmentFault.SEGMENT_FILLING_BYTES];
+      new Random(1).nextBytes(element);
+      cluster.router.sendRequest(0, element, StoreFixture.TIMEOUT).get();
+      cluster.appendCount++;
+      cluster.appendElements(3);
+
+      cluster.waitUntil(() -> getShardStatus("b").isLeader() || getShardStatus("c").isLeader());
+      cluster.appendElements(3);
+      assertThat(getShardStatus("a").lastIndex())
+          .isLessThanOrEqualTo(getShardStatus("b").lastIndex() - 7);
+    } finally {
+      fault.resumeWrites();
+    }
+
+    cluster.waitUntil(() -> getShardStatus("a").lastIndex() == getShardStatus("b").lastIndex());
+    cluster.stopNodes(getShardStatus("b").isLeader() ? "c" : "b");
+    cluster.appendElements(1);
+  }
+
+  @Test
+  void leaderNoticesThatSnapshotItSendsIsDamaged() throws Exception {
+    cluster.stopNodes("c");
+    DurableFiles.deleteRecursively(directory.resolve("c/groups/shard-0"));
+    // The leader's working database has its own copy of this file, and stays intact.
+    Files.writeString(
+        directory.resolve("a/groups/shard-0/snapshots/snapshot_1/CURRENT"), "damaged");
+
+    cluster.startNodes("c");
+    cluster.waitUntil(() -> Files.exists(directory.resolve("a/corrupt")));
+    cluster.appendElements(1);
+  }
+}
