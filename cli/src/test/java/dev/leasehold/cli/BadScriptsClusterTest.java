@@ -32,6 +32,7 @@ class BadScriptsClusterTest {
         recursion: function recurse() { return recurse() + 1; },
         memory() { for (let list = [1]; ; ) list = list.concat(list); },
         finallyRecursion: recurseForever,
+        hugeAllocation: () => new Array(2 ** 31 - 2).toSorted(),
         builtInLoop: () => Array.prototype.indexOf.call({ length: 2 ** 40 }, 1),
       };
       export default defineObject({
@@ -51,7 +52,7 @@ class BadScriptsClusterTest {
       });
       """;
   private static final List<String> DEFECTS =
-      List.of("loop", "recursion", "memory", "finallyRecursion", "builtInLoop");
+      List.of("loop", "recursion", "memory", "finallyRecursion", "hugeAllocation", "builtInLoop");
 
   @TempDir Path directory;
 

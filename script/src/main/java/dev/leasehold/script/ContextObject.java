@@ -181,6 +181,7 @@ final class ContextObject {
         json.length,
         computeHash(name.hashCode(), method, json),
         host -> host.setTimer(name, delayMillis, method, json));
+    step.hostAccess.countTimer(name.length() + method.length() + json.length);
     return Values.UNDEFINED;
   }
 

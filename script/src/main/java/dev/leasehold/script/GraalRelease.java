@@ -7,6 +7,7 @@ import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.ReleaseError;
 import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.script.js.AbandonedStepError;
 import dev.leasehold.script.js.ContainerFunctions;
 import dev.leasehold.script.js.Execution;
 import dev.leasehold.script.js.ModuleLoader;
@@ -44,6 +45,7 @@ final class GraalRelease implements LoadedRelease {
   final Failures failures;
   final SharedData sharedData;
   final Object contextObject;
+  final SuspendedMemory suspendedMemory = new SuspendedMemory();
   private final Release release;
   private final @Nullable Watchdog watchdog;
   private final Consumer<GraalRelease> onClose;
@@ -89,7 +91,7 @@ final class GraalRelease implements LoadedRelease {
   }
 
   /**
-   * Validates on a thread of its own, which is abandoned if top-level code cannot be interrupted.
+   * Validates on a thread of its own, so that the caller's thread is never interrupted or stopped.
    */
   static ReleaseManifest validate(Map<String, String> sources) {
     checkPaths(sources.keySet());
@@ -188,14 +190,17 @@ final class GraalRelease implements LoadedRelease {
         }
       } catch (ModuleLoader.ModuleException error) {
         errors.add(error.getError());
-      } catch (Execution.StoppedError | OutOfMemoryError | StackOverflowError error) {
+      } catch (Execution.StoppedError
+          | AbandonedStepError
+          | OutOfMemoryError
+          | StackOverflowError error) {
         errors.add(
             new ReleaseError(
                 path,
                 0,
                 "",
                 "The module's top-level code was stopped: "
-                    + (error instanceof Execution.StoppedError ? error.getMessage() : error)));
+                    + (error instanceof VirtualMachineError ? error : error.getMessage())));
         break;
       } finally {
         if (loadWatchdog != null) {
@@ -245,6 +250,11 @@ final class GraalRelease implements LoadedRelease {
     if (watchdog != null) {
       watchdog.beginWatch(realm, objectId, hasExtendedLimits);
     }
+  }
+
+  /** Returns the total that the calling thread has allocated, or 0 in a deterministic engine. */
+  long getAllocatedBytes() {
+    return watchdog == null ? 0 : HeapUsage.getAllocatedBytes();
   }
 
   void endWatch() {

@@ -19,6 +19,10 @@ final class Handler {
   long id;
 
   byte @Nullable [] attachment;
+
+  /** The position of the handler's first entry among the entries of its instance. */
+  long logOffset;
+
   int stepCount;
   long replayBytes;
   boolean hasReplied;

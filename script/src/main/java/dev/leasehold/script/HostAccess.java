@@ -31,6 +31,8 @@ final class HostAccess {
   private @Nullable Map<String, Long> balanceChanges;
   private long effectCount;
   private long effectBytes;
+  private int timerCount;
+  private long timerBytes;
   private int fingerprint;
   private int logLineCount;
   private @Nullable Long timeMillis;
@@ -142,6 +144,21 @@ final class HostAccess {
       effects = new ArrayList<>(4);
     }
     effects.add(effect);
+  }
+
+  /** Counts a timer whose name, method and arguments have {@code byteCount} bytes. */
+  void countTimer(int byteCount) {
+    timerCount++;
+    timerBytes += byteCount;
+  }
+
+  /**
+   * Returns why the object may not keep the state, timers and balances that the step adds, or null.
+   */
+  @Nullable String checkGrowth(long stateGrowthBytes) {
+    return stateGrowthBytes > 0 || timerCount > 0 || balanceChanges != null
+        ? requireNonNull(host).checkGrowth(stateGrowthBytes, timerCount, timerBytes)
+        : null;
   }
 
   void applyEffects() {

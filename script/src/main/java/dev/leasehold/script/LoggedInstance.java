@@ -50,6 +50,10 @@ final class LoggedInstance implements ScriptInstance {
   private long nextHandlerId = 1;
   private @Nullable ByteWriter delta;
   private boolean hasLog;
+
+  /** The length of all entries that were loaded or appended. */
+  private long entryBytes;
+
   private @Nullable Snapshot snapshot;
 
   /**
@@ -79,6 +83,7 @@ final class LoggedInstance implements ScriptInstance {
     nextHandlerId = log.nextHandlerId;
     hasLog = log.byteSize > 0;
     savedLog = log;
+    entryBytes = log.entryBytes;
     for (LogEntry entry : log.entries) {
       switch (entry) {
         case LogEntry.Change _ -> {}
@@ -100,11 +105,15 @@ final class LoggedInstance implements ScriptInstance {
         }
       }
     }
+    for (Handler handler : handlers.values()) {
+      handler.logOffset = log.suspensionOffsets.get(handler.id);
+    }
   }
 
   private void addHandler(Handler handler, LogEntry.Suspension suspension) {
     handler.id = suspension.handlerId();
     handler.attachment = suspension.attachment();
+    handler.logOffset = entryBytes;
     handlers.put(handler.id, handler);
     nextHandlerId = handler.id + 1;
   }
@@ -335,7 +344,9 @@ final class LoggedInstance implements ScriptInstance {
     if (delta == null) {
       delta = new ByteWriter(64);
     }
+    int previousSize = delta.size();
     LogEntryCodec.writeEntry(delta, entry);
+    entryBytes += delta.size() - previousSize;
     if (savedLog != null) {
       savedLog.entries.add(entry);
     }
@@ -360,6 +371,12 @@ final class LoggedInstance implements ScriptInstance {
   }
 
   @Override
+  public long estimateHeapBytes() {
+    return (tree == null ? 0 : tree.estimateHeapBytes())
+        + (savedLog == null ? 0 : savedLog.byteSize);
+  }
+
+  @Override
   public byte[] getStateJson() {
     return StateJsonWriter.toJson(getTree().getState());
   }
@@ -381,6 +398,15 @@ final class LoggedInstance implements ScriptInstance {
   @Override
   public int getHandlerCount() {
     return handlers.size();
+  }
+
+  @Override
+  public long getRetainedLogBytes() {
+    if (handlers.isEmpty()) {
+      return 0;
+    }
+    Handler oldest = handlers.get(handlers.firstLongKey());
+    return entryBytes - oldest.logOffset - oldest.replayBytes;
   }
 
   @Override

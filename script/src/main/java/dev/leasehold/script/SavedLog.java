@@ -4,6 +4,7 @@ import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.script.state.StateTree;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -32,6 +33,10 @@ final class SavedLog {
   int stateVersion;
   long nextHandlerId = 1;
   long byteSize;
+  long entryBytes;
+
+  /** By ID, the length of the entries that precede each unfinished handler. */
+  final Long2LongOpenHashMap suspensionOffsets = new Long2LongOpenHashMap(1);
 
   /**
    * The log is cut only where a complete snapshot begins, so any snapshot after the first can be
@@ -48,7 +53,7 @@ final class SavedLog {
       if (type == FIRST_DELTA || type == DELTA) {
         hasBase |= type == FIRST_DELTA;
         while (hasBase && input.hasRemaining()) {
-          entries.add(LogEntryCodec.readEntry(input));
+          readEntry(input);
         }
         continue;
       } else if (type == FIRST_CHUNK) {
@@ -71,6 +76,18 @@ final class SavedLog {
     }
     snapshot =
         chunks.size() == chunks.getBuffer().length ? chunks.getBuffer() : chunks.toByteArray();
+  }
+
+  private void readEntry(ByteReader input) {
+    int startPosition = input.getPosition();
+    LogEntry entry = LogEntryCodec.readEntry(input);
+    if (entry instanceof LogEntry.Suspension suspension) {
+      suspensionOffsets.put(suspension.handlerId(), entryBytes);
+    } else if (entry instanceof LogEntry.Finish(long handlerId)) {
+      suspensionOffsets.remove(handlerId);
+    }
+    entries.add(entry);
+    entryBytes += input.getPosition() - startPosition;
   }
 
   /**

@@ -10,12 +10,12 @@ public interface ScriptEngine extends AutoCloseable {
   /**
    * Creates an engine with CPU and allocation limits.
    *
-   * @param onUninterruptibleStep receives the object ID, on the watchdog thread, when a step has
-   *     passed a limit and does not stop. The executor thread is lost until that step returns,
-   *     which may be never.
+   * @param onUnstoppableStep receives the object ID, on the watchdog thread, when a step has passed
+   *     a limit and the JVM cannot end it by force. Only the end of the process then frees the
+   *     executor's thread
    */
-  static ScriptEngine create(ScriptLimits limits, Consumer<String> onUninterruptibleStep) {
-    return new GraalEngine(new Watchdog(limits, onUninterruptibleStep));
+  static ScriptEngine create(ScriptLimits limits, Consumer<String> onUnstoppableStep) {
+    return new GraalEngine(new Watchdog(limits, onUnstoppableStep));
   }
 
   /**

@@ -33,6 +33,19 @@ public interface ScriptHost {
   CustodyView getCustody();
 
   /**
+   * Called at the end of a step that may have made the object larger. {@link
+   * ScriptInstance#estimateHeapBytes} already includes its changes.
+   *
+   * @param stateGrowthBytes what the step added to that estimate; may be negative
+   * @param timerCount the number of timers that the step sets
+   * @param timerBytes the total length of their names, methods and arguments
+   * @return the message with which the handler fails, or null
+   */
+  default @Nullable String checkGrowth(long stateGrowthBytes, int timerCount, long timerBytes) {
+    return null;
+  }
+
+  /**
    * Returns what the worker must remember of the handler that is starting, such as its reply
    * address and call depth. Called once, and only if the first step suspends. The bytes are saved
    * with the handler.

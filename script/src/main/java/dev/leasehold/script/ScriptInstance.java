@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * The state and suspended handlers of one object. Not thread-safe.
  *
  * <p>A <b>step</b> is one atomic run of script code: it succeeds, or leaves no state change and no
- * effect. A turn record may hold several steps.
+ * effect. A turn record may hold several steps. A method that runs one may throw {@link
+ * dev.leasehold.script.js.AbandonedStepError}, after which the instance must be discarded.
  *
  * <p>The instance is saved as <b>sections</b> of the object log: the outputs of {@link #writeDelta}
  * and {@link #writeSnapshotChunk}, which the worker frames and need not tell apart. Every section
@@ -37,6 +38,9 @@ public interface ScriptInstance {
   /** Returns the approximate size of a snapshot, in constant time. */
   long getStateBytes();
 
+  /** Returns a high estimate of the heap that the state occupies, in constant time. */
+  long estimateHeapBytes();
+
   /** Returns the state as UTF-8 JSON, with {@code $sortedMap} and {@code $bytes} objects. */
   byte[] getStateJson();
 
@@ -50,6 +54,12 @@ public interface ScriptInstance {
   void setStateJson(byte[] json, int stateVersion);
 
   int getHandlerCount();
+
+  /**
+   * Returns how many bytes other handlers have logged since the oldest suspended one began, or 0 if
+   * there is none. The log cannot be cut after that point.
+   */
+  long getRetainedLogBytes();
 
   /**
    * Lists the suspended handlers, oldest first. Their releases must be loaded before the first

@@ -3,6 +3,7 @@ package dev.leasehold.script;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.custody.Legs;
+import dev.leasehold.script.js.AbandonedStepError;
 import dev.leasehold.script.js.Execution;
 import dev.leasehold.script.js.Promises;
 import dev.leasehold.script.js.PropertyKey;
@@ -38,6 +39,7 @@ final class Step {
   private final StepInput input;
   private final Transaction transaction;
   private final int firstOperationIndex;
+  private final long startAllocatedBytes;
 
   /** Names the running code if it may neither change the state nor have effects. */
   private final @Nullable String readOnlyScope;
@@ -71,6 +73,7 @@ final class Step {
     release = continuation.release;
     transaction = new Transaction(tree);
     firstOperationIndex = continuation.operations.size();
+    startAllocatedBytes = release.getAllocatedBytes();
     Invocation invocation = handler.invocation;
     if (input instanceof StepInput.Plan) {
       readOnlyScope = "an exchange's plan";
@@ -84,7 +87,11 @@ final class Step {
     }
   }
 
-  /** Runs the script and prepares the transaction. A step that fails is undone. */
+  /**
+   * Runs the script and prepares the transaction. A step that fails is undone.
+   *
+   * @throws AbandonedStepError if it cannot be undone
+   */
   void run() {
     release.enter(this);
     try {
@@ -93,9 +100,21 @@ final class Step {
     } catch (Execution.StoppedError error) {
       limitExceeded = true;
       abort(error.getMessage());
-    } catch (OutOfMemoryError _) {
-      limitExceeded = true;
-      abort("The turn ran out of memory");
+    } catch (AbandonedStepError error) {
+      undone = true;
+      // The error may have prevented the regular call.
+      release.endWatch();
+      throw new AbandonedStepError(error.getMessage() + describeLocation());
+    } catch (OutOfMemoryError error) {
+      undone = true;
+      if (getAllocatedBytes() < HeapUsage.MAX_BYTES / 32 && HeapUsage.isNearlyFull(0)) {
+        // Something else has filled the heap.
+        throw error;
+      }
+      throw new AbandonedStepError(
+          "The turn exceeded its memory limit in one allocation" + describeLocation());
+    } catch (MemoryLimitError error) {
+      abort(error.getMessage());
     } catch (StackOverflowError _) {
       abort("RangeError: Maximum call stack size exceeded");
     } catch (InvalidValueException error) {
@@ -328,7 +347,11 @@ final class Step {
           .prependPath(variable);
     }
     StateImporter importer = new StateImporter(release.realm);
+    long originalHeapBytes = tree.estimateHeapBytes();
     changes = transaction.prepare(importer);
+    if (!hostAccess.isReplay()) {
+      checkMemory(tree.estimateHeapBytes() - originalHeapBytes);
+    }
     for (int index = 0; index < migrationResults.size(); index++) {
       if (importer.isUnsavedObject(migrationResults.get(index))) {
         throw Values.createTypeError(
@@ -337,6 +360,41 @@ final class Step {
     }
     if (!isHandlerFinished()) {
       importer.freezeOriginals();
+    }
+  }
+
+  /**
+   * Ends the handler if the worker cannot keep what the step adds. Replay therefore never sees this
+   * outcome.
+   */
+  private void checkMemory(long stateGrowthBytes) {
+    String violation = hostAccess.checkGrowth(stateGrowthBytes);
+    if (violation == null
+        && !isHandlerFinished()
+        && !release.suspendedMemory.admitSuspension(continuation, getAllocatedBytes())) {
+      violation =
+          "The turn exceeded its memory limit, which is "
+              + (SuspendedMemory.MIN_COUNTED_BYTES >> 10)
+              + " KiB before an await while the worker's heap is nearly full";
+    }
+    if (violation != null) {
+      throw new MemoryLimitError(violation);
+    }
+  }
+
+  private long getAllocatedBytes() {
+    return release.getAllocatedBytes() - startAllocatedBytes;
+  }
+
+  /**
+   * Unlike {@link Execution.StoppedError}, it does not count as an overrun, because the step was
+   * short.
+   */
+  private static final class MemoryLimitError extends Error {
+    private static final long serialVersionUID = 1;
+
+    MemoryLimitError(String message) {
+      super(message, null, false, false);
     }
   }
 

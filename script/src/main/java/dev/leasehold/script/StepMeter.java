@@ -1,9 +1,8 @@
 package dev.leasehold.script;
 
+import dev.leasehold.script.js.Execution;
 import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.MemoryType;
-import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -19,19 +18,14 @@ final class StepMeter {
   private static final int MAX_WARM_UP_FACTOR = 9;
 
   private static final long MIN_SUSPECT_BYTES = 32L << 20;
+
+  /** In a nearly full heap, a step that has allocated this much is taken for the cause. */
+  private static final long FULL_HEAP_SUSPECT_BYTES = HeapUsage.MAX_BYTES / 16;
+
   private static final com.sun.management.ThreadMXBean THREADS =
       (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-  /** The heap pools that hold long-lived objects; only those support a usage threshold. */
-  private static final List<MemoryPoolMXBean> OLD_POOLS =
-      ManagementFactory.getMemoryPoolMXBeans().stream()
-          .filter(
-              pool ->
-                  pool.getType() == MemoryType.HEAP
-                      && pool.isUsageThresholdSupported()
-                      && !pool.getName().contains("Young"))
-          .toList();
-
+  private final Execution execution;
   private final long threadId;
   private final long maxCpuNanos;
   private final long maxWarmUpNanos;
@@ -39,15 +33,22 @@ final class StepMeter {
   private final long startCpuNanos;
   private final long startAllocatedBytes;
   private final long startCompilationNanos = getCompilationNanos();
-  private final long startRetainedBytes = getRetainedBytes();
   private final long maxRetainedGrowth;
+
+  /** The lowest reading, because a collection during the step removes earlier garbage. */
+  private long minRetainedBytes = HeapUsage.getRetainedBytes();
+
+  private long allocatedBytesAtStopRequest;
+  private @Nullable Future<?> nextPoll;
+  private long allocatedBytesAtPoll;
   private long previousCpuNanos;
   private long previousClassCount = getLoadedClassCount();
   private long classLoadingNanos;
 
-  StepMeter(Thread thread, ScriptLimits limits, boolean hasExtendedLimits) {
+  StepMeter(Execution execution, ScriptLimits limits, boolean hasExtendedLimits) {
+    this.execution = execution;
     int factor = hasExtendedLimits ? EXTENDED_LIMIT_FACTOR : 1;
-    threadId = thread.threadId();
+    threadId = execution.getThread().threadId();
     maxCpuNanos = limits.cpuTime().toNanos() * factor;
     maxWarmUpNanos = limits.cpuTime().toNanos() * MAX_WARM_UP_FACTOR;
     maxAllocatedBytes = limits.allocatedBytes() * factor;
@@ -64,12 +65,18 @@ final class StepMeter {
 
   /** Returns the message for a limit that the step has passed, or null. */
   @Nullable String findViolation() {
-    long allocatedBytes = THREADS.getThreadAllocatedBytes(threadId) - startAllocatedBytes;
+    collectIfUninterruptible();
+    long allocatedBytes = getAllocatedBytes();
     if (allocatedBytes > maxAllocatedBytes) {
       return "The turn exceeded its allocation limit of " + (maxAllocatedBytes >> 20) + " MiB";
-    } else if (Math.min(allocatedBytes, getRetainedBytes() - startRetainedBytes)
-        > maxRetainedGrowth) {
+    }
+    long retainedGrowth = Math.min(allocatedBytes, measureHeapGrowth());
+    if (retainedGrowth > maxRetainedGrowth) {
       return "The turn exceeded its memory limit of " + (maxRetainedGrowth >> 20) + " MiB";
+    } else if (allocatedBytes > FULL_HEAP_SUSPECT_BYTES && HeapUsage.isNearlyFull(allocatedBytes)) {
+      return "The turn exceeded its memory limit, which is "
+          + (FULL_HEAP_SUSPECT_BYTES >> 20)
+          + " MiB while the worker's heap is nearly full";
     }
     // A cold JVM loads classes on the step's thread, and interprets its code until the compilers
     // have caught up.
@@ -88,8 +95,50 @@ final class StepMeter {
     return null;
   }
 
-  private static long getRetainedBytes() {
-    return OLD_POOLS.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
+  void markStopRequest() {
+    allocatedBytesAtStopRequest = getAllocatedBytes();
+  }
+
+  /**
+   * Returns whether the step has gone on allocating since {@link #markStopRequest}, and may exhaust
+   * the heap.
+   */
+  boolean isFillingHeap() {
+    collectIfUninterruptible();
+    long allocatedBytes = getAllocatedBytes();
+    return allocatedBytes - allocatedBytesAtStopRequest > HeapUsage.MAX_BYTES / 32
+        && (Math.min(allocatedBytes, measureHeapGrowth()) > maxRetainedGrowth
+            || HeapUsage.isNearlyFull(allocatedBytes));
+  }
+
+  /**
+   * Forces a collection when one built-in has allocated a quarter of the heap, and after each
+   * further eighth. Only a collection shows what is retained, and by the next regular one the young
+   * generation may have taken all free memory.
+   */
+  private void collectIfUninterruptible() {
+    long allocatedBytes = getAllocatedBytes();
+    if (nextPoll == null) {
+      if (allocatedBytes - allocatedBytesAtPoll > HeapUsage.MAX_BYTES / 32) {
+        nextPoll = execution.watchNextPoll();
+      }
+    } else if (nextPoll.isDone()) {
+      nextPoll = null;
+      allocatedBytesAtPoll = allocatedBytes;
+    } else if (allocatedBytes - allocatedBytesAtPoll > HeapUsage.MAX_BYTES / 4) {
+      System.gc();
+      allocatedBytesAtPoll = allocatedBytes - HeapUsage.MAX_BYTES / 8;
+    }
+  }
+
+  private long getAllocatedBytes() {
+    return THREADS.getThreadAllocatedBytes(threadId) - startAllocatedBytes;
+  }
+
+  private long measureHeapGrowth() {
+    long retainedBytes = HeapUsage.getRetainedBytes();
+    minRetainedBytes = Math.min(minRetainedBytes, retainedBytes);
+    return retainedBytes - minRetainedBytes;
   }
 
   private static long getLoadedClassCount() {

@@ -2,6 +2,7 @@ package dev.leasehold.script;
 
 import dev.leasehold.script.js.Execution;
 import dev.leasehold.script.js.Realm;
+import dev.leasehold.script.js.ThreadStopper;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,17 +19,20 @@ final class Watchdog implements AutoCloseable {
   /** The CPU time that a step gets to react to being stopped, as a multiple of the CPU limit. */
   private static final int STOP_TIMEOUT_FACTOR = 3;
 
+  private static final long ABANDON_RETRY_MILLIS = 1_000;
+  private static final int MAX_ABANDON_ATTEMPTS = 10;
+
   private final ScriptLimits limits;
-  private final Consumer<String> onUninterruptible;
+  private final Consumer<String> onUnstoppable;
   private final java.util.concurrent.atomic.AtomicReference<@Nullable Watch> current =
       new java.util.concurrent.atomic.AtomicReference<>();
   private final Thread thread;
 
   private record Watch(Execution execution, String subject, boolean hasExtendedLimits) {}
 
-  Watchdog(ScriptLimits limits, Consumer<String> onUninterruptible) {
+  Watchdog(ScriptLimits limits, Consumer<String> onUnstoppable) {
     this.limits = limits;
-    this.onUninterruptible = onUninterruptible;
+    this.onUnstoppable = onUnstoppable;
     thread = Thread.ofPlatform().name("script-watchdog").daemon().start(this::pollSteps);
   }
 
@@ -39,18 +43,23 @@ final class Watchdog implements AutoCloseable {
   void endWatch() {
     Watch watch = current.getPlain();
     if (watch != null) {
-      watch.execution.end();
       current.setRelease(null);
+      watch.execution.end();
     }
   }
 
   private void pollSteps() {
+    ThreadStopper.linkFunctions();
     try {
       while (true) {
         Watch watch = current.get();
         Thread.sleep(IDLE_POLL_MILLIS);
         if (watch != null && current.get() == watch) {
-          superviseStep(watch);
+          try {
+            superviseStep(watch);
+          } catch (OutOfMemoryError _) {
+            // The step that filled the heap gets the same error, or is measured again.
+          }
         }
       }
     } catch (InterruptedException _) {
@@ -59,11 +68,12 @@ final class Watchdog implements AutoCloseable {
   }
 
   private void superviseStep(Watch watch) throws InterruptedException {
-    StepMeter meter = new StepMeter(watch.execution.getThread(), limits, watch.hasExtendedLimits);
+    StepMeter meter = new StepMeter(watch.execution, limits, watch.hasExtendedLimits);
     while (current.get() == watch) {
       String violation = meter.findViolation();
       if (violation != null) {
         stopStep(watch, meter, violation);
+        HeapUsage.invalidateMeasurement();
         return;
       }
       Thread.sleep(MEASURING_POLL_MILLIS);
@@ -74,16 +84,38 @@ final class Watchdog implements AutoCloseable {
   private void stopStep(Watch watch, StepMeter meter, String violation)
       throws InterruptedException {
     long deadlineNanos = meter.getCpuNanos() + STOP_TIMEOUT_FACTOR * limits.cpuTime().toNanos();
-    boolean isReported = false;
-    while (current.get() == watch) {
-      if (meter.getCpuNanos() < deadlineNanos) {
+    for (long waitedMillis = 0; current.get() == watch; waitedMillis += MEASURING_POLL_MILLIS) {
+      if (waitedMillis % IDLE_POLL_MILLIS == 0) {
         watch.execution.stop(violation);
-      } else if (!isReported) {
-        isReported = true;
-        onUninterruptible.accept(watch.subject);
       }
+      if (waitedMillis == 0) {
+        meter.markStopRequest();
+      } else if (meter.getCpuNanos() >= deadlineNanos || meter.isFillingHeap()) {
+        abandonStep(watch, violation + " inside a built-in that cannot be interrupted");
+      }
+      Thread.sleep(MEASURING_POLL_MILLIS);
+    }
+  }
+
+  private void abandonStep(Watch watch, String reason) throws InterruptedException {
+    for (int attempt = 0;
+        attempt < MAX_ABANDON_ATTEMPTS && watch.execution.abandon(reason);
+        attempt++) {
+      if (waitForEnd(watch, ABANDON_RETRY_MILLIS)) {
+        return;
+      }
+    }
+    onUnstoppable.accept(watch.subject);
+    waitForEnd(watch, Long.MAX_VALUE);
+  }
+
+  private boolean waitForEnd(Watch watch, long timeoutMillis) throws InterruptedException {
+    for (long waitedMillis = 0;
+        current.get() == watch && waitedMillis < timeoutMillis;
+        waitedMillis += IDLE_POLL_MILLIS) {
       Thread.sleep(IDLE_POLL_MILLIS);
     }
+    return current.get() != watch;
   }
 
   @Override

@@ -1,14 +1,16 @@
 package dev.leasehold.script;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.script.js.AbandonedStepError;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A faulty script gets an error, loses nothing, and affects no other handler. */
 class BadScriptTest {
@@ -44,6 +46,8 @@ class BadScriptTest {
         doubledString() { let text = 'x'; for (;;) text += text; },
         hugeBuffer: () => new Float64Array(6e7),
         catchRecursion() { const f = () => { try { f(); } catch { f(); } }; f(); },
+        sparseSearch() { counter++; Array.prototype.indexOf.call({ length: 2 ** 40 }, 1); },
+        hugePower() { let base = 7n; base **= 700000000n; },
         hugeResult() { let value = [1]; for (let i = 0; i < 60; i++) value = [value, value]; return value; },
         hugeState(ctx) { ctx.state.list = new Array(1000).fill('x'.repeat(1e6)); },
         endlessSends(ctx) { for (;;) ctx.send(new Array(1000).fill('orc/1'), 'hit'); },
@@ -125,21 +129,25 @@ class BadScriptTest {
     assertThat(TestObject.getResult(object.completeOperation(0))).isEqualTo("'resumed'");
   }
 
-  @Test
-  void reportsTurnThatCannotBeInterrupted() {
-    CompletableFuture<String> report = new CompletableFuture<>();
-    try (ScriptEngine engine =
-        ScriptEngine.create(new ScriptLimits(Duration.ofMillis(5), 1L << 40), report::complete)) {
-      ScriptInstance instance = ScriptInstance.createEmpty("test/2");
-      LoadedRelease release =
-          TestObject.compile(
-              engine,
-              "export default defineObject({ tick() { let base = 7n; base **= 4000000n; } });");
+  /**
+   * Each of these built-ins would run for hours, and polls neither a safepoint nor the interrupt
+   * flag.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"sparseSearch", "hugePower"})
+  void abandonsTurnThatCannotBeInterrupted(String name) {
+    TestObject neighbor = new TestObject(LIMITED_RELEASE, ReloadMode.NEVER);
+    neighbor.start("wait");
+    object = new TestObject(LIMITED_RELEASE, ReloadMode.NEVER);
 
-      assertThat(instance.start(release, Invocation.TICK, new TestHost()).limitExceeded()).isTrue();
-      assertThat(report).isCompletedWithValue("test/2");
-      assertThat(Thread.currentThread().isInterrupted()).isFalse();
-    }
+    assertThatThrownBy(() -> runFault(name))
+        .isInstanceOf(AbandonedStepError.class)
+        .hasMessageContainingAll("limit", "cannot be interrupted", "scripts/test.js:");
+
+    assertThat(UNINTERRUPTIBLE_OBJECTS).isEmpty();
+    assertThat(Thread.currentThread().isInterrupted()).isFalse();
+    assertThat(TestObject.getResult(neighbor.completeOperation(0))).isEqualTo("'resumed'");
+    assertThat(neighbor.call("readShared")).isEqualTo("[0,null,0,0,0,'a_b']");
   }
 
   @Test

@@ -1,11 +1,9 @@
 package dev.leasehold.worker;
 
-import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.control.CostEntry;
 import dev.leasehold.protocol.control.CostReport;
 import dev.leasehold.protocol.control.ScriptLogEntry;
-import dev.leasehold.protocol.shard.Quarantine;
-import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.script.HeapUsage;
 import dev.leasehold.script.ScriptEngine;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Network;
@@ -14,19 +12,15 @@ import dev.leasehold.worker.executor.ExecutorContext;
 import dev.leasehold.worker.executor.ExecutorStatus;
 import dev.leasehold.worker.executor.ObjectExecutor;
 import dev.leasehold.worker.executor.ReleaseSource;
-import dev.leasehold.worker.executor.ScriptFunction;
+import dev.leasehold.worker.executor.WorkerMemory;
 import dev.leasehold.worker.executor.WorkerMetrics;
 import dev.leasehold.worker.lease.LeaseRenewer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.security.SecureRandom;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -44,12 +38,11 @@ import org.slf4j.LoggerFactory;
  * A running worker, without its gateway: executors on their own threads, and the lease loop.
  * Thread-safe.
  *
- * <p>An executor that fails, or is stuck in a turn that cannot be interrupted, is replaced. Its
- * registrations expire, so its objects fail over as if a worker had died.
+ * <p>An executor that fails is replaced. Its registrations expire, so its objects fail over as if a
+ * worker had died.
  */
 public final class WorkerNode implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerNode.class);
-  private static final Duration QUARANTINE_TIMEOUT = Duration.ofMinutes(10);
 
   private record RunningExecutor(
       ObjectExecutor executor, NettyEventLoop loop, ScriptEngine engine, int number) {}
@@ -67,9 +60,10 @@ public final class WorkerNode implements AutoCloseable {
   private final LeaseRenewer leaseRenewer;
   private final List<RunningExecutor> executors = new CopyOnWriteArrayList<>();
 
+  private final WorkerMemory memory =
+      new WorkerMemory(HeapUsage.MAX_BYTES, HeapUsage::getRetainedBytes);
+
   // Guarded by this.
-  private final Set<ScriptFunction> stuckFunctions = new HashSet<>();
-  private final List<ScriptFunction> blockedFunctions = new ArrayList<>();
   private int startedExecutorCount;
   private boolean isDraining;
   private boolean isClosed;
@@ -125,6 +119,10 @@ public final class WorkerNode implements AutoCloseable {
         "leasehold.executor.load",
         "Mean share of time in which the executors ran turns",
         status -> status.loadPermille() / 1000.0 / config.executorCount());
+    Gauge.builder("leasehold.objects.memory", node.memory::getEstimatedBytes)
+        .baseUnit("bytes")
+        .description("High estimate of the heap that active objects occupy")
+        .register(meters);
     return node;
   }
 
@@ -203,10 +201,7 @@ public final class WorkerNode implements AutoCloseable {
         new NettyEventLoop(
             "executor-" + number,
             error -> background.execute(() -> replaceFailedExecutor(number, error)));
-    ScriptEngine engine =
-        ScriptEngine.create(
-            config.scriptLimits(),
-            objectId -> background.execute(() -> replaceStuckExecutor(number, objectId)));
+    ScriptEngine engine = ScriptEngine.create(config.scriptLimits(), WorkerNode::haltProcess);
     ClusterRouter router = new ClusterRouter(loop, network, config.storeAddresses());
     RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     ObjectExecutor executor =
@@ -221,9 +216,9 @@ public final class WorkerNode implements AutoCloseable {
                 background,
                 metrics,
                 scriptLog,
+                memory,
                 config.executorLimits()));
     executors.add(new RunningExecutor(executor, loop, engine, number));
-    executor.blockFunctions(List.copyOf(blockedFunctions));
     executor.start();
     if (isDraining) {
       executor.drain();
@@ -235,45 +230,21 @@ public final class WorkerNode implements AutoCloseable {
     findExecutor(number)
         .ifPresent(
             failed -> {
-              replaceExecutor(failed);
+              failed.executor().close();
+              startExecutor();
+              executors.remove(failed);
               freeExecutor(failed);
             });
   }
 
-  private synchronized void replaceStuckExecutor(int number, String objectId) {
-    findExecutor(number)
-        .ifPresent(
-            stuck -> {
-              ObjectExecutor executor = stuck.executor();
-              ScriptFunction function = executor.getRunningFunction();
-              String reason =
-                  (function == null ? "A turn" : function.qualifiedName())
-                      + " passed the CPU limit and could not be interrupted";
-              LOGGER.error(
-                  "Quarantining {}: {}. Executor {} is replaced, but its thread may use a core until this worker is restarted",
-                  objectId,
-                  reason,
-                  number);
-              leaseRouter.sendShardRequest(
-                  ObjectIds.getShardId(objectId, executor.getShardCount()),
-                  new ShardRequest.SetQuarantine(
-                      objectId, new Quarantine(executor.getActiveRelease(), reason)),
-                  QUARANTINE_TIMEOUT);
-              // The second time, the cause is the code and not one object's data.
-              if (function != null && !stuckFunctions.add(function)) {
-                blockedFunctions.add(function);
-                streamExecutors()
-                    .forEach(other -> other.blockFunctions(List.copyOf(blockedFunctions)));
-              }
-              replaceExecutor(stuck);
-              stuck.loop().execute(() -> background.execute(() -> freeExecutor(stuck)));
-            });
-  }
-
-  private void replaceExecutor(RunningExecutor running) {
-    running.executor().close();
-    startExecutor();
-    executors.remove(running);
+  /**
+   * The last resort, on a JVM that cannot stop a thread. The shards then isolate the object as
+   * after any crash.
+   */
+  private static void haltProcess(String objectId) {
+    LOGGER.error(
+        "A turn of {} passed its limit and cannot be stopped, so this worker exits", objectId);
+    Runtime.getRuntime().halt(1);
   }
 
   private Optional<RunningExecutor> findExecutor(int number) {

@@ -1,6 +1,7 @@
 package dev.leasehold.cli.node;
 
 import dev.leasehold.cli.logging.LogConfigurator;
+import dev.leasehold.cli.logging.OutOfMemoryExit;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -20,6 +21,7 @@ public final class WorkerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     LogConfigurator.useJsonLines(node.name);
+    OutOfMemoryExit.install();
     WorkerProcess worker = startNode(ScriptLog::writeToLog);
     NodeProcesses.runUntilSignal(worker::drain, worker);
     return 0;

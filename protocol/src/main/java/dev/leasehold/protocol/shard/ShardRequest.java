@@ -42,6 +42,14 @@ public sealed interface ShardRequest {
   @Tag(4)
   record SetQuarantine(String objectId, @Nullable Quarantine quarantine) implements ShardRequest {}
 
+  /**
+   * A worker lost the object's lease while {@link ObjectFlags#PROBING} was set, but is alive.
+   * Clears that flag, and a quarantine for {@link Quarantine#WORKER_DEATHS_REASON}. Answered with
+   * {@link ShardResponse.Done}.
+   */
+  @Tag(25)
+  record ReportSurvivedProbe(String objectId) implements ShardRequest {}
+
   /** Answered with {@link ShardResponse.DeadLetterPage}. */
   @Tag(5)
   record ListDeadLetters(String afterObjectId, long afterVersion, int limit)

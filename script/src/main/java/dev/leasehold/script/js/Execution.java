@@ -10,6 +10,9 @@ public final class Execution {
   volatile @Nullable StoppedError stopRequest;
   private volatile boolean hasEnded;
 
+  /** Guarded by this. */
+  private @Nullable AbandonedStepError abandonment;
+
   /**
    * Ends a stopped execution. GraalJS runs neither {@code catch} nor {@code finally} blocks for a
    * Java error.
@@ -28,13 +31,23 @@ public final class Execution {
     realm.execution = this;
   }
 
-  /** Called by the executing thread. A later {@link #stop} has no effect. */
+  /**
+   * Called by the executing thread. A later {@link #stop} or {@link #abandon} has no effect.
+   *
+   * @throws AbandonedStepError if the execution was abandoned
+   */
   public void end() {
     realm.execution = null;
     hasEnded = true;
     if (stopRequest != null) {
       synchronized (this) {
         Thread.interrupted();
+        if (abandonment != null) {
+          // An asynchronous error that is still pending is thrown here, and not in the caller's
+          // cleanup.
+          java.util.concurrent.locks.LockSupport.parkNanos(1_000_000);
+          throw abandonment;
+        }
       }
     }
   }
@@ -49,6 +62,31 @@ public final class Execution {
 
   public Thread getThread() {
     return thread;
+  }
+
+  /** Returns a future that completes when the script next checks for a {@link #stop}. */
+  public java.util.concurrent.Future<?> watchNextPoll() {
+    return realm
+        .jsRealm
+        .getEnv()
+        .submitThreadLocal(
+            new Thread[] {thread},
+            new ThreadLocalAction(false, false) {
+              @Override
+              protected void perform(Access access) {}
+            });
+  }
+
+  /**
+   * After a {@link #stop} that had no effect, makes the thread throw {@link AbandonedStepError}
+   * wherever it is. Returns false if the JVM cannot do that.
+   */
+  public synchronized boolean abandon(String reason) throws InterruptedException {
+    if (hasEnded) {
+      return true;
+    }
+    abandonment = new AbandonedStepError(reason);
+    return ThreadStopper.throwInThread(thread, abandonment);
   }
 
   /**

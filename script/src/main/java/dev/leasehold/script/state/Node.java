@@ -18,6 +18,13 @@ public abstract sealed class Node permits ObjectNode, ArrayNode, SortedMapNode, 
   static final long ROOT_ID = 1;
 
   /**
+   * A size holds two sums, so that one addition maintains both. The low 32 bits are the bytes that
+   * count toward {@link StateTree#MAX_BYTES}. The others count the 8-byte words of object headers,
+   * references and hash entries.
+   */
+  static final long HEAP_WORD = 1L << 32;
+
+  /**
    * Never reused within an object. 0 until the node is saved; changes to such a node are not
    * tracked.
    */
@@ -109,15 +116,14 @@ public abstract sealed class Node permits ObjectNode, ArrayNode, SortedMapNode, 
     return parent.findPath() + (entry.isEmpty() ? "[moved]" : entry);
   }
 
-  /**
-   * Returns what an entry counts toward the state's size limit, without the subtree of a child
-   * node.
-   */
+  /** Returns the size of an entry (see {@link #HEAP_WORD}), without the subtree of a child node. */
   static long measureEntry(@Nullable String key, @Nullable Object value) {
-    long keyBytes = key == null ? 0 : key.length() + 1;
+    long keySize = key == null ? 0 : key.length() + 1 + 10 * HEAP_WORD;
     if (value instanceof String text) {
-      return keyBytes + text.length() + 2;
+      return keySize + text.length() + 2 + 6 * HEAP_WORD;
+    } else if (value instanceof Node) {
+      return keySize + 2 + 12 * HEAP_WORD;
     }
-    return keyBytes + (value instanceof Double ? 8 : 2);
+    return keySize + (value instanceof Double ? 8 : 2) + 3 * HEAP_WORD;
   }
 }

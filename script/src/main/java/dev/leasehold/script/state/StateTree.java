@@ -99,7 +99,15 @@ public final class StateTree {
 
   /** Returns the size that counts toward {@link #MAX_BYTES}. */
   public long getByteSize() {
-    return root.byteSize;
+    return root.byteSize % Node.HEAP_WORD;
+  }
+
+  /**
+   * Returns a high estimate: it assumes two bytes per character, and that no key or value is
+   * shared.
+   */
+  public long estimateHeapBytes() {
+    return 2 * getByteSize() + root.byteSize / Node.HEAP_WORD * Long.BYTES;
   }
 
   /** Begins a snapshot of the current state, abandoning an unfinished one. */

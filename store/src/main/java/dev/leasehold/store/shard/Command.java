@@ -63,6 +63,9 @@ sealed interface Command {
   @Tag(9)
   record SetQuarantine(String objectId, @Nullable Quarantine quarantine) implements Command {}
 
+  @Tag(35)
+  record ResetProbes(String objectId) implements Command {}
+
   @Tag(10)
   record DeleteDeadLetter(String objectId, long version) implements Command {}
 

@@ -68,6 +68,7 @@ final class CommandApplier {
       case Command.SetSettings set -> setSettings(set.settings());
       case Command.SetQuarantine set ->
           setQuarantine(state.objects.load(set.objectId()), set.quarantine());
+      case Command.ResetProbes reset -> resetProbes(state.objects.load(reset.objectId()));
       case Command.DeleteDeadLetter delete ->
           state.deadLetters.delete(delete.objectId(), delete.version());
       case Command.SetImportPhase(long importId, ImportPhase phase) ->
@@ -312,6 +313,15 @@ final class CommandApplier {
 
   private boolean isObsolete(@Nullable Quarantine quarantine) {
     return quarantine != null && quarantine.release() < state.settings.activeRelease();
+  }
+
+  private void resetProbes(StoredObject object) {
+    Quarantine quarantine = object.quarantine;
+    if (quarantine == null
+        ? object.hasAnyFlag(ObjectFlags.PROBING)
+        : quarantine.reason().equals(Quarantine.WORKER_DEATHS_REASON)) {
+      setQuarantine(object, null);
+    }
   }
 
   private void setQuarantine(StoredObject object, @Nullable Quarantine quarantine) {

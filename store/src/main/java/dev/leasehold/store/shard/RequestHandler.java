@@ -45,6 +45,8 @@ final class RequestHandler {
       case ShardRequest.SetQuarantine set ->
           term.proposer.propose(
               new Command.SetQuarantine(set.objectId(), set.quarantine()), callback);
+      case ShardRequest.ReportSurvivedProbe report ->
+          term.proposer.propose(new Command.ResetProbes(report.objectId()), callback);
       case ShardRequest.DeleteDeadLetter delete ->
           term.proposer.propose(
               new Command.DeleteDeadLetter(delete.objectId(), delete.version()), callback);

@@ -34,7 +34,10 @@ record JvmOptions(int coreCount, long memoryMebibytes) {
     List<String> options = new ArrayList<>();
     options.add("--enable-native-access=ALL-UNNAMED");
     options.add("--sun-misc-unsafe-memory-access=allow");
-    options.add("-XX:+ExitOnOutOfMemoryError");
+    // A worker exits by itself, unless a script caused the error.
+    if (role != NodeRole.WORKER) {
+      options.add("-XX:+ExitOnOutOfMemoryError");
+    }
     // Writing the memory-mapped statistics file can block a safepoint while the disk is syncing.
     options.add("-XX:+PerfDisableSharedMem");
     options.add("-XX:ActiveProcessorCount=" + processorCount);

@@ -6,6 +6,7 @@ import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.worker.executor.ExecutorContext;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import dev.leasehold.worker.executor.ObjectExecutor;
+import dev.leasehold.worker.executor.WorkerMemory;
 import dev.leasehold.worker.executor.WorkerMetrics;
 import dev.leasehold.worker.lease.LeaseRenewer;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ import java.util.random.RandomGenerator;
 
 /** One incarnation of a worker: the production lease renewer, executor and call forwarder. */
 final class SimulatedWorker {
+  private static final long HEAP_BYTES = 128 << 20;
   final SimulatedProcess process;
   final ObjectExecutor executor;
   final Forwarder forwarder;
@@ -41,6 +43,7 @@ final class SimulatedWorker {
                 task -> process.schedule(random.nextLong(200 * Scheduler.MILLISECOND), task),
                 metrics,
                 scriptLog,
+                new WorkerMemory(HEAP_BYTES, () -> HEAP_BYTES),
                 limits));
     forwarder = new Forwarder(process, executor::hasValidLease);
     renewer.start();

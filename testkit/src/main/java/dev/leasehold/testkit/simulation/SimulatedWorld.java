@@ -28,7 +28,7 @@ public final class SimulatedWorld implements AutoCloseable {
     return engine;
   }
 
-  Release getRelease(int number) {
+  public Release getRelease(int number) {
     return releases.get(number - 1);
   }
 

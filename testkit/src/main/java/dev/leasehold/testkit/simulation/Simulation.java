@@ -52,11 +52,7 @@ public final class Simulation {
   private Simulation(long seed, SimulatedWorld world, List<HistoryEvent> history) {
     this.history = history;
     SplittableRandom random = new SplittableRandom(seed);
-    ExecutorLimits limits =
-        new ExecutorLimits(
-            50L << random.nextInt(10),
-            ExecutorLimits.DEFAULT.maxChainMessageCount(),
-            ExecutorLimits.DEFAULT.maxQueueDelayMillis());
+    ExecutorLimits limits = ExecutorLimits.DEFAULT.withIdleTimeout(50L << random.nextInt(10));
     cluster =
         new SimulatedCluster(
             random.nextLong(),

@@ -24,12 +24,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 
-/** Runs {@code actor.js} on a simulated cluster. JSON in these tests uses single quotes. */
+/**
+ * Runs {@code actor.js} and {@code runaway.js} on a simulated cluster. JSON in these tests uses
+ * single quotes.
+ */
 abstract class ExecutorTestBase {
   static final int SHARD_COUNT = 3;
-  static final ExecutorLimits LIMITS = new ExecutorLimits(3_000, 12_000, 5_000);
+  static final ExecutorLimits LIMITS = new ExecutorLimits(3_000, 12_000, 5_000, 40, 1 << 20);
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final SimulatedWorld WORLD =
+  static final SimulatedWorld WORLD =
       new SimulatedWorld(
           IntStream.rangeClosed(1, 4).mapToObj(ExecutorTestBase::readSources).toList());
 
@@ -100,11 +103,17 @@ abstract class ExecutorTestBase {
   }
 
   private static Map<String, String> readSources(int release) {
-    try (var input = ExecutorTestBase.class.getResourceAsStream("/executor/actor.js")) {
-      return Map.of(
-          "scripts/actor.js",
-          new String(input.readAllBytes(), UTF_8)
-              .replace("Number(\"1\")", Integer.toString(release)));
+    return Map.of(
+        "scripts/actor.js",
+        readSource("actor.js", release),
+        "scripts/runaway.js",
+        readSource("runaway.js", release));
+  }
+
+  private static String readSource(String fileName, int release) {
+    try (var input = ExecutorTestBase.class.getResourceAsStream("/executor/" + fileName)) {
+      return new String(input.readAllBytes(), UTF_8)
+          .replace("Number(\"1\")", Integer.toString(release));
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }

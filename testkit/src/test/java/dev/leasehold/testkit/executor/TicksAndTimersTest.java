@@ -1,8 +1,12 @@
 package dev.leasehold.testkit.executor;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.worker.bulk.ObjectLine;
+import dev.leasehold.worker.log.ObjectTimer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -98,6 +102,39 @@ class TicksAndTimersTest extends ExecutorTestBase {
     assertThat(cluster.getScriptLog()).hasSize(1);
     restartWorkers(Duration.ofSeconds(3));
     assertThat(getEntries("actor/a")).containsExactly("kept");
+  }
+
+  @Test
+  void importedTimerWaitsWhileTicksArePaused() {
+    changeSettings(true, List.of());
+    for (String id : List.of("actor/untouched", "actor/called")) {
+      ObjectTimer timer =
+          new ObjectTimer("overdue", 1, "append", "{\"entry\":\"timer\"}".getBytes(UTF_8));
+      ObjectLine line =
+          new ObjectLine(
+              id,
+              "{\"entries\":[]}".getBytes(UTF_8),
+              0,
+              null,
+              0,
+              Map.of(),
+              false,
+              0,
+              List.of(timer));
+      cluster.sendRequest(
+          ObjectIds.getShardId(id, SHARD_COUNT),
+          new ShardRequest.ImportObjects(
+              List.of(line.buildObject(WORLD.getRelease(1).manifest(), List.of(), false))));
+    }
+    call("actor/called", "append", "{'entry':'call'}");
+    restartWorkers(Duration.ofSeconds(3));
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(getEntries("actor/untouched")).isEmpty();
+    assertThat(getEntries("actor/called")).containsExactly("call", "timer");
+
+    changeSettings(false, List.of());
+    cluster.runFor(Duration.ofSeconds(6));
+    assertThat(getEntries("actor/untouched")).containsExactly("timer");
   }
 
   @Test

@@ -10,6 +10,8 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -49,10 +51,57 @@ class IsolationTest {
     }
   }
 
+  @Test
+  void partitionsDuringEveryProbeQuarantineNothing() {
+    try (SimulatedWorld world = new SimulatedWorld(List.of(Map.of("scripts/orc.js", SCRIPT)))) {
+      SimulatedCluster cluster =
+          new SimulatedCluster(
+              1, world, new SimulatedCluster.Options(3, 1, 1, 500_000, ExecutorLimits.DEFAULT));
+      cluster.waitFor(cluster.submitCall("orc/7", "touch", "{}"));
+      cluster.waitFor(cluster.drainWorker("worker-0"));
+      List<SimulatedNetwork.Direction> outbound =
+          cluster.storeNames.stream()
+              .map(store -> new SimulatedNetwork.Direction("worker-1", store))
+              .toList();
+      AtomicInteger partitionCount = new AtomicInteger();
+      startWorker(
+          cluster,
+          world,
+          _ -> {
+            if (partitionCount.incrementAndGet() <= 6) {
+              cluster.network.block(outbound);
+              cluster.scheduler.schedule(
+                  3 * Scheduler.SECOND, () -> cluster.network.unblock(outbound));
+            }
+          });
+      cluster.runFor(Duration.ofSeconds(70));
+
+      assertThat(partitionCount).hasValue(7);
+      assertThat(cluster.listObjects(ShardRequest.ObjectFilter.ALL))
+          .singleElement()
+          .matches(
+              object -> object.header().quarantine() == null && object.header().tickNumber() >= 35);
+    }
+  }
+
   /**
    * Starts a worker that dies within any turn that writes to the console, and restarts 3 s later.
    */
   private void startCrashingWorker(SimulatedCluster cluster, SimulatedWorld world) {
+    startWorker(
+        cluster,
+        world,
+        process -> {
+          deathCount++;
+          process.kill();
+          cluster.network.closeConnections(process);
+          cluster.scheduler.schedule(
+              3 * Scheduler.SECOND, () -> startCrashingWorker(cluster, world));
+        });
+  }
+
+  private static void startWorker(
+      SimulatedCluster cluster, SimulatedWorld world, Consumer<SimulatedProcess> onConsoleOutput) {
     SimulatedProcess process = new SimulatedProcess("worker-1", cluster.scheduler, 0);
     new SimulatedWorker(
         process,
@@ -61,12 +110,6 @@ class IsolationTest {
         world,
         ExecutorLimits.DEFAULT,
         new WorkerMetrics(new SimpleMeterRegistry()),
-        _ -> {
-          deathCount++;
-          process.kill();
-          cluster.network.closeConnections(process);
-          cluster.scheduler.schedule(
-              3 * Scheduler.SECOND, () -> startCrashingWorker(cluster, world));
-        });
+        _ -> onConsoleOutput.accept(process));
   }
 }

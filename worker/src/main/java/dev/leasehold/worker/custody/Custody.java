@@ -220,6 +220,10 @@ public final class Custody implements CustodyView {
     return balance == null ? MAX_BALANCE : MAX_BALANCE - balance.total - balance.incoming;
   }
 
+  public int getCurrencyCount() {
+    return balances == null ? 0 : balances.size();
+  }
+
   /** Returns the positive amounts that are not reserved, sorted by currency. */
   public Map<String, Long> getBalances() {
     return collectAmounts(balance -> balance.total - balance.reserved);

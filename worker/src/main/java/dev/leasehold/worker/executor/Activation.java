@@ -59,6 +59,10 @@ final class Activation {
   boolean shouldRelease;
   boolean isDiscarded;
 
+  // Owned by the memory budget. The maximum is 0 while the worker has room.
+  long heapBytes;
+  long maxHeapBytes;
+
   // Owned by the scheduler.
   boolean isInInputQueue;
   boolean isInWakeQueue;
@@ -127,7 +131,7 @@ final class Activation {
     }
   }
 
-  /** Keeps the next tick from running before {@code timeNanos}. It catches up afterwards. */
+  /** Keeps ticks and timers from running before {@code timeNanos}. They catch up afterwards. */
   void delayTick(long timeNanos) {
     if (timeNanos - tickNotBeforeNanos > 0) {
       tickNotBeforeNanos = timeNanos;

@@ -3,6 +3,7 @@ package dev.leasehold.worker.executor;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.script.HandlerKind;
+import dev.leasehold.script.js.AbandonedStepError;
 import dev.leasehold.worker.exchange.ExchangeAgent;
 import dev.leasehold.worker.log.ObjectLog;
 import org.slf4j.Logger;
@@ -25,6 +26,7 @@ final class ActivationDriver implements Scheduler.Tasks {
   private final Scheduler scheduler;
   private final TurnClock clock;
   private final Turn turn;
+  private final HandlerRunner handlers;
   private final ExchangeBridge exchangeHost;
   private final InputRunner inputs;
   private final ScheduleRunner schedules;
@@ -36,7 +38,7 @@ final class ActivationDriver implements Scheduler.Tasks {
     scheduler = services.scheduler();
     clock = services.clock();
     turn = services.turn();
-    HandlerRunner handlers = new HandlerRunner(context, services);
+    handlers = new HandlerRunner(context, services);
     exchangeHost = handlers.getExchangeHost();
     inputs = new InputRunner(context, services, handlers);
     schedules = new ScheduleRunner(clock, context.metrics(), turn, handlers, inputs);
@@ -59,13 +61,21 @@ final class ActivationDriver implements Scheduler.Tasks {
       for (int turnCount = 0; prepareTurn(activation); turnCount++) {
         boolean mayRun =
             turnCount == 0 || (turnCount < MAX_TURNS_PER_VISIT && !scheduler.isSliceOver());
-        if (!mayRun || !(isForInputs ? runInput(activation) : schedules.runDueWork(activation))) {
+        if (!mayRun || !runTurn(activation, isForInputs)) {
           endVisit(activation, isForInputs);
           return;
         }
       }
     } catch (RuntimeException error) {
-      containFailure(activation, error);
+      LOGGER.error("Internal error in a turn of {}", activation.objectId, error);
+      containFailure(activation, "Internal error: " + error);
+    } catch (AbandonedStepError error) {
+      clock.refresh();
+      MethodBinding method = turn.getChargedMethod();
+      if (method != null) {
+        method.breaker.recordAbandonment(activation.objectId, clock.getNanoTime());
+      }
+      containFailure(activation, String.valueOf(error.getMessage()));
     }
   }
 
@@ -116,6 +126,17 @@ final class ActivationDriver implements Scheduler.Tasks {
     return true;
   }
 
+  /** Returns false if there was nothing to run. */
+  private boolean runTurn(Activation activation, boolean isForInputs) {
+    if (activation.getScript().getRetainedLogBytes() > context.limits().maxRetainedLogBytes()) {
+      turn.begin(activation);
+      handlers.expireOldestHandler();
+      turn.finish();
+      return true;
+    }
+    return isForInputs ? runInput(activation) : schedules.runDueWork(activation);
+  }
+
   private boolean runInput(Activation activation) {
     if (hasPendingExchangeTurn(activation)) {
       activation.getLog().getExchanges().runPendingTurn(exchangeHost);
@@ -137,6 +158,7 @@ final class ActivationDriver implements Scheduler.Tasks {
 
   private void endVisit(Activation activation, boolean isForInputs) {
     ObjectLog log = activation.getLog();
+    services.memory().setSize(activation, log.estimateHeapBytes());
     long idleDelayMillis = getIdleDelayMillis(activation);
     if (!isForInputs) {
       if (log.hasSnapshotChunk()) {
@@ -189,18 +211,16 @@ final class ActivationDriver implements Scheduler.Tasks {
   }
 
   /**
-   * Handles a defect of the runtime or an undecodable log. The activation's memory may be ahead of
-   * its records, so it is discarded, and the quarantine keeps the failure from repeating.
+   * Handles an abandoned step, a defect of the runtime or an undecodable log. The activation's
+   * memory may be ahead of its records, so it is discarded, and the quarantine keeps the failure
+   * from repeating.
    */
-  private void containFailure(Activation activation, RuntimeException error) {
-    LOGGER.error("Internal error in a turn of {}", activation.objectId, error);
+  private void containFailure(Activation activation, String reason) {
     turn.discard();
     if (activation.quarantine == null) {
       services
           .isolation()
-          .quarantine(
-              activation,
-              new Quarantine(services.releases().getActiveNumber(), "Internal error: " + error));
+          .quarantine(activation, new Quarantine(services.releases().getActiveNumber(), reason));
     } else {
       activation.registration.discardActivation(activation);
     }

@@ -11,13 +11,21 @@ import org.jspecify.annotations.Nullable;
  * @param hopCount the number of calls, sends and creations that lead to the handler
  * @param callDepth the number of handlers that wait for this one
  * @param oldestRelease the lowest release among this handler and those that wait for it
+ * @param ancestry see {@link Ancestry}
  */
-record Chain(long id, @Nullable String callId, int hopCount, int callDepth, int oldestRelease) {
+record Chain(
+    long id,
+    @Nullable String callId,
+    int hopCount,
+    int callDepth,
+    int oldestRelease,
+    long ancestry) {
   static final int MAX_CALL_DEPTH = 256;
 
-  static Chain createRoot(RandomGenerator random, @Nullable String callId, int release) {
+  static Chain createRoot(
+      RandomGenerator random, @Nullable String callId, int release, long ancestry) {
     // 35 bits are encoded in 5 bytes.
-    return new Chain(random.nextLong() >>> 29, callId, 0, 0, release);
+    return new Chain(random.nextLong() >>> 29, callId, 0, 0, release, ancestry);
   }
 
   /** Returns the chain of a call or creation by a handler of {@code release}. */
@@ -27,11 +35,12 @@ record Chain(long id, @Nullable String callId, int hopCount, int callDepth, int 
         callId,
         hopCount + 1,
         callDepth + 1,
-        callDepth == 0 ? release : Math.min(oldestRelease, release));
+        callDepth == 0 ? release : Math.min(oldestRelease, release),
+        ancestry);
   }
 
   /** Returns the chain of a send, for which nothing waits. */
   Chain extendBySend(int release) {
-    return new Chain(id, callId, hopCount + 1, 0, release);
+    return new Chain(id, callId, hopCount + 1, 0, release, ancestry);
   }
 }

@@ -3,19 +3,25 @@ package dev.leasehold.worker.executor;
 import dev.leasehold.script.ScriptFailure;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits how much of an executor's time one function can spend in overruns: steps that run until
  * the CPU or allocation limit stops them, and stall every other object meanwhile.
  *
  * <p>The breaker opens first for the object that overran, for a time that doubles with each
- * overrun. It opens for all objects only when several different ones have overrun.
+ * overrun. It opens for all objects only when several different ones have overrun. Completed calls
+ * reset both counts, so it also opens whenever overruns have taken more than a quarter of the time.
  */
 final class CircuitBreaker {
   private static final long SECOND_NANOS = 1_000_000_000L;
   private static final long INITIAL_BACKOFF_NANOS = 10 * SECOND_NANOS;
   private static final int MAX_BACKOFF_SHIFT = 6;
   private static final long OVERRUN_MEMORY_NANOS = 60 * SECOND_NANOS;
+  private static final long OVERRUN_NANOS = SECOND_NANOS;
+  private static final long ABANDONMENT_NANOS = 4 * SECOND_NANOS;
+  private static final int TIME_SHARE_DIVISOR = 4;
+  private static final long MAX_DEBT_NANOS = 24 * OVERRUN_NANOS * TIME_SHARE_DIVISOR;
 
   enum Policy {
     /** An open breaker fails a call, so it opens late, and any completed call resets the count. */
@@ -41,18 +47,31 @@ final class CircuitBreaker {
   private final Map<String, Overruns> overrunsByObject = new HashMap<>();
   private int recentObjectCount;
   private long lastOverrunNanos;
-  private boolean isPermanentlyOpen;
+
+  /** The time after the last overrun at which overruns are within their share again. */
+  private long debtNanos;
+
+  /** The object that caused all of the debt, or null if several did. */
+  private @Nullable String soleDebtor;
 
   CircuitBreaker(String functionName, Policy policy) {
     this.functionName = functionName;
     this.policy = policy;
   }
 
-  void openPermanently() {
-    isPermanentlyOpen = true;
+  void recordOverrun(String objectId, long nowNanos) {
+    recordStall(objectId, OVERRUN_NANOS, nowNanos);
   }
 
-  void recordOverrun(String objectId, long nowNanos) {
+  /** Records an overrun that had to be ended by force, which takes longer. */
+  void recordAbandonment(String objectId, long nowNanos) {
+    recordStall(objectId, ABANDONMENT_NANOS, nowNanos);
+  }
+
+  private void recordStall(String objectId, long stallNanos, long nowNanos) {
+    long remainingDebtNanos = getDebtNanos(nowNanos);
+    soleDebtor = remainingDebtNanos == 0 || objectId.equals(soleDebtor) ? objectId : null;
+    debtNanos = remainingDebtNanos + stallNanos * TIME_SHARE_DIVISOR;
     Overruns previous = overrunsByObject.get(objectId);
     int count = previous == null ? 1 : previous.count() + 1;
     int shift = Math.min(count - policy.overrunsPerObject, MAX_BACKOFF_SHIFT);
@@ -76,9 +95,19 @@ final class CircuitBreaker {
 
   /** Returns for how long the function may not run on the object; not positive if it may. */
   long getOpenNanos(String objectId, long nowNanos) {
-    if (isPermanentlyOpen) {
-      return policy.openNanos;
+    if (debtNanos == 0) {
+      return 0;
     }
+    long excessDebtNanos = getDebtNanos(nowNanos) - MAX_DEBT_NANOS;
+    boolean isDebtor = soleDebtor == null || soleDebtor.equals(objectId);
+    return Math.max(isDebtor ? excessDebtNanos : 0, getBackoffNanos(objectId, nowNanos));
+  }
+
+  private long getDebtNanos(long nowNanos) {
+    return debtNanos == 0 ? 0 : Math.max(0, debtNanos - (nowNanos - lastOverrunNanos));
+  }
+
+  private long getBackoffNanos(String objectId, long nowNanos) {
     Overruns overruns = overrunsByObject.get(objectId);
     return Math.max(
         overruns == null ? 0 : overruns.openUntilNanos() - nowNanos,
@@ -89,13 +118,10 @@ final class CircuitBreaker {
 
   ScriptFailure createFailure(String objectId, long nowNanos) {
     return ScriptFailure.createScriptError(
-        isPermanentlyOpen
-            ? functionName
-                + " repeatedly passed its CPU limit and could not be interrupted, so it is not run until a new release is deployed"
-            : "%s repeatedly passed its CPU or allocation limit, so it is not run on %s for %d s, or until a new release is deployed"
-                .formatted(
-                    functionName,
-                    objectId,
-                    Math.ceilDiv(getOpenNanos(objectId, nowNanos), SECOND_NANOS)));
+        "%s repeatedly passed its CPU or allocation limit, so it is not run on %s for %d s, or until a new release is deployed"
+            .formatted(
+                functionName,
+                objectId,
+                Math.ceilDiv(getOpenNanos(objectId, nowNanos), SECOND_NANOS)));
   }
 }

@@ -119,6 +119,9 @@ final class ExchangeBridge implements ExchangeHost {
     Activation activation = turn.getActivation();
     activation.exists = false;
     activation.isDestroyed = true;
+    if (activation.type != null) {
+      activation.type.multiplication.countDestruction();
+    }
     activation.setTicking(false);
     Schedule schedule = activation.getSchedule();
     schedule.listTimers().forEach(timer -> schedule.removeTimer(timer.name()));

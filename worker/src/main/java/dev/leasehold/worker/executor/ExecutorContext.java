@@ -26,6 +26,7 @@ public record ExecutorContext(
     Executor releaseLoader,
     WorkerMetrics metrics,
     Consumer<ScriptLogEntry> scriptLog,
+    WorkerMemory memory,
     ExecutorLimits limits) {
   EventLoop getLoop() {
     return router.getLoop();

@@ -7,8 +7,25 @@ package dev.leasehold.worker.executor;
  * @param maxChainMessageCount see {@link ChainBudget}
  * @param maxQueueDelayMillis a client's call that waited longer is rejected; see {@link
  *     AdmissionControl}
+ * @param maxPopulationGrowth see {@link MultiplicationLimit}
+ * @param maxRetainedLogBytes a suspended handler fails once other handlers of its object have
+ *     logged more, because the log cannot be cut past its start
  */
 public record ExecutorLimits(
-    long idleTimeoutMillis, int maxChainMessageCount, long maxQueueDelayMillis) {
-  public static final ExecutorLimits DEFAULT = new ExecutorLimits(30_000, 1_000_000, 5_000);
+    long idleTimeoutMillis,
+    int maxChainMessageCount,
+    long maxQueueDelayMillis,
+    int maxPopulationGrowth,
+    long maxRetainedLogBytes) {
+  public static final ExecutorLimits DEFAULT =
+      new ExecutorLimits(30_000, 1_000_000, 5_000, 20_000, 128 << 20);
+
+  public ExecutorLimits withIdleTimeout(long millis) {
+    return new ExecutorLimits(
+        millis,
+        maxChainMessageCount,
+        maxQueueDelayMillis,
+        maxPopulationGrowth,
+        maxRetainedLogBytes);
+  }
 }

@@ -8,6 +8,7 @@ record ExecutorServices(
     ReleaseCache releases,
     AdmissionControl admission,
     ChainBudget chainBudget,
+    MemoryBudget memory,
     Isolation isolation) {
   static ExecutorServices create(ExecutorContext context) {
     TurnClock clock = new TurnClock(context.getLoop(), context.leaseRenewer().getClock());
@@ -19,6 +20,7 @@ record ExecutorServices(
         new ReleaseCache(context, clock, scheduler),
         new AdmissionControl(context, clock),
         new ChainBudget(context.limits().maxChainMessageCount()),
+        new MemoryBudget(context.memory(), clock),
         new Isolation(context, scheduler));
   }
 }

@@ -12,6 +12,7 @@ import dev.leasehold.script.PlanResult;
 import dev.leasehold.script.ScriptFailure;
 import dev.leasehold.script.ScriptInstance;
 import dev.leasehold.script.StepResult;
+import dev.leasehold.script.SuspendedHandler;
 import dev.leasehold.worker.exchange.ExchangeAgent;
 import dev.leasehold.worker.exchange.OperationId;
 import java.util.List;
@@ -40,12 +41,21 @@ final class HandlerRunner {
   }
 
   Chain createChain(@Nullable String callId) {
-    return Chain.createRoot(context.random(), callId, turn.getActivation().release);
+    return Chain.createRoot(context.random(), callId, turn.getActivation().release, Ancestry.NONE);
+  }
+
+  /** Begins the chain of a tick, timer, migration or hook of the current object. */
+  Chain createOwnChain() {
+    Activation activation = turn.getActivation();
+    long ancestry =
+        Ancestry.addType(
+            activation.getSchedule().getAncestry(), requireNonNull(activation.type).ancestryHash);
+    return Chain.createRoot(context.random(), null, activation.release, ancestry);
   }
 
   /** Starts a handler that has no caller: a tick, timer, migration or hook. */
   StepResult startRootHandler(MethodBinding method, byte[] arguments, ReplyAddress replyAddress) {
-    return startHandler(method, arguments, null, createChain(null), replyAddress);
+    return startHandler(method, arguments, null, createOwnChain(), replyAddress);
   }
 
   StepResult startHandler(
@@ -89,12 +99,22 @@ final class HandlerRunner {
   @Nullable ScriptFailure initObject(byte[] arguments, @Nullable String caller, Chain chain) {
     Activation activation = turn.getActivation();
     TypeBinding type = requireNonNull(activation.type);
+    if (type.multiplication.isOpen(chain.ancestry(), clock.getNanoTime())) {
+      return type.multiplication.createFailure(clock.getNanoTime());
+    }
     ScriptFailure failure =
         startHandler(type.init, arguments, caller, chain, ReplyAddress.NONE).failure();
     if (failure == null) {
       activation.exists = true;
       activation.setTicking(type.hasTick() && !activation.getSchedule().isStopped());
       host.planFirstTick();
+      activation.getSchedule().setAncestry(chain.ancestry());
+      if (type.multiplication.countCreation(
+          chain.ancestry(), context.limits().maxPopulationGrowth(), clock.getNanoTime())) {
+        host.log(
+            ScriptLogEntry.SCRIPT_ERROR,
+            type.multiplication.createFailure(clock.getNanoTime()).message());
+      }
     }
     return failure;
   }
@@ -144,6 +164,26 @@ final class HandlerRunner {
           handler, turn.getActivation().getScript().cancelHandler(handlerId, failure));
     }
     return handler != null;
+  }
+
+  /**
+   * Fails the oldest suspended handler, which has passed {@link
+   * ExecutorLimits#maxRetainedLogBytes}.
+   */
+  void expireOldestHandler() {
+    Activation activation = turn.getActivation();
+    SuspendedHandler oldest = activation.getScript().listHandlers().getFirst();
+    ScriptFailure failure =
+        ScriptFailure.createScriptError(
+            "The handler %s exceeded its limit: other handlers of %s logged more than %d KiB while it was suspended. Continue long jobs with ctx.setTimer"
+                .formatted(
+                    oldest.invocation().name(),
+                    activation.objectId,
+                    context.limits().maxRetainedLogBytes() >> 10));
+    cancelHandler(oldest.id(), failure);
+    if (oldest.hasReplied()) {
+      host.log(ScriptLogEntry.SCRIPT_ERROR, failure.message());
+    }
   }
 
   /** Replaces the state, at its current {@code stateVersion}. */

@@ -19,14 +19,19 @@ import org.slf4j.LoggerFactory;
  *   <li>An object that is granted with the mark was in a probe at another death. Such objects are
  *       probed one at a time.
  *   <li>An object whose worker dies twice more in such an isolated probe is quarantined. The last
- *       probe waits until the lease has been stable, so that a burst of unrelated faults does not
- *       count.
+ *       probe begins after a random delay, so that neither a burst of unrelated faults nor periodic
+ *       ones count.
  * </ol>
+ *
+ * <p>The shard sees only that a lease expired. A worker that outlives the expiry of an isolated
+ * probe, after a pause or partition, reports that, which resets the count and lifts a quarantine
+ * that rested on it.
  */
 final class Isolation {
   private static final Logger LOGGER = LoggerFactory.getLogger(Isolation.class);
   private static final int MAX_FAILED_PROBE_COUNT = 3;
-  private static final long LAST_PROBE_DELAY_NANOS = 5_000_000_000L;
+  private static final long MIN_DELAY_NANOS = 5_000_000_000L;
+  private static final long MAX_DELAY_NANOS = 7_000_000_000L;
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(10);
 
   /** Ends the probe of a busy object, whose mailbox is never empty. */
@@ -80,18 +85,16 @@ final class Isolation {
       return false;
     }
     int failedProbeCount = probe.isMarked ? activation.getSchedule().getProbeCount() : 0;
-    if (probe.stage == Stage.UNMARKED && failedProbeCount >= MAX_FAILED_PROBE_COUNT) {
-      quarantine(
-          activation,
-          new Quarantine(
-              activeRelease,
-              "Its worker died " + (failedProbeCount + 1) + " times in a row while running it"));
-      return false;
-    }
+    // Before the quarantine, the delay gives the previous owners time to report that they are
+    // alive.
     if (probe.stage == Stage.UNMARKED
-        && failedProbeCount == MAX_FAILED_PROBE_COUNT - 1
+        && failedProbeCount >= MAX_FAILED_PROBE_COUNT - 1
         && !probe.wasDelayed) {
       delayProbe(activation, probe);
+    }
+    if (probe.stage == Stage.UNMARKED && failedProbeCount >= MAX_FAILED_PROBE_COUNT) {
+      quarantine(activation, new Quarantine(activeRelease, Quarantine.WORKER_DEATHS_REASON));
+      return false;
     }
     if (probe.stage == Stage.UNMARKED && failedProbeCount > 0) {
       probe.stage = Stage.QUEUED;
@@ -136,13 +139,14 @@ final class Isolation {
    */
   void quarantine(Activation activation, Quarantine quarantine) {
     LOGGER.error("Quarantining {}: {}", activation.objectId, quarantine.reason());
+    sendRequest(activation, new ShardRequest.SetQuarantine(activation.objectId, quarantine));
     activation.registration.discardActivation(activation);
+  }
+
+  private void sendRequest(Activation activation, ShardRequest request) {
     context
         .router()
-        .sendShardRequest(
-            activation.registration.getShardId(),
-            new ShardRequest.SetQuarantine(activation.objectId, quarantine),
-            REQUEST_TIMEOUT);
+        .sendShardRequest(activation.registration.getShardId(), request, REQUEST_TIMEOUT);
   }
 
   private void delayProbe(Activation activation, Probe probe) {
@@ -151,7 +155,7 @@ final class Isolation {
     context
         .getLoop()
         .schedule(
-            LAST_PROBE_DELAY_NANOS,
+            context.random().nextLong(MIN_DELAY_NANOS, MAX_DELAY_NANOS),
             () -> {
               probe.stage = Stage.UNMARKED;
               scheduler.wakeNow(activation);
@@ -159,6 +163,9 @@ final class Isolation {
   }
 
   private void removeSuspect(Activation activation) {
+    if (activation.isDiscarded && activation.equals(suspects.peekFirst())) {
+      sendRequest(activation, new ShardRequest.ReportSurvivedProbe(activation.objectId));
+    }
     if (suspects.remove(activation) && !suspects.isEmpty()) {
       scheduler.wakeNow(suspects.getFirst());
     }

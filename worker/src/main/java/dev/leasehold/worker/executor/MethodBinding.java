@@ -9,10 +9,8 @@ final class MethodBinding {
   final HandlerKind kind;
   final CostCounter cost = new CostCounter();
   final CircuitBreaker breaker;
-  private final int release;
 
-  MethodBinding(int release, String typeName, String name, HandlerKind kind) {
-    this.release = release;
+  MethodBinding(String typeName, String name, HandlerKind kind) {
     this.name = name;
     this.kind = kind;
     qualifiedName = typeName + "." + name;
@@ -20,9 +18,5 @@ final class MethodBinding {
         new CircuitBreaker(
             qualifiedName,
             kind == HandlerKind.TICK ? CircuitBreaker.Policy.TICKS : CircuitBreaker.Policy.CALLS);
-  }
-
-  ScriptFunction getFunction() {
-    return new ScriptFunction(release, qualifiedName);
   }
 }

@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's share of the world: a registration with every shard, and the objects granted to
@@ -98,25 +97,10 @@ public final class ObjectExecutor implements AutoCloseable {
     return services.releases().getActiveNumber();
   }
 
-  /** Returns the number of shards, or 0 before a store node has answered. */
-  public int getShardCount() {
-    return registrations.size();
-  }
-
   /** Compiles a release before it is activated, so that no turn waits for it. */
   public CompletableFuture<?> preloadRelease(int number) {
     return CompletableFuture.completedFuture(number)
         .thenComposeAsync(services.releases()::loadRelease, loop);
-  }
-
-  /** Returns the function of the turn in which the executor's thread is stuck, if it is known. */
-  public @Nullable ScriptFunction getRunningFunction() {
-    return services.turn().getRunningFunction();
-  }
-
-  /** Makes every later start of {@code functions} fail without running script. */
-  public void blockFunctions(List<ScriptFunction> functions) {
-    loop.execute(() -> services.releases().blockFunctions(functions));
   }
 
   /** Stops taking objects and releases all, paced. Completes when the releases are committed. */
@@ -176,6 +160,7 @@ public final class ObjectExecutor implements AutoCloseable {
       }
     }
     loop.execute(services.scheduler()::stop);
+    loop.execute(services.memory()::close);
     context.router().close();
   }
 

@@ -122,6 +122,7 @@ final class OperatorRequests {
     }
     json.writeEndArray();
     json.writeNumberField("suspendedHandlerCount", activation.getScript().getHandlerCount());
+    json.writeNumberField("logBytes", activation.getLog().getLogBytes());
     if (activation.blockingFailure != null) {
       json.writeStringField("blockedReason", activation.blockingFailure.message());
     }

@@ -144,7 +144,8 @@ final class Registration {
       link.send(new WorkerMessage.Answers(answers));
       answers.clear();
     }
-    if (returnedObjectCredit >= CREDIT_OBJECT_COUNT / 8 || returnedByteCredit >= CREDIT_BYTES / 8) {
+    if ((returnedObjectCredit >= CREDIT_OBJECT_COUNT / 8 || returnedByteCredit >= CREDIT_BYTES / 8)
+        && services.memory().acceptsObjects()) {
       link.send(new WorkerMessage.Credit(returnedObjectCredit, returnedByteCredit));
       returnedObjectCredit = 0;
       returnedByteCredit = 0;
@@ -167,6 +168,7 @@ final class Registration {
     activations.remove(activation.objectId);
     activation.mailbox.clear(services.admission()::countRemoved);
     services.isolation().abandonProbe(activation);
+    services.memory().setSize(activation, 0);
     if (!activation.isLoaded()) {
       takeGrantedLog(activation);
       returnedObjectCredit++;

@@ -33,7 +33,6 @@ final class ReleaseCache {
   private final NavigableMap<Integer, Entry> entries = new TreeMap<>();
   private final Map<Integer, CompletableFuture<?>> pendingLoads = new HashMap<>();
   private final Set<Activation> waitingActivations = new LinkedHashSet<>();
-  private List<ScriptFunction> blockedFunctions = List.of();
 
   /** The highest release known to be active in any shard; 0 before the first deployment. */
   private volatile int activeNumber;
@@ -113,15 +112,6 @@ final class ReleaseCache {
                     context.getLoop()));
   }
 
-  void blockFunctions(List<ScriptFunction> functions) {
-    blockedFunctions = functions;
-    entries.values().stream()
-        .flatMap(entry -> entry.types().values().stream())
-        .flatMap(type -> type.listFunctions().stream())
-        .filter(method -> functions.contains(method.getFunction()))
-        .forEach(method -> method.breaker.openPermanently());
-  }
-
   boolean hasOldReleases() {
     return !entries.isEmpty() && entries.firstKey() < activeNumber;
   }
@@ -141,7 +131,6 @@ final class ReleaseCache {
       types.put(type.name(), new TypeBinding(scripts, type));
     }
     entries.put(number, new Entry(scripts, types));
-    blockFunctions(blockedFunctions);
   }
 
   private void finishLoad(int number) {

@@ -56,7 +56,7 @@ final class ScheduleRunner {
     if (!activation.isTicking
         || type == null
         || !type.hasTick()
-        || !activation.acceptsNewWork()
+        || !mayRunSchedule(activation)
         || (activation.isTickSuspended && activation.getScript().getHandlerCount() > 0)) {
       return TimerWheel.NEVER;
     }
@@ -70,6 +70,10 @@ final class ScheduleRunner {
         Math.max(
             activation.tickNotBeforeNanos - nowNanos,
             type.tick.breaker.getOpenNanos(activation.objectId, nowNanos));
+    return applyPause(delayMillis, pauseNanos);
+  }
+
+  private static long applyPause(long delayMillis, long pauseNanos) {
     return pauseNanos > 0
         ? Math.max(delayMillis, Math.ceilDiv(pauseNanos, TurnClock.NANOS_PER_MILLI))
         : delayMillis;
@@ -80,9 +84,19 @@ final class ScheduleRunner {
     // A world that is imported while ticks are paused stays as the file describes it.
     boolean isPaused =
         activation.isFreshImport && activation.registration.getSettings().ticksPaused();
-    return timer == null || isPaused || !activation.acceptsNewWork()
-        ? TimerWheel.NEVER
-        : timer.dueTimeMillis() - clock.getWallTimeMillis();
+    if (timer == null || isPaused || !mayRunSchedule(activation)) {
+      return TimerWheel.NEVER;
+    }
+    return applyPause(
+        timer.dueTimeMillis() - clock.getWallTimeMillis(),
+        activation.tickNotBeforeNanos - clock.getNanoTime());
+  }
+
+  private boolean mayRunSchedule(Activation activation) {
+    return activation.acceptsNewWork()
+        && !requireNonNull(activation.type)
+            .multiplication
+            .isOpen(activation.getSchedule().getAncestry(), clock.getNanoTime());
   }
 
   private void runTick(Activation activation) {
@@ -114,7 +128,7 @@ final class ScheduleRunner {
         timer.arguments(),
         null,
         false,
-        handlers.createChain(null),
+        handlers.createOwnChain(),
         new ReplyAddress.OneWay(null, timer.arguments()));
     turn.finish();
     activation.lastUseNanos = clock.getNanoTime();

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** Implements {@code ctx} for the handler that is running, by adding its effects to the turn. */
 final class ScriptBridge implements ScriptHost {
   private static final HandlerContext NO_HANDLER =
-      new HandlerContext(ReplyAddress.NONE, "", 0, new Chain(0, null, 0, 0, 0), 0);
+      new HandlerContext(ReplyAddress.NONE, "", 0, new Chain(0, null, 0, 0, 0, Ancestry.NONE), 0);
+  private static final long TIMER_BACKOFF_NANOS = 10_000_000_000L;
 
   private final ExecutorContext context;
   private final ExecutorServices services;
@@ -88,6 +89,38 @@ final class ScriptBridge implements ScriptHost {
   @Override
   public CustodyView getCustody() {
     return getAgent().getCustody().getScriptView();
+  }
+
+  @Override
+  public @Nullable String checkGrowth(long stateGrowthBytes, int timerCount, long timerBytes) {
+    Activation activation = turn.getActivation();
+    String violation =
+        findMemoryViolation(
+            activation,
+            stateGrowthBytes,
+            timerBytes + (long) timerCount * Schedule.TIMER_OVERHEAD_BYTES);
+    if (violation != null
+        && timerCount > 0
+        && activation.type != null
+        && Ancestry.containsType(handler.chain().ancestry(), activation.type.ancestryHash)) {
+      // Timers that multiply would otherwise stay at the limit, and fail as fast as they can run.
+      activation.delayTick(services.clock().getNanoTime() + TIMER_BACKOFF_NANOS);
+    }
+    return violation;
+  }
+
+  private @Nullable String findMemoryViolation(
+      Activation activation, long stateGrowthBytes, long addedTimerBytes) {
+    if (addedTimerBytes > 0
+        && activation.getSchedule().getTimerBytes() + addedTimerBytes > Schedule.MAX_TIMER_BYTES) {
+      return "The timers of %s would exceed the limit of %d MiB, counting %d bytes for each and its arguments. Check for a timer that sets several more"
+          .formatted(
+              activation.objectId, Schedule.MAX_TIMER_BYTES >> 20, Schedule.TIMER_OVERHEAD_BYTES);
+    }
+    long heapBytes = activation.getLog().estimateHeapBytes();
+    // This step may have been the first to decode the state.
+    services.memory().setSize(activation, heapBytes - stateGrowthBytes);
+    return services.memory().checkGrowth(activation, heapBytes + addedTimerBytes);
   }
 
   @Override

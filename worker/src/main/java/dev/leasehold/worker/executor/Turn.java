@@ -67,10 +67,8 @@ final class Turn {
     chargedMethod = method;
   }
 
-  /** Another thread may call this for a turn that has been stuck for seconds. */
-  @Nullable ScriptFunction getRunningFunction() {
-    MethodBinding method = chargedMethod;
-    return method == null ? null : method.getFunction();
+  @Nullable MethodBinding getChargedMethod() {
+    return chargedMethod;
   }
 
   /** Runs {@code action} in this turn, after the current step and the actions before it. */

@@ -17,6 +17,8 @@ final class TypeBinding {
   final MethodBinding init;
   final MethodBinding migration;
   final MethodBinding tick;
+  final int ancestryHash;
+  final MultiplicationLimit multiplication;
   private final Map<String, MethodBinding> methodsAndQueries = new HashMap<>();
   private final Map<String, MethodBinding> hooks = new HashMap<>();
 
@@ -25,25 +27,24 @@ final class TypeBinding {
     this.manifest = manifest;
     release = scripts.getRelease().number();
     String typeName = manifest.name();
-    init = new MethodBinding(release, typeName, "init", HandlerKind.INIT);
-    migration = new MethodBinding(release, typeName, "migrations", HandlerKind.MIGRATION);
-    tick = new MethodBinding(release, typeName, "tick", HandlerKind.TICK);
+    ancestryHash = Ancestry.hashType(typeName);
+    multiplication = new MultiplicationLimit(manifest);
+    init = new MethodBinding(typeName, "init", HandlerKind.INIT);
+    migration = new MethodBinding(typeName, "migrations", HandlerKind.MIGRATION);
+    tick = new MethodBinding(typeName, "tick", HandlerKind.TICK);
     manifest
         .methods()
         .forEach(
             name ->
-                methodsAndQueries.put(
-                    name, new MethodBinding(release, typeName, name, HandlerKind.METHOD)));
+                methodsAndQueries.put(name, new MethodBinding(typeName, name, HandlerKind.METHOD)));
     manifest
         .queries()
         .forEach(
             name ->
-                methodsAndQueries.put(
-                    name, new MethodBinding(release, typeName, name, HandlerKind.QUERY)));
+                methodsAndQueries.put(name, new MethodBinding(typeName, name, HandlerKind.QUERY)));
     manifest
         .hooks()
-        .forEach(
-            name -> hooks.put(name, new MethodBinding(release, typeName, name, HandlerKind.HOOK)));
+        .forEach(name -> hooks.put(name, new MethodBinding(typeName, name, HandlerKind.HOOK)));
   }
 
   boolean hasTick() {

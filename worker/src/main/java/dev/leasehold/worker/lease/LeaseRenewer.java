@@ -20,6 +20,12 @@ public final class LeaseRenewer implements AutoCloseable {
   /** Allows for a difference in clock rate between this worker and the shard leader. */
   private static final long MARGIN_NANOS = 50_000_000L;
 
+  /**
+   * A worker that hears nothing runs nothing, so it must not keep its registration alive. A link
+   * loses no message, so further renewals would not be answered sooner.
+   */
+  private static final int MAX_UNANSWERED_RENEWALS = 2;
+
   private final ClusterRouter router;
   private final EventLoop loop;
   private final Map<Integer, Link> links = new HashMap<>();
@@ -79,7 +85,8 @@ public final class LeaseRenewer implements AutoCloseable {
 
   private void sendRenewal(RegistrationLease lease) {
     Link link = links.get(lease.getShardId());
-    if (link != null) {
+    if (link != null && lease.unansweredRenewalCount < MAX_UNANSWERED_RENEWALS) {
+      lease.unansweredRenewalCount++;
       link.send(
           new WorkerMessage.Renew(
               lease.getRegistrationId(), loop.getNanoTime(), lease.getLoadPermille()));
@@ -90,7 +97,10 @@ public final class LeaseRenewer implements AutoCloseable {
     @Override
     public void onLinkOpened(int shardId, Link link) {
       links.put(shardId, link);
-      getLeases(shardId).forEach(LeaseRenewer.this::sendRenewal);
+      for (RegistrationLease lease : getLeases(shardId)) {
+        lease.unansweredRenewalCount = 0;
+        sendRenewal(lease);
+      }
     }
 
     @Override
@@ -102,6 +112,11 @@ public final class LeaseRenewer implements AutoCloseable {
           // Counted from the send time, so a late reply cannot extend the lease.
           lease.extendDeadline(
               renewed.sendTimeNanos() + WorkerMessage.LEASE_DURATION_NANOS - MARGIN_NANOS);
+          boolean wasWithheld = lease.unansweredRenewalCount == MAX_UNANSWERED_RENEWALS;
+          lease.unansweredRenewalCount = 0;
+          if (wasWithheld) {
+            sendRenewal(lease);
+          }
         } else if (message instanceof WorkerMessage.Expired expired
             && expired.registrationId() == lease.getRegistrationId()) {
           removeLease(lease);

@@ -8,6 +8,9 @@ public final class RegistrationLease {
   private volatile long deadlineNanos;
   private volatile int loadPermille;
 
+  /** The renewals sent on the current link since the last reply. Only the lease loop uses it. */
+  int unansweredRenewalCount;
+
   /**
    * Creates a lease that is invalid until its first renewal. {@code onRenewed} runs on the lease
    * loop.

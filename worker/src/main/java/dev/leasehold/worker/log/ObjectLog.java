@@ -5,6 +5,7 @@ import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.script.ScriptInstance;
+import dev.leasehold.worker.custody.Custody;
 import dev.leasehold.worker.exchange.ExchangeAgent;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,8 @@ public final class ObjectLog {
   private static final int SNAPSHOT_CHUNK_BYTES = 64 << 10;
   private static final int MIN_DELTA_BYTES = 1 << 10;
   private static final int ESTIMATED_ITEM_BYTES = 32;
+  private static final int ACTIVATION_HEAP_BYTES = 1 << 10;
+  private static final int CUSTODY_ENTRY_HEAP_BYTES = 256;
 
   private final ScriptInstance script;
   private final ExchangeAgent exchanges;
@@ -37,7 +40,7 @@ public final class ObjectLog {
   /** The length of the stored log, including records that are not committed yet. */
   private long logBytes;
 
-  /** The length of the log after the latest snapshot, or an estimate. */
+  /** The length of the latest snapshot, without the records between its chunks, or an estimate. */
   private long compactedBytes;
 
   private long version;
@@ -48,6 +51,7 @@ public final class ObjectLog {
   /** The progress of an unfinished snapshot. */
   private static final class Snapshot {
     long startOffset;
+    long chunkBytes;
     boolean isScriptComplete;
     boolean isCustodyComplete;
   }
@@ -135,6 +139,15 @@ public final class ObjectLog {
     return logBytes;
   }
 
+  /** Returns a high estimate of the heap that the active object occupies, in constant time. */
+  public long estimateHeapBytes() {
+    Custody custody = exchanges.getCustody();
+    return ACTIVATION_HEAP_BYTES
+        + script.estimateHeapBytes()
+        + schedule.getTimerBytes()
+        + (long) CUSTODY_ENTRY_HEAP_BYTES * (custody.getItemCount() + custody.getCurrencyCount());
+  }
+
   /** Returns the header's wake time: the due time of the earliest timer, or 0. */
   public long getWakeTimeMillis() {
     ObjectTimer timer = schedule.getEarliestTimer();
@@ -197,10 +210,13 @@ public final class ObjectLog {
     }
     writeRuntimeChanges(output);
     logBytes += output.size();
+    if (snapshot != null && (flags != 0 || continuesSnapshot)) {
+      snapshot.chunkBytes += output.size();
+    }
     if (snapshot != null && snapshot.isScriptComplete && snapshot.isCustodyComplete) {
       flags |= ObjectFlags.END_SNAPSHOT;
       logBytes -= snapshot.startOffset;
-      compactedBytes = logBytes;
+      compactedBytes = snapshot.chunkBytes;
       snapshot = null;
     }
     return flags;

@@ -16,6 +16,11 @@ public final class Schedule {
   /** A tick that is later than this restarts the schedule instead of catching up. */
   public static final long MAX_CATCH_UP_MILLIS = 60_000;
 
+  /** The limit of {@link #getTimerBytes}. A snapshot writes all timers in one record. */
+  public static final int MAX_TIMER_BYTES = 32 << 20;
+
+  public static final int TIMER_OVERHEAD_BYTES = 256;
+
   /** Objects tick in this many groups per interval, so that their records share batches. */
   static final int PHASE_SLOT_COUNT = 50;
 
@@ -36,6 +41,8 @@ public final class Schedule {
   private long lastTickMillis;
   private long elapsedMillis;
   private int probeCount;
+  private long ancestry;
+  private long timerBytes;
   private boolean hasUnwrittenTicks;
 
   /** Null while there is no timer. */
@@ -125,6 +132,25 @@ public final class Schedule {
     return timers == null ? List.of() : List.copyOf(timers.byDueTime());
   }
 
+  /** Returns the approximate heap use of the timers. */
+  public long getTimerBytes() {
+    return timerBytes;
+  }
+
+  /**
+   * Returns the types whose ticks, timers or hooks led to this object's creation, as the executor
+   * encodes them.
+   */
+  public long getAncestry() {
+    return ancestry;
+  }
+
+  public void setAncestry(long newAncestry) {
+    if (newAncestry != ancestry) {
+      recordChange(new ScheduleChange.SetAncestry(newAncestry));
+    }
+  }
+
   /** Returns how many consecutive owners began to probe the object without finishing. */
   public int getProbeCount() {
     return probeCount;
@@ -144,6 +170,9 @@ public final class Schedule {
   void takeSnapshot() {
     hasUnwrittenTicks = isStopped || nextTickMillis != 0;
     unwrittenChanges = new ArrayList<>(listTimers());
+    if (ancestry != 0) {
+      unwrittenChanges.add(new ScheduleChange.SetAncestry(ancestry));
+    }
     if (probeCount != 0) {
       unwrittenChanges.add(new ScheduleChange.SetProbeCount(probeCount));
     }
@@ -189,19 +218,30 @@ public final class Schedule {
         }
         timers.byName().put(timer.name(), timer);
         timers.byDueTime().add(timer);
+        timerBytes += measureTimer(timer);
       }
       case ScheduleChange.RemoveTimer(String name) -> removeFromIndex(name);
       case ScheduleChange.SetProbeCount(int count) -> probeCount = count;
+      case ScheduleChange.SetAncestry(long types) -> ancestry = types;
     }
   }
 
   private void removeFromIndex(String name) {
     if (timers != null) {
       ObjectTimer removed = timers.byName().remove(name);
-      if (removed != null && timers.byDueTime().remove(removed) && timers.byName().isEmpty()) {
-        timers = null;
+      if (removed != null) {
+        timers.byDueTime().remove(removed);
+        timerBytes -= measureTimer(removed);
+        timers = timers.byName().isEmpty() ? null : timers;
       }
     }
+  }
+
+  private static int measureTimer(ObjectTimer timer) {
+    return TIMER_OVERHEAD_BYTES
+        + timer.name().length()
+        + timer.method().length()
+        + timer.arguments().length;
   }
 
   private void recordChange(ScheduleChange change) {

@@ -9,6 +9,7 @@ sealed interface ScheduleChange
         ScheduleChange.CompleteTick,
         ScheduleChange.RemoveTimer,
         ScheduleChange.SetProbeCount,
+        ScheduleChange.SetAncestry,
         ObjectTimer {
   Codec<ScheduleChange> CODEC = Codec.of(ScheduleChange.class);
 
@@ -30,4 +31,7 @@ sealed interface ScheduleChange
 
   @Tag(4)
   record SetProbeCount(int probeCount) implements ScheduleChange {}
+
+  @Tag(5)
+  record SetAncestry(long ancestry) implements ScheduleChange {}
 }

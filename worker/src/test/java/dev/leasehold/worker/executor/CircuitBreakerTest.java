@@ -3,6 +3,8 @@ package dev.leasehold.worker.executor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CircuitBreakerTest {
   private static final long SECOND = 1_000_000_000L;
@@ -32,6 +34,24 @@ class CircuitBreakerTest {
       calls.recordOverrun("orc/" + index, 0);
     }
     assertThat(calls.getOpenNanos("orc/good", 0)).isEqualTo(10 * SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1000})
+  void overrunsBetweenCompletedCallsTakeAQuarterOfTheExecutor(int objectCount) {
+    int overrunCount = 0;
+    for (long nowNanos = 0; nowNanos < 400 * SECOND; nowNanos += SECOND) {
+      String objectId = "orc/" + overrunCount % objectCount;
+      if (calls.getOpenNanos(objectId, nowNanos) <= 0) {
+        calls.recordCompletion(objectId);
+        calls.recordOverrun(objectId, nowNanos + SECOND);
+        overrunCount++;
+      }
+      if (objectCount == 1) {
+        assertThat(calls.getOpenNanos("orc/good", nowNanos + SECOND)).isZero();
+      }
+    }
+    assertThat(overrunCount).isBetween(100, 126);
   }
 
   @Test

@@ -1,0 +1,79 @@
+package dev.leasehold.worker.executor;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps objects that grow turn by turn from exhausting the worker's heap. As the heap fills, first
+ * large objects may not grow, then no object may, and finally the worker accepts no more objects.
+ * An object that may not grow keeps a margin, so one whose size only fluctuates is not affected.
+ */
+final class MemoryBudget {
+  private static final int LARGE_OBJECT_PERCENT = 35;
+  private static final int ALL_OBJECTS_PERCENT = 50;
+  private static final int NO_GRANTS_PERCENT = 70;
+  private static final long LARGE_OBJECT_BYTES = 256 << 10;
+  private static final long MIN_MARGIN_BYTES = 8 << 10;
+  private static final int MARGIN_DIVISOR = 8;
+  private static final long MAX_UNPUBLISHED_BYTES = 256 << 10;
+  private static final long PUBLISH_INTERVAL_NANOS = 100_000_000L;
+
+  private final WorkerMemory worker;
+  private final TurnClock clock;
+  private final long percentBytes;
+  private long workerBytes;
+  private long unpublishedBytes;
+  private long publishedBytes;
+  private long lastPublishNanos;
+
+  MemoryBudget(WorkerMemory worker, TurnClock clock) {
+    this.worker = worker;
+    this.clock = clock;
+    percentBytes = worker.getHeapBytes() / 100;
+    lastPublishNanos = clock.getNanoTime();
+  }
+
+  /** Sets the size of {@code activation}, which is 0 once it is discarded. */
+  void setSize(Activation activation, long heapBytes) {
+    unpublishedBytes += heapBytes - activation.heapBytes;
+    activation.heapBytes = heapBytes;
+    publishIfDue();
+  }
+
+  /** Returns why {@code activation} may not grow to {@code heapBytes}, or null. */
+  @Nullable String checkGrowth(Activation activation, long heapBytes) {
+    int percent = heapBytes > LARGE_OBJECT_BYTES ? LARGE_OBJECT_PERCENT : ALL_OBJECTS_PERCENT;
+    if (workerBytes + heapBytes - activation.heapBytes <= percent * percentBytes) {
+      activation.maxHeapBytes = 0;
+      return null;
+    }
+    if (activation.maxHeapBytes == 0) {
+      activation.maxHeapBytes =
+          activation.heapBytes + activation.heapBytes / MARGIN_DIVISOR + MIN_MARGIN_BYTES;
+    }
+    return heapBytes <= Math.max(activation.maxHeapBytes, activation.heapBytes)
+        ? null
+        : "%s cannot grow to about %d KiB of memory, because its worker's objects have reached the limit of %d%% of a %d MiB heap. Check for state that grows without end, or add workers"
+            .formatted(activation.objectId, heapBytes >> 10, percent, worker.getHeapBytes() >> 20);
+  }
+
+  boolean acceptsObjects() {
+    publishIfDue();
+    return workerBytes <= NO_GRANTS_PERCENT * percentBytes;
+  }
+
+  /** Removes the objects of a stopped executor from the worker's account. */
+  void close() {
+    worker.addBytes(-publishedBytes);
+    publishedBytes = 0;
+  }
+
+  private void publishIfDue() {
+    if (Math.abs(unpublishedBytes) > MAX_UNPUBLISHED_BYTES
+        || clock.getNanoTime() - lastPublishNanos > PUBLISH_INTERVAL_NANOS) {
+      workerBytes = worker.addBytes(unpublishedBytes);
+      publishedBytes += unpublishedBytes;
+      unpublishedBytes = 0;
+      lastPublishNanos = clock.getNanoTime();
+    }
+  }
+}
