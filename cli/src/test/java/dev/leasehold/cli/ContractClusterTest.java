@@ -8,6 +8,7 @@ import dev.leasehold.testkit.cluster.AdminClient;
 import dev.leasehold.testkit.cluster.AdminException;
 import dev.leasehold.testkit.cluster.ClusterSize;
 import dev.leasehold.testkit.cluster.LocalCluster;
+import dev.leasehold.testkit.cluster.LocalNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -102,6 +103,18 @@ class ContractClusterTest {
     assertThat(callExpectingError("probe/ids", "increment", Map.of(), expiredId).getCode())
         .isEqualTo("call_id_expired");
     assertThat(readState("probe/ids").path("count").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsServingAfterMalformedRequestsAndFrames() throws Exception {
+    MalformedTraffic.assertGatewayRefuses(cluster, "/v1/objects/probe/malformed/calls/increment");
+    MalformedTraffic.assertStoreRefuses(cluster);
+
+    callMethod("probe/malformed", "increment", Map.of());
+    assertThat(readState("probe/malformed").path("count").asInt()).isEqualTo(1);
+    for (LocalNode node : cluster.getNodes()) {
+      assertThat(cluster.findProcess(node.name())).as(node.name()).isPresent();
+    }
   }
 
   @Test

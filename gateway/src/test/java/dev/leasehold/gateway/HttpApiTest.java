@@ -126,6 +126,14 @@ class HttpApiTest {
   }
 
   @Test
+  void answersDeepPipeline() throws Exception {
+    client.writeBytes("GET /nothing HTTP/1.1\r\n\r\n".repeat(1000).getBytes(UTF_8));
+    for (int index = 0; index < 1000; index++) {
+      assertThat(client.readResponse().status()).isEqualTo(404);
+    }
+  }
+
+  @Test
   void evictsClientsThatQueueManyTinyRequests() throws Exception {
     byte[] requests =
         (RawClient.formatRequest("GET /v1/objects/orc/1/events", token, null)

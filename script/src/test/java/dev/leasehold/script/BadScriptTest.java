@@ -54,6 +54,7 @@ class BadScriptTest {
       };
       const WRITES = {
         letVariable() { counter++; }, varVariable() { cache ??= {}; }, constant() { TABLE.rows[0].price++; },
+        importMeta() { import.meta.leak = 1; }, pattern() { SPACES.compile('x', 'g'); },
         mapByPrototype() { Map.prototype.set.call(NAMES, 'x', 1); },
         dateByPrototype() { Date.prototype.setTime.call(EPOCH, 1); },
         map() { NAMES.set('x', 1); }, mapValue() { NAMES.get('orc').count++; }, date() { EPOCH.setTime(1); },
@@ -167,6 +168,8 @@ class BadScriptTest {
     }
     for (String name :
         List.of(
+            "importMeta",
+            "pattern",
             "constant",
             "mapValue",
             "staticField",

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -12,26 +13,30 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs each fuzz target without Jazzer: on the inputs that once failed, and on seeded mutations.
  */
 class FuzzRegressionTest {
-  private static final int MUTATION_COUNT = 1000;
+  static Set<String> listTargetNames() {
+    return new TreeSet<>(Fuzzer.TARGETS.keySet());
+  }
 
   @ParameterizedTest
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  @ValueSource(strings = {"codec", "frames", "http", "websocket", "object-log", "state-json"})
-  void handlesMalformedInput(String name) throws Exception {
-    FuzzTarget target = Fuzzer.createTarget(name);
+  @MethodSource("listTargetNames")
+  void handlesMalformedInput(String name, @TempDir Path directory) throws Exception {
+    FuzzTarget target = Fuzzer.TARGETS.get(name).createTarget(directory);
     List<byte[]> seeds = target.createSeeds();
     List<byte[]> inputs = new ArrayList<>(seeds);
     inputs.addAll(readFindings(name));
     SplittableRandom random = new SplittableRandom(1);
-    for (int index = 0; index < MUTATION_COUNT; index++) {
+    for (int index = 0; index < target.getMutationCount(); index++) {
       inputs.add(mutateInput(seeds.get(index % seeds.size()), random));
     }
     Set<Boolean> verdicts = new HashSet<>();

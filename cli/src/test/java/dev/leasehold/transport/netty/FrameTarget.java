@@ -26,13 +26,7 @@ public final class FrameTarget implements FuzzTarget {
   public List<byte[]> createSeeds() {
     ByteBuf stream = Unpooled.buffer();
     for (int length : new int[] {3, 0, 40}) {
-      byte[] frame = "x".repeat(length).getBytes(UTF_8);
-      stream
-          .writeInt(length)
-          .writeInt(computeChecksum(frame))
-          .writeBytes(frame)
-          .writeInt(-1)
-          .writeInt(0);
+      stream.writeBytes(encodeFrame("x".repeat(length).getBytes(UTF_8))).writeInt(-1).writeInt(0);
     }
     return List.of(ByteBufUtil.getBytes(stream));
   }
@@ -72,6 +66,13 @@ public final class FrameTarget implements FuzzTarget {
       assertThat(ByteBufUtil.getBytes(stream.readSlice(frame.length))).isEqualTo(frame);
     }
     return !server.frames.isEmpty();
+  }
+
+  static ByteBuf encodeFrame(byte[] frame) {
+    return Unpooled.buffer()
+        .writeInt(frame.length)
+        .writeInt(computeChecksum(frame))
+        .writeBytes(frame);
   }
 
   private void runOnLoop(Runnable task) {

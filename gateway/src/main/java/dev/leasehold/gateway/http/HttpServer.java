@@ -29,6 +29,12 @@ public final class HttpServer implements AutoCloseable {
   private static final int MAX_HEADER_BYTES = 16 << 10;
   private static final int MAX_CHUNK_BYTES = 64 << 10;
 
+  /**
+   * {@link HttpConnection} bounds pipelining by pausing reads. Netty's limit would close the
+   * connection.
+   */
+  private static final int MAX_PIPELINE_DEPTH = Integer.MAX_VALUE;
+
   /** An event loop, and the objects that serve its connections. */
   public record Reactor(EventLoop loop, ClientConnections connections, Endpoint endpoint) {}
 
@@ -138,6 +144,8 @@ public final class HttpServer implements AutoCloseable {
             .setMaxChunkSize(MAX_CHUNK_BYTES);
     channel
         .pipeline()
-        .addLast(new HttpServerCodec(limits), new HttpConnection(connection, endpoint));
+        .addLast(
+            new HttpServerCodec(limits, MAX_PIPELINE_DEPTH),
+            new HttpConnection(connection, endpoint));
   }
 }

@@ -8,6 +8,7 @@ import com.oracle.truffle.api.exception.AbstractTruffleException;
 import com.oracle.truffle.api.source.Source;
 import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.lang.JavaScriptLanguage;
+import com.oracle.truffle.js.nodes.module.CreateImportMetaNode;
 import com.oracle.truffle.js.parser.JavaScriptTranslator;
 import com.oracle.truffle.js.runtime.JSException;
 import com.oracle.truffle.js.runtime.JSRuntime;
@@ -116,10 +117,12 @@ public final class ModuleLoader {
   public SharedData seal() {
 
     SharedData data = new SharedData(realm, sources.values());
+    var importMetaFactory = realm.nodeParent.adoptNode(CreateImportMetaNode.create());
     modules.values().forEach(module -> data.excludeScope(module.getEnvironment()));
     modules.forEach(
         (path, module) -> {
           try {
+            data.enqueueValue(module.getImportMeta(importMetaFactory));
             data.freezeModule(module.getEnvironment(), sources.containsKey(path));
           } catch (SharedData.MutableValueException error) {
             throw createError(

@@ -132,7 +132,7 @@ public final class SharedData {
     }
   }
 
-  private void enqueueValue(@Nullable Object value) {
+  void enqueueValue(@Nullable Object value) {
     if ((value instanceof JSObject || value instanceof MaterializedFrame) && visited.add(value)) {
       queue.add(value);
     }

@@ -75,7 +75,7 @@ final class ValueDecoder {
         int zigzag = (int) input.readLong();
         yield (zigzag >>> 1) ^ -(zigzag & 1);
       }
-      case ValueEncoder.DOUBLE -> input.readDouble();
+      case ValueEncoder.DOUBLE -> readFiniteNumber();
       case ValueEncoder.STRING -> readString();
       case ValueEncoder.REFERENCE -> getNode(readChildId());
       default -> readNode(tag);
@@ -124,6 +124,14 @@ final class ValueDecoder {
         };
     depth--;
     return result;
+  }
+
+  private double readFiniteNumber() {
+    double number = input.readDouble();
+    if (!Double.isFinite(number)) {
+      throw new DecodingException("Saved state contains the number " + number);
+    }
+    return number;
   }
 
   /** A root with a parent would make the chain of ancestors a cycle. */

@@ -12,6 +12,8 @@ delete globalThis.WeakRef;
 delete globalThis.FinalizationRegistry;
 // Without this accessor, "__proto__" is an ordinary key, also when a player chooses it as a name.
 delete Object.prototype.__proto__;
+// This legacy method replaces the pattern even of a frozen expression.
+delete RegExp.prototype.compile;
 
 // Time and random numbers come from the host and are recorded for replay.
 const NativeDate = globalThis.Date;

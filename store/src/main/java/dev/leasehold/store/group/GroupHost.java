@@ -2,6 +2,7 @@ package dev.leasehold.store.group;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.transport.Connection;
@@ -12,12 +13,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Connects one group's state machine to consensus and to client links. The replication layer calls
  * the public methods, on {@link #getLoop}.
  */
 public final class GroupHost implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupHost.class);
+
   private final int groupId;
   private final EventLoop loop;
   private final Function<StorageView, StateMachine> stateMachineFactory;
@@ -115,7 +120,13 @@ public final class GroupHost implements AutoCloseable {
                 leader.acceptLink(Link.create(connection, groupId, frame.linkId()))));
       }
     } else if (link != null && link.linkId() == frame.linkId()) {
-      link.handler().onMessage(frame.message());
+      try {
+        link.handler().onMessage(frame.message());
+      } catch (DecodingException error) {
+        LOGGER.warn("Group {} closes a connection after a malformed message", groupId, error);
+        closeLink(connections.put(connection, null));
+        connection.close();
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard;
 
+import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.ChannelMessage;
 import dev.leasehold.protocol.shard.Delivery;
 import dev.leasehold.protocol.shard.Message;
@@ -83,6 +84,14 @@ final class ChannelReceiver {
   }
 
   void receiveTransfer(Link link, ChannelMessage.Transfer transfer) {
+    if (transfer.sourceShardId() < 0 || transfer.sourceShardId() >= channels.length) {
+      throw new DecodingException("sourceShardId " + transfer.sourceShardId() + " does not exist");
+    }
+    for (int index = 0; index < transfer.envelopes().size(); index++) {
+      if (transfer.envelopes().get(index).targets().isEmpty()) {
+        throw new DecodingException("An envelope has no targets");
+      }
+    }
     channels[transfer.sourceShardId()].links.add(link);
     if (heldTransfers == null) {
       queueMessages(transfer.sourceShardId(), transfer.envelopes());

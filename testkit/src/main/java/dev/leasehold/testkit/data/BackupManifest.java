@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.testkit.cluster.PrivateFiles;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,6 +81,8 @@ public record BackupManifest(
       return manifest;
     } catch (JsonProcessingException error) {
       throw new IOException(file + " is damaged: " + error.getOriginalMessage(), error);
+    } catch (CharConversionException error) {
+      throw new IOException(file + " is damaged: " + error.getMessage(), error);
     }
   }
 }

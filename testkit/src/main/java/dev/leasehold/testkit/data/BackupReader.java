@@ -1,9 +1,11 @@
 package dev.leasehold.testkit.data;
 
+import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.storage.DurableFiles;
 import dev.leasehold.testkit.cluster.PrivateFiles;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -36,16 +38,19 @@ public final class BackupReader {
 
   /** Passes the keys and values of one group to {@code consumer}, in key order. */
   public void readEntries(int groupId, BiConsumer<byte[], byte[]> consumer) throws IOException {
-    try (DataInputStream input =
-        new DataInputStream(
-            Files.newInputStream(directory.resolve(BackupManifest.getFileName(groupId))))) {
+    Path file = directory.resolve(BackupManifest.getFileName(groupId));
+    try (DataInputStream input = new DataInputStream(Files.newInputStream(file))) {
       List<ShardResponse.StorageEntry> entries;
       do {
-        entries =
-            DataRoute.READ_ENTRIES
-                .responseCodec()
-                .decode(input.readNBytes(input.readInt()))
-                .entries();
+        try {
+          entries =
+              DataRoute.READ_ENTRIES
+                  .responseCodec()
+                  .decode(input.readNBytes(input.readInt()))
+                  .entries();
+        } catch (EOFException | IllegalArgumentException | DecodingException error) {
+          throw new IOException(file + " is damaged: it has an invalid or missing page", error);
+        }
         entries.forEach(entry -> consumer.accept(entry.key(), entry.value()));
       } while (!entries.isEmpty());
     }

@@ -69,6 +69,17 @@ public final class ObjectLog {
 
   /** Decodes the log of an {@code ObjectImage}. Needs no script engine. */
   public static ObjectLog load(String objectId, List<byte[]> log) {
+    try {
+      return decodeSections(objectId, log);
+    } catch (DecodingException error) {
+      throw error;
+    } catch (RuntimeException error) {
+      // A well-formed change can still contradict earlier ones, such as a vote in no open exchange.
+      throw new DecodingException("The log of " + objectId + " is inconsistent: " + error, error);
+    }
+  }
+
+  private static ObjectLog decodeSections(String objectId, List<byte[]> log) {
     ExchangeAgent exchanges = new ExchangeAgent(objectId);
     Schedule schedule = new Schedule();
     List<byte[]> scriptSections = new ArrayList<>();
