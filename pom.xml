@@ -219,7 +219,12 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <!-- No JVM of a test runs long enough to repay C2's compilations; see journal/cold-cluster-on-two-cores.md. -->
+          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:+UseSerialGC</argLine>
+          <environmentVariables>
+            <LEASEHOLD_STORE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</LEASEHOLD_STORE_JAVA_OPTIONS>
+            <LEASEHOLD_WORKER_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</LEASEHOLD_WORKER_JAVA_OPTIONS>
+          </environmentVariables>
           <systemPropertyVariables>
             <leasehold.home>${maven.multiModuleProjectDirectory}</leasehold.home>
           </systemPropertyVariables>

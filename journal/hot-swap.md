@@ -27,3 +27,16 @@ With the third, the seed's trace shows the rejection for the affected object, an
 The object could keep running the old release, but then a command sent after `deploy` would run old
 code without any sign. Its calls fail instead, with the migration's error. Its state, timers and
 ticks wait for the next release.
+
+## Ticks while a migration waits
+
+A waiting migration first held back ticks with all other new work. They were then as late as the
+object's slowest suspended handler: up to 2.7 s in a failed run of `hot-swap` on two saturated cores.
+
+| Option | Verdict |
+|---|---|
+| Catch up faster afterwards | The ticks are still late, and their load comes with that of the migrations |
+| Run every tick on the old release | Ticks that suspend could keep the migration waiting for ever |
+| **Run them on the old release until one suspends** | The wait grows by one tick handler at most |
+
+Timers and calls are still held back. The effect at full scale was not measured.

@@ -27,6 +27,8 @@ test("several players share a world across a worker kill", async (context) => {
 
   const browser = await launchBrowser();
   context.after(() => browser.close());
+  // The killed worker may be the one at `url`, and the prompt follows its restart.
+  await readUntil(/Press Enter/);
   const pageErrors = [];
   const ann = await joinGame(browser, url, "Ann", pageErrors);
   const bob = await joinGame(browser, url, "Bob", pageErrors);
@@ -60,7 +62,6 @@ test("several players share a world across a worker kill", async (context) => {
   await ann.waitForText("#room .player", MARKUP);
   assert.equal(await ann.page.locator("img").count(), 0);
 
-  await readUntil(/Press Enter/);
   demo.stdin.write("\n");
   await readUntil(/Killing that process/);
   await ann.runCommand("attack snag", "Ann hits Snag for 12: 16 health left");

@@ -17,6 +17,9 @@ import org.junit.jupiter.api.io.TempDir;
  * The acceptance tests: 3 store and 3 worker processes under load, through the public API. A {@link
  * Scenario} throws an {@link AssertionError} if its history violates a promise or its own
  * condition.
+ *
+ * <p>The scenarios that restart no process come first. Compiling the code of restarted JVMs
+ * saturates two cores for about 15 s, which the next scenario would attribute to its own fault.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class PromisesClusterTest {
@@ -38,67 +41,79 @@ class PromisesClusterTest {
   }
 
   @Test
-  void resumesObjectsOfKilledWorkerUnderHigherEpochs() throws Exception {
-    runScenario(Scenario.WORKER_KILL);
-  }
-
-  @Test
-  void rejectsWritesAndServesNoStaleReadAfterTenSecondPause() throws Exception {
-    runScenario(Scenario.WORKER_PAUSE);
-  }
-
-  @Test
-  void answersUnavailableAndRunsNothingWhileCutOffFromStore() throws Exception {
-    runScenario(Scenario.WORKER_ISOLATION);
-  }
-
-  @Test
-  void keepsAcknowledgedCallsWhenStoreLeaderIsKilled() throws Exception {
-    runScenario(Scenario.STORE_LEADER_KILL);
-  }
-
-  @Test
-  void keepsAcknowledgedCallsWhenEveryProcessIsKilled() throws Exception {
-    runScenario(Scenario.FULL_RESTART);
-  }
-
-  @Test
-  void finishesCrossingChainsAcrossKill() throws Exception {
-    runScenario(Scenario.CROSSING_CHAINS);
-  }
-
-  @Test
-  void keepsOneHolderAndConservesGoldWhenAuctionWorkerIsKilled() throws Exception {
-    runScenario(Scenario.AUCTION_KILL);
-  }
-
-  @Test
-  void failsNoCallAndKeepsTickRateAcrossMigration() throws Exception {
-    runScenario(Scenario.HOT_SWAP);
-  }
-
-  @Test
+  @Order(1)
   void appliesCommitOnceWhenItsAcknowledgementIsLost() throws Exception {
     runScenario(Scenario.LOST_ACKNOWLEDGEMENT);
   }
 
   @Test
+  @Order(2)
   void rejectsLateWriteWhenNewOwnerHasOnlyRead() throws Exception {
     runScenario(Scenario.LATE_WRITE);
   }
 
   @Test
+  @Order(3)
+  void answersUnavailableAndRunsNothingWhileCutOffFromStore() throws Exception {
+    runScenario(Scenario.WORKER_ISOLATION);
+  }
+
+  @Test
+  @Order(4)
+  void rejectsWritesAndServesNoStaleReadAfterTenSecondPause() throws Exception {
+    runScenario(Scenario.WORKER_PAUSE);
+  }
+
+  @Test
+  @Order(5)
   void keepsLeasesOfHealthyWorkersAfterStorePause() throws Exception {
     runScenario(Scenario.STORE_PAUSE);
   }
 
   @Test
+  @Order(6)
+  void failsNoCallAndKeepsTickRateAcrossMigration() throws Exception {
+    runScenario(Scenario.HOT_SWAP);
+  }
+
+  @Test
+  @Order(7)
+  void keepsAcknowledgedCallsWhenStoreLeaderIsKilled() throws Exception {
+    runScenario(Scenario.STORE_LEADER_KILL);
+  }
+
+  @Test
+  @Order(8)
   void losesNothingToMajorityOfRolledBackAndLaggingReplica() throws Exception {
     runScenario(Scenario.STALE_MAJORITY);
   }
 
   @Test
-  @Order(Integer.MAX_VALUE)
+  @Order(9)
+  void resumesObjectsOfKilledWorkerUnderHigherEpochs() throws Exception {
+    runScenario(Scenario.WORKER_KILL);
+  }
+
+  @Test
+  @Order(10)
+  void finishesCrossingChainsAcrossKill() throws Exception {
+    runScenario(Scenario.CROSSING_CHAINS);
+  }
+
+  @Test
+  @Order(11)
+  void keepsOneHolderAndConservesGoldWhenAuctionWorkerIsKilled() throws Exception {
+    runScenario(Scenario.AUCTION_KILL);
+  }
+
+  @Test
+  @Order(12)
+  void keepsAcknowledgedCallsWhenEveryProcessIsKilled() throws Exception {
+    runScenario(Scenario.FULL_RESTART);
+  }
+
+  @Test
+  @Order(13)
   void finishesSlowCallsWhileWorkerIsAdded() throws Exception {
     runScenario(Scenario.SCALE_OUT);
   }

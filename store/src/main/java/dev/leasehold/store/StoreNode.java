@@ -175,7 +175,8 @@ public final class StoreNode implements AutoCloseable {
 
   /**
    * Hands over every leadership that another node can take, and accepts none until a restart. The
-   * result completes when that is done, or fails with a {@link TimeoutException} after 10 s.
+   * result completes when that is done and the running peers are up to date, or fails with a {@link
+   * TimeoutException} after 10 s.
    */
   public CompletableFuture<Void> drain() {
     coordinator.startDraining();

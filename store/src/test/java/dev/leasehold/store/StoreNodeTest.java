@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.store.node.DataDirectory;
+import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -79,6 +80,32 @@ class StoreNodeTest {
         () -> Stream.of("a", "b", "c").allMatch(name -> cluster.countLeaderships(name) == 1));
     cluster.nodes.get("a").drain().get();
     cluster.waitUntil(() -> cluster.countLeaderships("a") == 0);
+    cluster.appendElements(1);
+  }
+
+  @Test
+  void drainWaitsForPeerThatIsStillRecovering() throws Exception {
+    startCluster(1, "a", "b", "c");
+    cluster.stopNodes("b");
+    Path snapshots = findSnapshot("b").getParent();
+    Files.move(snapshots, directory.resolve("saved"));
+    Files.createFile(snapshots);
+    cluster.startNodes("b");
+    // Only the control group opens on b; its replica of shard 0 fails and is retried.
+    cluster.waitUntil(
+        () -> cluster.nodes.get("b").listReplicas().stream().anyMatch(ReplicaStatus::isCurrent));
+
+    Future<?> earlyDrain = cluster.nodes.get("c").drain();
+    assertThatThrownBy(() -> earlyDrain.get(1, TimeUnit.SECONDS))
+        .isInstanceOf(TimeoutException.class);
+
+    cluster.stopNodes("b");
+    Files.delete(snapshots);
+    Files.move(directory.resolve("saved"), snapshots);
+    cluster.startNodes("b");
+    cluster.waitUntilReady();
+    cluster.nodes.get("c").drain().get();
+    cluster.stopNodes("c");
     cluster.appendElements(1);
   }
 

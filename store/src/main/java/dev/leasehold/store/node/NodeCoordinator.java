@@ -45,6 +45,12 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   /** Keeps a successor that cannot win an election from interrupting its group all the time. */
   private static final long TRANSFER_RETRY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /**
+   * A peer may offer leadership until this node's status tells it of the drain, and its own status
+   * may be one interval old. A handover therefore counts only once it has lasted this long.
+   */
+  private static final long HANDOVER_CONFIRMATION_NANOS = 2 * READY_INTERVAL_NANOS;
+
   private final StoreNodeConfig config;
   private final DataDirectory directory;
   private final NettyEventLoop loop;
@@ -60,6 +66,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private List<String> announcedAddresses = List.of();
   private Placement placement;
   private long refuseLeadershipUntilNanos = System.nanoTime();
+  private long handedOverSinceNanos = System.nanoTime();
   private boolean isStopped;
   private volatile boolean isDraining;
   private volatile boolean isReady;
@@ -130,7 +137,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     isDraining = true;
   }
 
-  /** Returns whether another node leads each group that one can lead. Thread-safe. */
+  /** Returns whether the running peers can continue every group without this node. Thread-safe. */
   public boolean isDrained() {
     return isDrained;
   }
@@ -209,17 +216,40 @@ public final class NodeCoordinator implements PeerTransport.Handler {
                       !supervisor.isAssigned()
                           || status.hasCurrentReplica(supervisor.getGroupId()));
     }
-    isDrained = isDraining && supervisors.keySet().stream().allMatch(this::isHandedOver);
+    updateDrainState();
     transport.maintainConnections(peerAddresses);
     loop.schedule(
         isReady && !isDraining ? READY_INTERVAL_NANOS : STARTING_INTERVAL_NANOS,
         this::runMaintenance);
   }
 
+  private void updateDrainState() {
+    long nowNanos = loop.getNanoTime();
+    if (!isDraining || !supervisors.keySet().stream().allMatch(this::isHandedOver)) {
+      handedOverSinceNanos = nowNanos;
+    }
+    isDrained = nowNanos - handedOverSinceNanos >= HANDOVER_CONFIRMATION_NANOS;
+  }
+
+  /**
+   * Returns whether the group's running replicas on other nodes are up to date and have a leader. A
+   * peer that has just restarted needs this node's report to pass its recovery gate, and this
+   * node's acknowledgements until it has caught up.
+   */
   private boolean isHandedOver(int groupId) {
-    return transport.findLeader(groupId) != null
-        || transport.listStatuses().stream()
-            .noneMatch(peer -> peer.acceptsLeadership() && peer.hasCurrentReplica(groupId));
+    ReplicaStatus local = getLocalStatus().findReplica(groupId);
+    List<NodeStatus> remainingPeers =
+        transport.listStatuses().stream()
+            .filter(
+                peer ->
+                    peer.acceptsLeadership()
+                        && placement.getReplicaNames(groupId).contains(peer.name()))
+            .toList();
+    return local == null
+        || remainingPeers.isEmpty()
+        || (!local.isLeader()
+            && transport.findLeader(groupId) != null
+            && remainingPeers.stream().allMatch(peer -> peer.hasCurrentReplica(groupId)));
   }
 
   /** Creates the cluster, or saves the members once the cluster is known to exist. */

@@ -15,8 +15,14 @@ import java.util.function.Consumer;
 final class Proposer extends LeaderTerm.BufferedOutput {
   private static final int MAX_ENTRY_BYTES = 2 << 20;
 
-  /** One entry can be replicated while the previous one is applied. */
-  private static final int MAX_ENTRIES_IN_FLIGHT = Integer.getInteger("leasehold.inFlight", 2);
+  /**
+   * One entry can be replicated while the previous one is applied. Set the property to 1 where the
+   * nodes outnumber the cores that they share: that halves the latency of calls there, but with
+   * spare cores it makes a call wait for the previous commit. See
+   * journal/cold-cluster-on-two-cores.md.
+   */
+  private static final int MAX_ENTRIES_IN_FLIGHT =
+      Integer.getInteger("leasehold.maxEntriesInFlight", 2);
 
   /**
    * The least time between two entries of a busy shard. An entry costs a sync and about ten thread

@@ -31,6 +31,10 @@ public record LoadOptions(
         keyPrefix.hashCode(), WorkloadOptions.createSmall(keyPrefix), 60, false, true);
   }
 
+  LoadOptions withoutShortTimeouts() {
+    return new LoadOptions(seed, workload, operationsPerSecond, false, checksTickSchedule);
+  }
+
   public LoadOptions withoutTickScheduleCheck() {
     return new LoadOptions(seed, workload, operationsPerSecond, usesShortTimeouts, false);
   }

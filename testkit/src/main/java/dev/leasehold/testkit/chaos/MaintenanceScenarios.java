@@ -9,6 +9,9 @@ import dev.leasehold.testkit.history.HistoryEvent;
 import dev.leasehold.testkit.history.ObjectLog;
 import dev.leasehold.testkit.history.TestWorld;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Scenarios in which an operator changes a healthy cluster. */
 final class MaintenanceScenarios {
@@ -50,27 +53,54 @@ final class MaintenanceScenarios {
   static void restartEachNode(ScenarioRun run) throws Exception {
     run.startLoad(
         run.fullSize
-            ? run.createCreatureOptions(15_000)
+            ? run.createCreatureOptions(15_000).withoutShortTimeouts()
             : run.createMixedOptions(/* usesShortTimeouts= */ false));
     for (LocalNode node : run.nodes.getNodes()) {
-      run.runFault(
-          "restart",
-          node.name(),
-          () -> {
-            run.nodes.stopNode(node.name());
-            run.nodes.startNode(node.name());
-            run.nodes.waitUntilReady(node.name());
-          });
+      restartNode(run, node.name());
     }
-    run.finishAndCheck();
+    requireNoFailedAttempt(run.finishAndCheck());
+  }
+
+  /**
+   * Puts two store nodes into one zone, so every shard needs a replica on each of the other two.
+   */
+  static void assignZones(ScenarioRun run) throws Exception {
+    run.startLoad(run.createMixedOptions(/* usesShortTimeouts= */ false));
+    String addedStore = run.nodes.addNode(NodeRole.STORE).name();
+    Map<String, String> zones =
+        Map.of("store-1", "a", "store-2", "a", "store-3", "b", addedStore, "c");
+    run.nodes.setExtraArguments(
+        node ->
+            zones.containsKey(node.name())
+                ? List.of("--zone=" + zones.get(node.name()))
+                : List.of());
+    for (LocalNode store : run.nodes.getStores()) {
+      restartNode(run, store.name());
+    }
+    TaskGroup.waitUntil(
+        "every shard has one replica in each zone",
+        () ->
+            run.nodes
+                    .getStatus()
+                    .path("shards")
+                    .valueStream()
+                    .filter(
+                        shard ->
+                            shard
+                                .path("replicas")
+                                .valueStream()
+                                .map(replica -> zones.getOrDefault(replica.asText(), ""))
+                                .sorted()
+                                .toList()
+                                .equals(List.of("a", "b", "c")))
+                    .count()
+                == run.nodes.getShardCount());
+    requireNoFailedAttempt(run.finishAndCheck());
   }
 
   static void addWorker(ScenarioRun run) throws Exception {
     LoadOptions options = run.createCreatureOptions(run.fullSize ? 15_000 : 600);
-    CheckedLoad load =
-        run.startLoad(
-            new LoadOptions(
-                options.seed(), options.workload(), options.operationsPerSecond(), false, true));
+    CheckedLoad load = run.startLoad(options.withoutShortTimeouts());
     load.startChains(16, 48);
     String worker = run.nodes.addNode(NodeRole.WORKER).name();
     run.runFault(
@@ -88,9 +118,36 @@ final class MaintenanceScenarios {
     run.finishAndCheck();
   }
 
+  private static void restartNode(ScenarioRun run, String name) throws Exception {
+    run.runFault(
+        "restart",
+        name,
+        () -> {
+          run.nodes.stopNode(name);
+          run.nodes.startNode(name);
+          run.nodes.waitUntilReady(name);
+        });
+  }
+
+  /** Exempts only the attempts that were sent to a worker between its SIGTERM and its readiness. */
   private static void requireNoFailedAttempt(History history) {
+    List<HistoryEvent.Fault> faults = history.listEvents(HistoryEvent.Fault.class);
+    Set<Long> exemptIds =
+        history.listEvents(HistoryEvent.Invocation.class).stream()
+            .filter(
+                invocation ->
+                    faults.stream()
+                        .anyMatch(
+                            fault ->
+                                fault.target().equals(invocation.gateway())
+                                    && fault.startMicros() <= invocation.timeMicros()
+                                    && invocation.timeMicros() <= fault.endMicros()))
+            .map(HistoryEvent.Invocation::attemptId)
+            .collect(Collectors.toSet());
     for (HistoryEvent.Completion completion : history.listEvents(HistoryEvent.Completion.class)) {
-      require(!completion.isRetryable(), "an attempt failed: " + completion);
+      require(
+          !completion.isRetryable() || exemptIds.contains(completion.attemptId()),
+          "an attempt failed: " + completion);
     }
   }
 }

@@ -25,7 +25,9 @@ public enum Scenario {
   ROLLING_RESTART,
   RANDOM,
   /** Leaves the cluster with a fourth worker. */
-  SCALE_OUT;
+  SCALE_OUT,
+  /** Leaves the cluster with a fourth store node. */
+  ZONES;
 
   /**
    * Runs on a healthy cluster, at most once per cluster, and may leave nodes stopped. The history
@@ -53,6 +55,7 @@ public enum Scenario {
         case ROLLING_RESTART -> MaintenanceScenarios.restartEachNode(run);
         case HOT_SWAP -> MaintenanceScenarios.deployMigration(run);
         case SCALE_OUT -> MaintenanceScenarios.addWorker(run);
+        case ZONES -> MaintenanceScenarios.assignZones(run);
         case RANDOM -> new RandomFaults(run).injectFaults();
       }
     }

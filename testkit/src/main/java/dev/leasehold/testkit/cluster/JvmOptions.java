@@ -54,7 +54,12 @@ record JvmOptions(int coreCount, long memoryMebibytes) {
       options.add("-XX:G1NewSizePercent=35");
       options.add("-XX:MaxTenuringThreshold=2");
     }
-    if (workerCount + storeCount > 2 * coreCount) {
+    if (role == NodeRole.STORE && workerCount + storeCount > coreCount) {
+      // Overlapping commits compete for the same cores, so each takes twice as long. See
+      // journal/cold-cluster-on-two-cores.md.
+      options.add("-Dleasehold.maxEntriesInFlight=1");
+    }
+    if (workerCount + storeCount >= 2 * coreCount) {
       // Each JVM would repeat the same optimizing compilation, on cores that the load needs.
       options.add("-XX:TieredStopAtLevel=1");
     } else {

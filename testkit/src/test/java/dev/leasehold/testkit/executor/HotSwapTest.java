@@ -2,6 +2,7 @@ package dev.leasehold.testkit.executor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
@@ -21,6 +22,40 @@ class HotSwapTest extends ExecutorTestBase {
     assertThat(call("actor/a", "append", "{'entry':'new'}").asInt()).isEqualTo(2);
     assertThat(awaitResult(oldHandler)).hasToString("[1]");
     assertThat(getEntries("actor/a")).containsExactly("migrated-2", "new");
+  }
+
+  @Test
+  void ticksKeepTheirScheduleWhileAMigrationWaits() {
+    call("actor/a", "startTicks", "{}");
+    CompletableFuture<ObjectReply> oldHandler = startHandler(/* callCount= */ 1_500);
+    cluster.waitFor(cluster.deployNextRelease());
+    long tickNumber = inspect("actor/a").get("tickNumber").asLong();
+
+    cluster.runFor(Duration.ofSeconds(4));
+
+    JsonNode document = inspect("actor/a");
+    assertThat(oldHandler).isNotDone();
+    assertThat(document.get("stateVersion").asInt()).isOne();
+    assertThat(document.get("tickNumber").asLong()).isGreaterThanOrEqualTo(tickNumber + 2);
+    cluster.waitUntilIdle();
+    assertThat(getEntries("actor/a")).containsExactly("migrated-2");
+  }
+
+  @Test
+  void atMostOneSuspendedTickProlongsTheWaitOfAMigration() {
+    call("actor/a", "startTicks", "{'tickTarget':'actor/c'}");
+    CompletableFuture<ObjectReply> oldHandler = startHandler(/* callCount= */ 1_500);
+    cluster.waitFor(cluster.deployNextRelease());
+    long tickNumber = inspect("actor/a").get("tickNumber").asLong();
+
+    cluster.runFor(Duration.ofSeconds(4));
+
+    assertThat(inspect("actor/a").get("tickNumber").asLong()).isLessThanOrEqualTo(tickNumber + 1);
+    assertThat(oldHandler).isNotDone();
+    cluster.waitUntilIdle();
+    cluster.runFor(Duration.ofSeconds(4));
+    assertThat(inspect("actor/a").get("tickNumber").asLong())
+        .isGreaterThanOrEqualTo(tickNumber + 4);
   }
 
   @Test
@@ -95,9 +130,13 @@ class HotSwapTest extends ExecutorTestBase {
   }
 
   private CompletableFuture<ObjectReply> startLongHandler() {
+    return startHandler(/* callCount= */ 150);
+  }
+
+  private CompletableFuture<ObjectReply> startHandler(int callCount) {
     call("actor/b", "append", "{'entry':'b'}");
     CompletableFuture<ObjectReply> reply =
-        submitCall("actor/a", "callThroughPeer", "{'peer':'actor/b','count':150}");
+        submitCall("actor/a", "callThroughPeer", "{'peer':'actor/b','count':" + callCount + "}");
     cluster.runFor(Duration.ofMillis(50));
     return reply;
   }

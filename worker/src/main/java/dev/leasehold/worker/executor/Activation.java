@@ -32,7 +32,7 @@ final class Activation {
   boolean isDestroyed;
   boolean isTicking;
 
-  /** The active release when {@link ReleaseBinder} last set the following three fields. */
+  /** The active release when {@link ReleaseBinder} last set the following four fields. */
   int boundRelease = UNBOUND;
 
   /** The scripts that new handlers run, or null if the release has no such type. */
@@ -40,6 +40,12 @@ final class Activation {
 
   /** Whether a migration waits for suspended handlers, so that new work is held back. */
   boolean isAwaitingMigration;
+
+  /**
+   * Whether a tick that began while the migration waited has suspended. Further ticks are then held
+   * back too, because each could prolong the wait.
+   */
+  boolean hasTickDelayedMigration;
 
   /** Why the object runs no script: a quarantine or a failed migration. */
   @Nullable ScriptFailure blockingFailure;
@@ -119,9 +125,9 @@ final class Activation {
     return getLog().getSchedule();
   }
 
-  /** Returns whether the object may start a tick or timer. */
-  boolean acceptsNewWork() {
-    return exists && type != null && blockingFailure == null && !isAwaitingMigration;
+  /** Returns whether the object may start a tick, which runs the old release before a migration. */
+  boolean acceptsTick() {
+    return exists && type != null && blockingFailure == null && !hasTickDelayedMigration;
   }
 
   void setTicking(boolean ticking) {

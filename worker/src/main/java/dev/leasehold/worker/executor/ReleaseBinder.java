@@ -38,6 +38,7 @@ final class ReleaseBinder {
     activation.boundRelease = activeNumber;
     activation.type = type;
     activation.isAwaitingMigration = false;
+    activation.hasTickDelayedMigration = false;
     activation.blockingFailure = null;
 
     if (activation.mailbox.hasHeldInput()) {

@@ -84,7 +84,10 @@ final class ScheduleRunner {
     // A world that is imported while ticks are paused stays as the file describes it.
     boolean isPaused =
         activation.isFreshImport && activation.registration.getSettings().ticksPaused();
-    if (timer == null || isPaused || !mayRunSchedule(activation)) {
+    if (timer == null
+        || isPaused
+        || activation.isAwaitingMigration
+        || !mayRunSchedule(activation)) {
       return TimerWheel.NEVER;
     }
     return applyPause(
@@ -93,7 +96,7 @@ final class ScheduleRunner {
   }
 
   private boolean mayRunSchedule(Activation activation) {
-    return activation.acceptsNewWork()
+    return activation.acceptsTick()
         && !requireNonNull(activation.type)
             .multiplication
             .isOpen(activation.getSchedule().getAncestry(), clock.getNanoTime());
@@ -111,6 +114,7 @@ final class ScheduleRunner {
       activation.tickNumber++;
       turn.consumeInput(new TurnInput.Tick(activation.tickNumber));
       schedule.completeTick(nowMillis);
+      activation.hasTickDelayedMigration = activation.isAwaitingMigration && !result.finished();
       metrics.ticks.increment();
       metrics.tickLateness.record(latenessMillis, TimeUnit.MILLISECONDS);
     } else {
