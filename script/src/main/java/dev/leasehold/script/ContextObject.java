@@ -60,7 +60,7 @@ final class ContextObject {
     realm.defineFunction(context, "startTicks", _ -> setTicking(steps.get(), true));
     realm.defineFunction(context, "stopTicks", _ -> setTicking(steps.get(), false));
     CustodyFunctions.define(realm, context, steps);
-    context.preventExtensions(true);
+    realm.shareObject(context);
     return context;
   }
 

@@ -86,7 +86,7 @@ final class CustodyFunctions {
         _ ->
             createIdArray(
                 realm, steps.get().hostAccess.observeIds(CustodyView::listReservedItems)));
-    inventory.preventExtensions(true);
+    realm.shareObject(inventory);
     return inventory;
   }
 
@@ -125,7 +125,7 @@ final class CustodyFunctions {
         arguments ->
             burnAmount(
                 steps.get(), requireCurrency(arguments.get(0)), requireAmount(arguments.get(1))));
-    balances.preventExtensions(true);
+    realm.shareObject(balances);
     return balances;
   }
 

@@ -8,6 +8,7 @@ import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.ReleaseError;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.script.js.AbandonedStepError;
+import dev.leasehold.script.compiler.ScriptCompiler;
 import dev.leasehold.script.js.ContainerFunctions;
 import dev.leasehold.script.js.Execution;
 import dev.leasehold.script.js.ModuleLoader;
@@ -46,6 +47,7 @@ final class GraalRelease implements LoadedRelease {
   final SharedData sharedData;
   final Object contextObject;
   final SuspendedMemory suspendedMemory = new SuspendedMemory();
+  final ScriptCompiler compiler;
   private final Release release;
   private final @Nullable Watchdog watchdog;
   private final Consumer<GraalRelease> onClose;
@@ -54,7 +56,7 @@ final class GraalRelease implements LoadedRelease {
 
   /**
    * {@code loadWatchdog} limits the modules' top-level code; a release that was validated needs
-   * none.
+   * none. A release that is being validated runs no step, so it is not compiled.
    */
   GraalRelease(
       Release release,
@@ -70,6 +72,7 @@ final class GraalRelease implements LoadedRelease {
     try {
       json = new ScriptJson(realm);
       promises = new Promises(realm);
+      compiler = new ScriptCompiler(realm, promises);
       viewFactory = new ViewFactory(realm);
       contextObject = ContextObject.create(realm, this::getCurrentStep);
       List<Object> definitions = new ArrayList<>();
@@ -77,6 +80,9 @@ final class GraalRelease implements LoadedRelease {
       failures = new Failures(json, loader.evaluateRuntime(createNatives(definitions)));
       evaluateModules(loader, definitions, loadWatchdog);
       sharedData = loader.seal();
+      if (loadWatchdog == null) {
+        compiler.compileFunctions(sharedData.getFunctions());
+      }
       sharedData.restore();
       promises.endStep();
       loaded = true;

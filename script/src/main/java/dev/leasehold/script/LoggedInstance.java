@@ -231,9 +231,9 @@ final class LoggedInstance implements ScriptInstance {
       long handlerId, int operationIndex, ScriptHost host) {
     restoreHandlers(host);
     Handler handler = handlers.get(handlerId);
-    return handler == null
+    return (handler == null
             || (handler.continuation != null
-                && handler.continuation.findOperation(operationIndex) == null)
+                && handler.continuation.findOperation(operationIndex) == null))
         ? null
         : handler;
   }

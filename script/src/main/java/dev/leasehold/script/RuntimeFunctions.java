@@ -46,8 +46,8 @@ final class RuntimeFunctions {
   /** Formats in replay too, because a {@code toJSON} method may change the handler's variables. */
   private static void logValues(Step step, String level, NativeFunction.Arguments arguments) {
     List<String> parts = new ArrayList<>();
-    for (int index = 0; index < arguments.size(); index++) {
-      parts.add(step.release.failures.formatValue(arguments.get(index)));
+    for (Object argument : arguments.toArray()) {
+      parts.add(step.release.failures.formatValue(argument));
     }
     step.hostAccess.log(level, String.join(" ", parts));
   }

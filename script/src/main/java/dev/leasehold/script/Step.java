@@ -164,6 +164,7 @@ final class Step {
     try {
       executeInput();
       release.promises.runJobs();
+      Execution.checkStopped(release.realm);
       if (!isExchangeCallback()) {
         takeReply();
       }
@@ -213,7 +214,9 @@ final class Step {
         exchange.thrownValue = null;
         exchange.latestTerms =
             requireSynchronous(
-                "plan", Values.callFunction(requireNonNull(exchange.plan), Values.UNDEFINED));
+                "plan",
+                release.realm.callFunction(
+                    requireNonNull(exchange.plan), Values.UNDEFINED, null, null));
         legs = new LegsReader(this).readLegs(exchange.latestTerms);
       }
       case StepInput.Commit _ -> {
@@ -221,7 +224,8 @@ final class Step {
         Object callback = Values.getProperty(exchange.latestTerms, COMMIT);
         if (!Values.isAbsent(callback)) {
           exchange.commitResult =
-              requireSynchronous("commit", Values.callFunction(callback, exchange.latestTerms));
+              requireSynchronous(
+                  "commit", release.realm.callFunction(callback, exchange.latestTerms, null, null));
         }
       }
     }
@@ -262,7 +266,7 @@ final class Step {
             ? Values.UNDEFINED
             : release.json.parse(invocation.arguments());
     Object returned =
-        Values.callFunction(
+        release.realm.callFunction(
             entryPoint.function(), entryPoint.owner(), release.contextObject, arguments);
     if (invocation.kind() == HandlerKind.INIT) {
       if (requireSynchronous("init", returned) != Values.UNDEFINED) {

@@ -31,7 +31,8 @@ public final class ScriptBenchmark {
   private static final int ORC_COUNT = 12_000;
   private static final int ROOM_COUNT = 1_200;
   private static final int LISTING_COUNT = 100_000;
-  private static final int BATCH_SIZE = 100;
+  private static final int BATCH_SIZE = 25;
+  private static final int EVICTED_BYTES = 2 << 20;
   private static final com.sun.management.ThreadMXBean THREADS =
       (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
 
@@ -39,6 +40,10 @@ public final class ScriptBenchmark {
   private final ArrayDeque<Runnable> messages = new ArrayDeque<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private final ByteWriter log = new ByteWriter();
+  private final List<Actor> rooms = new ArrayList<>();
+  private final byte[] evictionBuffer = new byte[64 * EVICTED_BYTES];
+  private int evictionOffset;
+  private boolean evictsCache;
   private LoadedRelease release;
   private long stepCount;
   private long logBytes;
@@ -69,69 +74,96 @@ public final class ScriptBenchmark {
     return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
   }
 
+  private static long measureLiveBytes() {
+    System.gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+
   private void runWorkloads(ScriptEngine engine, double seconds) {
+    long emptyHeapBytes = measureLiveBytes();
     List<Actor> orcs = createRoomsAndOrcs();
-    Runnable tick = () -> orcs.get(random.nextInt(ORC_COUNT)).start(Invocation.TICK, _ -> {});
+    System.out.printf(
+        "heap per orc, with its share of a room: %d bytes%n",
+        (measureLiveBytes() - emptyHeapBytes) / ORC_COUNT);
+    createAuctionHouse();
+    Runnable mix = () -> startMixedHandler(orcs);
     for (int checkpoint : new int[] {100_000, 1_000_000}) {
       while (stepCount < checkpoint) {
-        runBatch(tick);
+        runBatch(mix);
       }
       System.out.printf("first %d steps: %.2f s of process CPU%n", checkpoint, getProcessSeconds());
     }
-    measureWorkload("orc.tick with room.step", seconds, tick);
+    measureWorkload("mix", 3 * seconds, mix);
+    evictsCache = true;
+    measureWorkload("mix with a cold cache", 2 * seconds, mix);
+    evictsCache = false;
     for (int swapCount = 0; swapCount < 3; swapCount++) {
       double startSeconds = getProcessSeconds();
       release = swapCount == 0 ? release : engine.loadRelease(release.getRelease());
       double loadSeconds = getProcessSeconds() - startSeconds;
       for (stepCount = 0; stepCount < 300_000; ) {
-        runBatch(tick);
+        runBatch(mix);
       }
       System.out.printf(
           "swap %d: %.2f s of process CPU to load, %.2f s with 300000 steps%n",
           swapCount, loadSeconds, getProcessSeconds() - startSeconds);
     }
-    if (Boolean.getBoolean("leasehold.test.ticksOnly")) {
+    if (Boolean.getBoolean("leasehold.test.mixOnly")) {
       return;
     }
+    measureWorkload(
+        "orc.tick with room.step",
+        seconds,
+        () -> orcs.get(random.nextInt(ORC_COUNT)).start(Invocation.TICK, _ -> {}));
     measureWorkload(
         "room.describe",
         seconds,
         () -> startCall("room/" + random.nextInt(ROOM_COUNT), "describe", "{}"));
-    createAuctionHouse();
-    measureWorkload(
-        "auction.search",
-        seconds,
-        () ->
-            startCall(
-                "auction/main",
-                "search",
-                "{'kind':'sword','minPrice':" + random.nextInt(1000) + "}"));
-    measureWorkload(
-        "auction.list and buyOut",
-        seconds,
-        () -> {
-          startCall(
-              "auction/main",
-              "buyOut",
-              "{'item':'item/sword-" + (nextItemNumber - LISTING_COUNT) + "','maxPrice':1000}");
-          startCall(
-              "auction/main",
-              "list",
-              "{'item':'item/sword-"
-                  + nextItemNumber++
-                  + "','buyout':"
-                  + random.nextInt(1000)
-                  + "}");
-        });
+    measureWorkload("auction.search", seconds, this::startSearch);
+    measureWorkload("auction.list and buyOut", seconds, this::startTrades);
+  }
+
+  /** Starts handlers in about the proportions of the {@code bench} workload. */
+  private void startMixedHandler(List<Actor> orcs) {
+    int draw = random.nextInt(190);
+    Actor orc = orcs.get(random.nextInt(ORC_COUNT));
+    Actor room = rooms.get(random.nextInt(ROOM_COUNT));
+    if (draw < 140) {
+      orc.start(Invocation.TICK, _ -> {});
+    } else if (draw < 177) {
+      room.start(Invocation.TICK, _ -> {});
+    } else if (draw < 186) {
+      room.start(createInvocation("player/1", "describe", new byte[0]), _ -> {});
+    } else if (draw < 189) {
+      startSearch();
+    } else {
+      startTrades();
+    }
+  }
+
+  private void startSearch() {
+    startCall("auction/main", "search", "{'kind':'sword','minPrice':" + random.nextInt(1000) + "}");
+  }
+
+  private void startTrades() {
+    startCall(
+        "auction/main",
+        "buyOut",
+        "{'item':'item/sword-" + (nextItemNumber - LISTING_COUNT) + "','maxPrice':1000}");
+    startCall(
+        "auction/main",
+        "list",
+        "{'item':'item/sword-" + nextItemNumber++ + "','buyout':" + random.nextInt(1000) + "}");
   }
 
   private List<Actor> createRoomsAndOrcs() {
     for (int room = 0; room < ROOM_COUNT; room++) {
-      createActor(
-          "room/" + room,
-          "{'name':'Hall','description':'A hall','exits':{'east':{'room':'room/"
-              + (room + 1) % ROOM_COUNT
-              + "'}}}");
+      rooms.add(
+          createActor(
+              "room/" + room,
+              "{'name':'Hall','description':'A hall','exits':{'east':{'room':'room/"
+                  + (room + 1) % ROOM_COUNT
+                  + "'}}}"));
     }
     List<Actor> orcs = new ArrayList<>();
     for (int orc = 0; orc < ORC_COUNT; orc++) {
@@ -183,18 +215,32 @@ public final class ScriptBenchmark {
       logBytes = 0;
       long startNanos = THREADS.getCurrentThreadCpuTime();
       long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+      long stepNanos = 0;
       while (THREADS.getCurrentThreadCpuTime() - startNanos < seconds * 0.5e9) {
+        if (evictsCache) {
+          evictCache();
+        }
+        long batchStartNanos = THREADS.getCurrentThreadCpuTime();
         runBatch(startHandler);
+        stepNanos += THREADS.getCurrentThreadCpuTime() - batchStartNanos;
       }
       if (half == 1) {
         System.out.printf(
             "%s: %.2f us, %d bytes allocated and %d logged per step%n",
             name,
-            (THREADS.getCurrentThreadCpuTime() - startNanos) / 1e3 / stepCount,
+            stepNanos / 1e3 / stepCount,
             (THREADS.getCurrentThreadAllocatedBytes() - startBytes) / stepCount,
             logBytes / stepCount);
       }
     }
+  }
+
+  /** Stands for the other processes that use a worker's core between two of its batches. */
+  private void evictCache() {
+    for (int offset = 0; offset < EVICTED_BYTES; offset += 64) {
+      evictionBuffer[evictionOffset + offset]++;
+    }
+    evictionOffset = (evictionOffset + EVICTED_BYTES) % evictionBuffer.length;
   }
 
   private void runBatch(Runnable startHandler) {

@@ -1,17 +1,22 @@
+// These stay in the interpreter, so their jobs mix with those of compiled code.
+class Subclass extends Promise {}
+async function* generate(trace) {
+  try {
+    yield await 1;
+    yield Promise.resolve(2);
+  } finally {
+    trace.push(await "generator closed");
+  }
+}
+async function iterated(trace) {
+  for await (const value of generate(trace)) if (value === 2) return await value;
+}
+
 // Lists the order in which async code runs. LanguageTest compares it with unmodified GraalJS.
 // eslint-disable-next-line no-unused-vars
 async function traceJobOrder() {
   const trace = [];
   const thenable = { then: (resolve) => resolve("thenable") };
-  class Subclass extends Promise {}
-  async function* generate() {
-    try {
-      yield await 1;
-      yield Promise.resolve(2);
-    } finally {
-      trace.push(await "generator closed");
-    }
-  }
   const fail = async () => {
     await null;
     throw "failure";
@@ -38,9 +43,7 @@ async function traceJobOrder() {
         trace.push(await "finally");
       }
     },
-    async iterated() {
-      for await (const value of generate()) if (value === 2) return value;
-    },
+    iterated: () => iterated(trace),
     async destructured() {
       const growing = [undefined];
       const [length = growing.push(7), pushed, missing] = growing;

@@ -1,6 +1,5 @@
 package dev.leasehold.script.js;
 
-import com.oracle.truffle.api.CompilerDirectives.TruffleBoundary;
 import com.oracle.truffle.api.object.DynamicObjectLibrary;
 import com.oracle.truffle.api.object.Shape;
 import com.oracle.truffle.js.runtime.JSRuntime;
@@ -81,19 +80,16 @@ final class ArrayView extends NodeView {
     }
 
     @Override
-    @TruffleBoundary
     public Object getElementInBounds(JSDynamicObject object, long index) {
       return getView(object).views.toScriptValue(getNode(object).get((int) index));
     }
 
     @Override
-    @TruffleBoundary
     public boolean hasElement(JSDynamicObject object, long index) {
       return index >= 0 && index < length(object) && getNode(object).get((int) index) != null;
     }
 
     @Override
-    @TruffleBoundary
     public ScriptArray setElementImpl(
         JSDynamicObject object, long index, Object value, boolean strict) {
       if (index >= length(object)) {
@@ -104,7 +100,6 @@ final class ArrayView extends NodeView {
     }
 
     @Override
-    @TruffleBoundary
     public ScriptArray deleteElementImpl(JSDynamicObject object, long index, boolean strict) {
       if (hasElement(object, index)) {
         getNode(object).set(getTransaction(object), (int) index, null);
@@ -130,7 +125,6 @@ final class ArrayView extends NodeView {
       return this;
     }
 
-    @TruffleBoundary
     private void insertHoles(JSDynamicObject object, long index, long count) {
       if (length(object) + count > ArrayNode.MAX_LENGTH) {
         throw Values.createRangeError(
@@ -141,7 +135,6 @@ final class ArrayView extends NodeView {
     }
 
     @Override
-    @TruffleBoundary
     public ScriptArray removeRangeImpl(JSDynamicObject object, long start, long end) {
       if (start < end) {
         getNode(object).remove(getTransaction(object), (int) start, (int) (end - start));

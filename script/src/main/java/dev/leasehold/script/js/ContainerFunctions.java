@@ -66,7 +66,7 @@ public final class ContainerFunctions {
         arguments -> {
           SortedMapNode map = getMap(arguments);
           map.put(getViews(arguments).getTransaction(map), getKey(arguments), arguments.get(1));
-          return arguments.getThis();
+          return arguments.thisValue();
         });
     realm.defineFunction(
         natives,
@@ -142,22 +142,22 @@ public final class ContainerFunctions {
   }
 
   private static ViewTable getViews(NativeFunction.Arguments arguments) {
-    return ((NodeView) arguments.getThis()).views;
+    return ((NodeView) arguments.thisValue()).views;
   }
 
   private static SortedMapNode getMap(NativeFunction.Arguments arguments) {
-    if (arguments.getThis() instanceof NodeView view && view.node instanceof SortedMapNode map) {
+    if (arguments.thisValue() instanceof NodeView view && view.node instanceof SortedMapNode map) {
       return map;
     }
     throw Values.createTypeError(
-        "this must be a SortedMap, but is " + Values.describe(arguments.getThis()));
+        "this must be a SortedMap, but is " + Values.describe(arguments.thisValue()));
   }
 
   private static BytesNode getBytes(NativeFunction.Arguments arguments) {
-    if (arguments.getThis() instanceof NodeView view && view.node instanceof BytesNode bytes) {
+    if (arguments.thisValue() instanceof NodeView view && view.node instanceof BytesNode bytes) {
       return bytes;
     }
     throw Values.createTypeError(
-        "this must be a ByteArray, but is " + Values.describe(arguments.getThis()));
+        "this must be a ByteArray, but is " + Values.describe(arguments.thisValue()));
   }
 }

@@ -3,6 +3,7 @@ package dev.leasehold.script.js;
 import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.runtime.JSRuntime;
 import com.oracle.truffle.js.runtime.Strings;
+import com.oracle.truffle.js.runtime.builtins.JSProxyObject;
 import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.PropertyDescriptor;
@@ -19,8 +20,40 @@ import org.jspecify.annotations.Nullable;
  * is a hash lookup.
  */
 @SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
-final class DictionaryTraps {
+public final class DictionaryTraps {
   private DictionaryTraps() {}
+
+  /**
+   * Does what the {@code get} trap would. Returns null unless {@code receiver} is a dictionary that
+   * has {@code key}.
+   */
+  public static @Nullable Object findOwnValue(Object receiver, Object key) {
+    NodeView view = receiver instanceof JSProxyObject ? NodeView.findView(receiver) : null;
+    String name = view == null ? null : toName(key);
+    if (view == null || name == null) {
+      return null;
+    }
+    Object value = ((ObjectNode) view.node).get(name);
+    return value == null ? null : view.views.toScriptValue(value);
+  }
+
+  /**
+   * Does what the {@code set} trap would. Returns false, and has no effect, if the caller must use
+   * the generic operation.
+   */
+  public static boolean tryPutValue(Object receiver, Object key, Object value) {
+    NodeView view = receiver instanceof JSProxyObject ? NodeView.findView(receiver) : null;
+    String name = view == null ? null : toName(key);
+    if (view == null || name == null) {
+      return false;
+    }
+    ((ObjectNode) view.node).put(view.views.getTransaction(view.node), name, value);
+    return true;
+  }
+
+  private static @Nullable String toName(Object key) {
+    return key instanceof Integer ? key.toString() : Values.asString(key);
+  }
 
   static JSObject createHandler(Realm realm) {
     JSObject handler = realm.createObject();

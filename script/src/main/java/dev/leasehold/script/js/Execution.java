@@ -1,5 +1,7 @@
 package dev.leasehold.script.js;
 
+import static java.util.Objects.requireNonNull;
+
 import com.oracle.truffle.api.ThreadLocalAction;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,30 @@ public final class Execution {
     if (error != null) {
       throw error;
     }
+  }
+
+  public static boolean isStopped(Realm realm) {
+    return realm.execution != null && realm.execution.stopRequest != null;
+  }
+
+  /**
+   * Returns the error of the realm's stopped execution, with a location in the compiled function at
+   * {@code definition}.
+   */
+  public static StoppedError createStoppedError(
+      Realm realm, ScriptErrors.Frame definition, int lineOffset) {
+    StoppedError error = requireNonNull(requireNonNull(realm.execution).stopRequest);
+    // The + operator would link a call site, for which the stack may be too full.
+    return definition.file().startsWith(ModuleLoader.SCRIPT_DIRECTORY)
+        ? new StoppedError(
+            new StringBuilder()
+                .append(error.getMessage())
+                .append("\n    at ")
+                .append(definition.file())
+                .append(':')
+                .append(definition.line() + lineOffset)
+                .toString())
+        : error;
   }
 
   public Thread getThread() {

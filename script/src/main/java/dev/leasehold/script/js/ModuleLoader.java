@@ -64,7 +64,7 @@ public final class ModuleLoader {
   }
 
   public ModuleLoader(Realm realm, Promises promises, Map<String, String> sources) {
-    this.nodeFactory = new ScriptNodeFactory(realm, promises);
+    this.nodeFactory = new ScriptNodeFactory(realm);
     this.promises = promises;
     this.realm = realm;
     this.sources = sources;

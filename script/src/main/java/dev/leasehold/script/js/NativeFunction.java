@@ -1,49 +1,69 @@
 package dev.leasehold.script.js;
 
-import com.oracle.truffle.api.CompilerDirectives.TruffleBoundary;
+import com.oracle.truffle.api.CallTarget;
 import com.oracle.truffle.api.frame.VirtualFrame;
-import com.oracle.truffle.js.runtime.JSArguments;
 import com.oracle.truffle.js.runtime.JSContext;
 import com.oracle.truffle.js.runtime.JavaScriptRootNode;
 import com.oracle.truffle.js.runtime.objects.Undefined;
+import org.jspecify.annotations.Nullable;
 
 /** A JavaScript function that is written in Java. */
-public final class NativeFunction extends JavaScriptRootNode {
+public final class NativeFunction extends FunctionCode {
   /** Returns a script value. */
   @FunctionalInterface
   public interface Body {
     Object call(Arguments arguments);
   }
 
-  /** The arguments of one call, in GraalJS's layout. */
-  public record Arguments(Object[] values) {
-    public Object getThis() {
-      return JSArguments.getThisObject(values);
-    }
-
-    public int size() {
-      return JSArguments.getUserArgumentCount(values);
-    }
-
+  /** The arguments of one call, as {@link FunctionCode#call} receives them. */
+  public record Arguments(
+      Object thisValue,
+      @Nullable Object first,
+      @Nullable Object second,
+      @Nullable Object third,
+      Object @Nullable [] others) {
     public Object get(int index) {
-      return index < size() ? JSArguments.getUserArgument(values, index) : Undefined.instance;
+      Object value =
+          switch (index) {
+            case 0 -> first;
+            case 1 -> second;
+            case 2 -> third;
+            default ->
+                (others != null && index - DIRECT_ARGUMENT_COUNT < others.length)
+                    ? others[index - DIRECT_ARGUMENT_COUNT]
+                    : null;
+          };
+      return value == null ? Undefined.instance : value;
+    }
+
+    public Object[] toArray() {
+      return collectArguments(0, first, second, third, others);
     }
   }
 
   private final Body body;
 
-  NativeFunction(JSContext context, Body body) {
-    super(context.getLanguage());
+  NativeFunction(Body body) {
     this.body = body;
   }
 
   @Override
-  public Object execute(VirtualFrame frame) {
-    return callBody(frame.getArguments());
+  public Object call(
+      Object function,
+      Object thisValue,
+      @Nullable Object first,
+      @Nullable Object second,
+      @Nullable Object third,
+      Object @Nullable [] others) {
+    return body.call(new Arguments(thisValue, first, second, third, others));
   }
 
-  @TruffleBoundary
-  private Object callBody(Object[] values) {
-    return body.call(new Arguments(values));
+  CallTarget createCallTarget(JSContext context) {
+    return new JavaScriptRootNode(context.getLanguage()) {
+      @Override
+      public Object execute(VirtualFrame frame) {
+        return callWithFrame(frame);
+      }
+    }.getCallTarget();
   }
 }

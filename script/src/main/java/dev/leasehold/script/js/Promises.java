@@ -1,7 +1,7 @@
 package dev.leasehold.script.js;
 
-import com.oracle.truffle.api.CompilerDirectives.TruffleBoundary;
 import com.oracle.truffle.api.object.HiddenKey;
+import com.oracle.truffle.api.object.Shape;
 import com.oracle.truffle.js.nodes.access.PropertyGetNode;
 import com.oracle.truffle.js.nodes.promise.CreateResolvingFunctionNode;
 import com.oracle.truffle.js.nodes.promise.PromiseReactionJobNode;
@@ -14,12 +14,14 @@ import com.oracle.truffle.js.runtime.PromiseRejectionTracker;
 import com.oracle.truffle.js.runtime.builtins.JSFunction;
 import com.oracle.truffle.js.runtime.builtins.JSPromise;
 import com.oracle.truffle.js.runtime.builtins.JSPromiseObject;
+import com.oracle.truffle.js.runtime.builtins.JSProxyObject;
 import com.oracle.truffle.js.runtime.objects.AsyncContext;
-import com.oracle.truffle.js.runtime.objects.Completion;
 import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.PromiseReactionRecord;
 import com.oracle.truffle.js.runtime.objects.Undefined;
+import com.oracle.truffle.js.runtime.util.SimpleArrayList;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
@@ -27,11 +29,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates and settles promises, runs their jobs, and tracks the rejections of the current step. */
 public final class Promises {
+  private static final VarHandle FULFILL_REACTIONS =
+      PrivateFields.findField(JSPromiseObject.class, "promiseFulfillReactions");
+  private static final VarHandle REJECT_REACTIONS =
+      PrivateFields.findField(JSPromiseObject.class, "promiseRejectReactions");
+
   private final Realm realm;
+  private final Shape promiseShape;
+  private final JSDynamicObject promisePrototype;
   private final PromiseReactionJobNode jobFactory;
   private final PromiseResolveNode promiseConverter;
   private final CreateResolvingFunctionNode resolverFactory;
-  private final PropertyGetNode thenReader;
+
   private final PropertyGetNode reactionReader;
   private final PropertyGetNode argumentReader;
 
@@ -46,10 +55,12 @@ public final class Promises {
   public Promises(Realm realm) {
     this.realm = realm;
     JSContext context = realm.context;
-    jobFactory = realm.nodeParent.adoptNode(PromiseReactionJobNode.create(context));
-    promiseConverter = realm.nodeParent.adoptNode(PromiseResolveNode.create(context));
-    resolverFactory = realm.nodeParent.adoptNode(CreateResolvingFunctionNode.create(context));
-    thenReader = realm.nodeParent.adoptNode(PropertyGetNode.create(JSPromise.THEN, context));
+    promiseShape = JSPromise.create(context, realm.jsRealm).getShape();
+    promisePrototype = realm.jsRealm.getPromisePrototype();
+    jobFactory = realm.adoptNode(PromiseReactionJobNode.create(context));
+    promiseConverter = realm.adoptNode(PromiseResolveNode.create(context));
+    resolverFactory = realm.adoptNode(CreateResolvingFunctionNode.create(context));
+
     reactionReader = createJobFieldReader(realm, "REACTION_KEY");
     argumentReader = createJobFieldReader(realm, "ARGUMENT_KEY");
     // GraalJS has no method that discards jobs, and those of a failed step must not run in another
@@ -57,7 +68,8 @@ public final class Promises {
     @SuppressWarnings("unchecked")
     var queue =
         (Deque<Object>)
-            readPrivateField(JSAgent.class, "promiseJobsQueue", realm.jsRealm.getAgent());
+            PrivateFields.findField(JSAgent.class, "promiseJobsQueue")
+                .get(realm.jsRealm.getAgent());
     jobs = queue;
     realm.context.setPromiseRejectionTracker(
         realm.jsRealm.getAgent(),
@@ -79,19 +91,9 @@ public final class Promises {
   }
 
   private static PropertyGetNode createJobFieldReader(Realm realm, String keyName) {
-    HiddenKey key = (HiddenKey) readPrivateField(PromiseReactionJobNode.class, keyName, null);
-    return realm.nodeParent.adoptNode(PropertyGetNode.createGetHidden(key, realm.context));
-  }
-
-  private static Object readPrivateField(Class<?> type, String name, @Nullable Object owner) {
-    try {
-      var field = type.getDeclaredField(name);
-      field.setAccessible(true);
-      return field.get(owner);
-    } catch (ReflectiveOperationException error) {
-      throw new IllegalStateException(
-          "This version of GraalJS has no " + type.getSimpleName() + "." + name, error);
-    }
+    HiddenKey key =
+        (HiddenKey) PrivateFields.findField(PromiseReactionJobNode.class, keyName).get();
+    return realm.adoptNode(PropertyGetNode.createGetHidden(key, realm.context));
   }
 
   public static boolean isPromise(Object value) {
@@ -122,18 +124,31 @@ public final class Promises {
     return value;
   }
 
-  @TruffleBoundary
   public JSPromiseObject createPromise() {
-    JSPromiseObject promise = JSPromise.create(realm.context, realm.jsRealm);
-    promise.allocatePromiseReactions();
+    JSPromiseObject promise =
+        JSPromiseObject.create(promiseShape, promisePrototype, JSPromise.PENDING);
+    // Most promises get one reaction; GraalJS would allocate space for eight.
+    FULFILL_REACTIONS.set(promise, new SimpleArrayList<>(1));
+    REJECT_REACTIONS.set(promise, new SimpleArrayList<>(1));
     return promise;
+  }
+
+  /** Takes a {@code value} that is not a thenable. */
+  JSPromiseObject createFulfilledPromise(Object value) {
+    JSPromiseObject promise =
+        JSPromiseObject.create(promiseShape, promisePrototype, JSPromise.FULFILLED);
+    promise.setPromiseResult(value);
+    return promise;
+  }
+
+  public AsyncCall beginAsyncCall(FunctionCode code, Object function) {
+    return new AsyncCall(this, code, function);
   }
 
   public void fulfill(Object promise, Object value) {
     settlePromise((JSPromiseObject) promise, true, value);
   }
 
-  @TruffleBoundary
   public void reject(Object promise, Object reason) {
     if (!isHandled(promise)) {
       rejections.add((JSPromiseObject) promise);
@@ -142,21 +157,30 @@ public final class Promises {
   }
 
   /** Fulfills {@code promise}, or makes it follow {@code value} if that is a thenable. */
-  @TruffleBoundary
   void resolve(JSPromiseObject promise, Object value) {
-    if (value instanceof JSObject && Values.isFunction(thenReader.getValue(value))) {
+    if (value instanceof JSObject object && mayHaveThen(object)) {
       Values.callFunction(resolverFactory.execute(promise).getFirst(), Undefined.instance, value);
     } else {
       settlePromise(promise, true, value);
     }
   }
 
+  /** Runs no script code, because only one read of {@code then} may be observable. */
+  private static boolean mayHaveThen(JSObject object) {
+    for (JSDynamicObject owner = object;
+        owner instanceof JSObject;
+        owner = owner.getPrototypeOf()) {
+      if (owner instanceof JSProxyObject || owner.hasOwnProperty(JSPromise.THEN)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Makes {@code call} resume when {@code value} has settled. */
-  @TruffleBoundary
   void awaitValue(Object value, AsyncCall call) {
     JSPromiseObject promise =
-        value instanceof JSPromiseObject plain
-                && plain.getPrototypeOf().equals(realm.jsRealm.getPromisePrototype())
+        (value instanceof JSPromiseObject plain && plain.getShape().equals(promiseShape))
             ? plain
             : (JSPromiseObject)
                 promiseConverter.execute(realm.jsRealm.getPromiseConstructor(), value);
@@ -170,8 +194,7 @@ public final class Promises {
           .getPromiseRejectReactions()
           .addUncached(PromiseReactionRecord.create(null, callback, false));
     } else {
-      call.completion =
-          createCompletion(JSPromise.isFulfilled(promise), promise.getPromiseResult());
+      call.setOutcome(JSPromise.isFulfilled(promise), promise.getPromiseResult());
       jobs.push(call);
     }
   }
@@ -195,12 +218,8 @@ public final class Promises {
         || !(reaction.getHandler().callback() instanceof AsyncCall call)) {
       return null;
     }
-    call.completion = createCompletion(reaction.isFulfill(), value);
+    call.setOutcome(reaction.isFulfill(), value);
     return call;
-  }
-
-  private static Completion createCompletion(boolean isFulfilled, Object value) {
-    return isFulfilled ? Completion.forNormal(value) : Completion.forThrow(value);
   }
 
   public void runJobs() {

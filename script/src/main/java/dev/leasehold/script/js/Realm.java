@@ -2,14 +2,16 @@ package dev.leasehold.script.js;
 
 import static java.util.Objects.requireNonNull;
 
-import com.oracle.truffle.api.CompilerDirectives.TruffleBoundary;
 import com.oracle.truffle.api.frame.VirtualFrame;
+import com.oracle.truffle.api.object.Shape;
 import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.lang.JavaScriptLanguage;
 import com.oracle.truffle.js.runtime.JSContext;
 import com.oracle.truffle.js.runtime.JSRealm;
 import com.oracle.truffle.js.runtime.JavaScriptRootNode;
 import com.oracle.truffle.js.runtime.Strings;
+import com.oracle.truffle.js.runtime.array.ScriptArray;
+import com.oracle.truffle.js.runtime.array.dyn.ZeroBasedObjectArray;
 import com.oracle.truffle.js.runtime.builtins.JSArray;
 import com.oracle.truffle.js.runtime.builtins.JSArrayObject;
 import com.oracle.truffle.js.runtime.builtins.JSFunction;
@@ -20,10 +22,16 @@ import com.oracle.truffle.js.runtime.objects.JSAttributes;
 import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.JSObjectUtil;
+import com.oracle.truffle.js.runtime.objects.JSOrdinaryObject;
+import com.oracle.truffle.js.runtime.objects.JSShape;
 import com.oracle.truffle.js.runtime.objects.PropertyProxy;
 import com.oracle.truffle.js.runtime.objects.Undefined;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  * microseconds a turn (journal/script-state-views.md). They are not a stable API: an upgrade of
  * GraalJS must pass this module's tests.
  */
+@SuppressWarnings("ReferenceEquality") // Script values have identity.
 public final class Realm implements AutoCloseable {
   /**
    * The limit on the length of a string or typed array, which bounds the size of a single
@@ -62,10 +71,22 @@ public final class Realm implements AutoCloseable {
           "async-stack-traces");
 
   private final org.graalvm.polyglot.Context polyglotContext;
-  final JSRealm jsRealm;
-  final JSContext context;
-  final NodeParent nodeParent;
-  final PlainObjects plainObjects;
+  public final JSRealm jsRealm;
+  public final JSContext context;
+  public final PlainObjects plainObjects;
+  private final NodeParent nodeParent;
+  private final Shape objectShape;
+  private final Shape arrayShape;
+  private final Shape frozenArrayShape;
+  private final JSDynamicObject objectPrototype;
+  private final JSDynamicObject arrayPrototype;
+
+  /** For the shared functions that are compiled, native or intrinsic. */
+  private final IdentityHashMap<Object, FunctionCode> codeByFunction = new IdentityHashMap<>();
+
+  /** The objects and scopes that {@link SharedData} has found. They live as long as the realm. */
+  final Set<Object> sharedValues = Collections.newSetFromMap(new IdentityHashMap<>());
+
   @Nullable Execution execution;
 
   /** The parent of Truffle nodes that Java code executes directly. */
@@ -100,9 +121,19 @@ public final class Realm implements AutoCloseable {
     jsRealm = JavaScriptLanguage.getJSRealm(polyglotContext);
     context = jsRealm.getContext();
     context.setImportModuleDynamicallyCallback((_, _, _) -> null);
+    context.setPrepareStackTraceCallback(
+        (errorRealm, error, _) -> ScriptErrors.createStackProperty(errorRealm, error));
+    jsRealm.setEmbedderData(this);
     enter();
     try {
       nodeParent = new NodeParent(context);
+      objectPrototype = jsRealm.getObjectPrototype();
+      arrayPrototype = jsRealm.getArrayPrototype();
+      objectShape = JSOrdinary.create(context, jsRealm).getShape();
+      JSArrayObject array = JSArray.createZeroBasedObjectArray(context, jsRealm, new Object[0]);
+      arrayShape = array.getShape();
+      array.setIntegrityLevel(true, true);
+      frozenArrayShape = array.getShape();
     } finally {
       leave();
     }
@@ -117,23 +148,113 @@ public final class Realm implements AutoCloseable {
     polyglotContext.leave();
   }
 
+  /** Runs the actions that another thread has submitted for this one. */
+  public void pollSafepoint() {
+    com.oracle.truffle.api.TruffleSafepoint.poll(nodeParent);
+  }
+
   public JSObject createObject() {
-    return JSOrdinary.create(context, jsRealm);
+    return JSOrdinaryObject.createWithDefaultLayout(objectShape, objectPrototype);
   }
 
   /** Takes ownership of {@code elements}. */
   public JSArrayObject createArray(Object[] elements) {
-    return JSArray.createZeroBasedObjectArray(context, jsRealm, elements);
+    return createArray(elements, elements.length);
+  }
+
+  /** Takes ownership of {@code elements}, which must be null from index {@code length} on. */
+  JSArrayObject createArray(Object[] elements, int length) {
+    return JSArrayObject.create(
+        arrayShape,
+        arrayPrototype,
+        ZeroBasedObjectArray.createZeroBasedObjectArray(),
+        elements,
+        null,
+        length,
+        length,
+        0,
+        0,
+        0);
+  }
+
+  /**
+   * Returns whether {@code value} is an array with the usual prototype, and no own properties but
+   * its length and data elements.
+   */
+  public boolean isPlainArray(Object value) {
+    return value instanceof JSArrayObject array
+        && (array.getShape() == arrayShape || array.getShape() == frozenArrayShape);
+  }
+
+  /** Returns {@code array[index]}, for an {@code index} that is not negative. */
+  public Object getElement(JSArrayObject array, int index) {
+    if (isPlainArray(array)) {
+      ScriptArray storage = array.getArrayType();
+      if (storage instanceof ZeroBasedObjectArray && index < JSArray.arrayGetUsedLength(array)) {
+        return ((Object[]) array.getArray())[index];
+      } else if (storage.hasElement(array, index)) {
+        return storage.getElementInBounds(array, index);
+      }
+    }
+    return JSObject.get(array, index);
+  }
+
+  /** Gives a parent to a Truffle node that Java code executes directly. */
+  public <T extends com.oracle.truffle.api.nodes.Node> T adoptNode(T node) {
+    return nodeParent.adoptNode(node);
+  }
+
+  /** Returns whether all handlers share {@code value}, so that a cache may refer to it. */
+  public boolean isShared(Object value) {
+    return value instanceof JSObject object
+        && !JSShape.isExtensible(object.getShape())
+        && sharedValues.contains(value);
+  }
+
+  /** Marks an object of the runtime, which is not extensible, as shared. */
+  public void shareObject(JSObject object) {
+    object.preventExtensions(true);
+    sharedValues.add(object);
+  }
+
+  /** Sets the code that a shared function runs once it is frozen. */
+  public void setCode(Object function, FunctionCode code) {
+    codeByFunction.put(function, code);
+  }
+
+  public FunctionCode getCode(Object function) {
+    if (!(function instanceof JSFunctionObject object)) {
+      return FunctionCode.INTERPRETED;
+    }
+    FunctionCode code =
+        JSShape.isExtensible(object.getShape()) ? null : codeByFunction.get(function);
+    return code != null
+        ? code
+        : Objects.requireNonNullElse(Closure.findCode(object), FunctionCode.INTERPRETED);
+  }
+
+  static boolean isCompiled(Object function) {
+    return function instanceof JSFunctionObject object
+        && ((Realm) object.getRealm().getEmbedderData()).getCode(function)
+            != FunctionCode.INTERPRETED;
+  }
+
+  /** Passes up to two arguments; one that is null is omitted. */
+  public Object callFunction(
+      Object function, Object thisValue, @Nullable Object first, @Nullable Object second) {
+    return getCode(function).call(function, thisValue, first, second, null, null);
   }
 
   /** Defines a read-only property whose value is a frozen function. */
   public void defineFunction(JSObject owner, String name, NativeFunction.Body body) {
     TruffleString key = Strings.constant(name);
+    NativeFunction code = new NativeFunction(body);
     JSFunctionData data =
-        JSFunctionData.createCallOnly(
-            context, new NativeFunction(context, body).getCallTarget(), 0, key);
+        JSFunctionData.createCallOnly(context, code.createCallTarget(context), 0, key);
     JSFunctionObject function = JSFunction.create(jsRealm, data);
     function.setIntegrityLevel(true, true);
+    shareObject(function);
+    setCode(function, code);
     defineConstant(owner, name, function);
   }
 
@@ -151,13 +272,11 @@ public final class Realm implements AutoCloseable {
     PropertyProxy proxy =
         new PropertyProxy() {
           @Override
-          @TruffleBoundary
           public Object get(JSDynamicObject store) {
             return getter.get();
           }
 
           @Override
-          @TruffleBoundary
           public boolean set(JSDynamicObject store, Object value) {
             requireNonNull(setter).accept(value);
             return true;

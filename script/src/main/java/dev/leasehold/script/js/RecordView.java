@@ -1,6 +1,5 @@
 package dev.leasehold.script.js;
 
-import com.oracle.truffle.api.CompilerDirectives.TruffleBoundary;
 import com.oracle.truffle.api.object.DynamicObjectLibrary;
 import com.oracle.truffle.api.object.Property;
 import com.oracle.truffle.api.object.Shape;
@@ -25,7 +24,7 @@ import java.util.Set;
  * the node.
  */
 @SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
-final class RecordView extends NodeView {
+public final class RecordView extends NodeView {
   private static final int FLAGS = JSAttributes.getDefault() | JSProperty.PROXY;
 
   private KeyTable keys;
@@ -40,16 +39,12 @@ final class RecordView extends NodeView {
 
     @Override
     public Object get(JSDynamicObject store) {
-      RecordView view = (RecordView) store;
-      Object value = ((ObjectNode) view.node).getSlot(slot);
-      return value instanceof Integer ? value : view.views.toScriptValue(value);
+      return ((RecordView) store).readSlot(slot);
     }
 
     @Override
-    @TruffleBoundary
     public boolean set(JSDynamicObject store, Object value) {
-      RecordView view = (RecordView) store;
-      ((ObjectNode) view.node).setSlot(view.views.getTransaction(view.node), slot, value);
+      ((RecordView) store).writeSlot(slot, value);
       return true;
     }
   }
@@ -58,6 +53,25 @@ final class RecordView extends NodeView {
     super(shape, prototype, node, views);
     this.keys = node.getKeys();
     this.expectedShape = shape;
+  }
+
+  /**
+   * Returns the slot to which {@code property} forwards, or -1 if it is not a property of a view.
+   */
+  public static int findSlot(Property property) {
+    return (JSProperty.isProxy(property)
+            && JSProperty.getConstantProxy(property) instanceof SlotProperty proxy)
+        ? proxy.slot
+        : -1;
+  }
+
+  public Object readSlot(int slot) {
+    Object value = ((ObjectNode) node).getSlot(slot);
+    return value instanceof Integer ? value : views.toScriptValue(value);
+  }
+
+  public void writeSlot(int slot, Object value) {
+    ((ObjectNode) node).setSlot(views.getTransaction(node), slot, value);
   }
 
   static Shape createShape(Shape emptyShape, ObjectNode node) {

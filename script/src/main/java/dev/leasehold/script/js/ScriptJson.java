@@ -66,12 +66,20 @@ public final class ScriptJson {
 
     @Override
     protected Object readObject() {
-      JSObject object = realm.createObject();
-      PlainObjects.Transition transition = realm.plainObjects.rootTransition;
-      for (String key = readFirstKey(); key != null; key = readNextKey()) {
-        transition = realm.plainObjects.addProperty(object, transition, key, readValue());
+      if (skipToken('}')) {
+        return realm.createObject();
       }
-      return object;
+      ObjectBuilder builder = new ObjectBuilder(realm);
+      do {
+        ObjectLayout predicted = builder.predictSuccessor();
+        if (predicted != null && skipBytes(predicted.jsonKey)) {
+          builder.appendProperty(predicted, readValue());
+        } else {
+          builder.putProperty(readKey(), readValue());
+        }
+      } while (skipToken(','));
+      requireToken('}');
+      return builder.build();
     }
 
     @Override
@@ -161,7 +169,12 @@ public final class ScriptJson {
       writeByte('[');
       for (long index = 0; index < length; index++) {
         writeSeparator();
-        writeEntry(null, (int) index, JSObject.get(array, index));
+        writeEntry(
+            null,
+            (int) index,
+            array instanceof JSArrayObject plain
+                ? realm.getElement(plain, (int) index)
+                : JSObject.get(array, index));
       }
       writeByte(']');
     }

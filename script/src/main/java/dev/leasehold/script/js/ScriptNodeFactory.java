@@ -1,80 +1,30 @@
 package dev.leasehold.script.js;
 
 import com.oracle.truffle.api.frame.VirtualFrame;
-import com.oracle.truffle.api.source.SourceSection;
-import com.oracle.truffle.api.strings.TruffleString;
-import com.oracle.truffle.js.nodes.JSFrameSlot;
 import com.oracle.truffle.js.nodes.JavaScriptNode;
-import com.oracle.truffle.js.nodes.access.GetIteratorUnaryNode;
-import com.oracle.truffle.js.nodes.access.IteratorGetNextValueNode;
-import com.oracle.truffle.js.nodes.access.JSReadFrameSlotNode;
-import com.oracle.truffle.js.nodes.access.JSWriteFrameSlotNode;
 import com.oracle.truffle.js.nodes.function.BlockScopeNode;
+import com.oracle.truffle.js.nodes.function.FunctionBodyNode;
 import com.oracle.truffle.js.runtime.JSContext;
-import com.oracle.truffle.js.runtime.objects.ScriptOrModule;
+import com.oracle.truffle.js.runtime.JSFrameUtil;
 import com.oracle.truffle.js.runtime.objects.Undefined;
 import java.util.Set;
 
 /**
- * Builds the syntax tree of scripts. It replaces some of GraalJS's nodes with cheaper ones, and
- * adds a check for a stop request to each {@code catch} and {@code finally} block: GraalJS checks
- * only in loops and when a function returns normally, and {@code function f() { try { f(); }
+ * Builds the syntax tree of scripts. It makes each function run its compiled code if it has any,
+ * and adds a check for a stop request to each {@code catch} and {@code finally} block: GraalJS
+ * checks only in loops and when a function returns normally, and {@code function f() { try { f(); }
  * finally { f(); } }} does neither.
  */
 final class ScriptNodeFactory extends com.oracle.truffle.js.nodes.NodeFactory {
   private final Realm realm;
 
-  private final Promises promises;
-  private final ArrayIteration arrayIteration;
-
-  ScriptNodeFactory(Realm realm, Promises promises) {
+  ScriptNodeFactory(Realm realm) {
     this.realm = realm;
-    this.promises = promises;
-    this.arrayIteration = new ArrayIteration(realm);
   }
 
   @Override
-  public JavaScriptNode createAsyncFunctionBody(
-      JSContext context,
-      JavaScriptNode body,
-      JSWriteFrameSlotNode contextWriter,
-      JSReadFrameSlotNode contextReader,
-      JSWriteFrameSlotNode completionWriter,
-      SourceSection section,
-      TruffleString name,
-      ScriptOrModule module) {
-    return new AsyncCall.StartNode(
-        new AsyncCall.BodyRoot(
-            context, promises, body, completionWriter, section, String.valueOf(name)),
-        contextWriter);
-  }
-
-  @Override
-  public JavaScriptNode createAwait(
-      JSContext context,
-      JSFrameSlot stateSlot,
-      JavaScriptNode expression,
-      JSReadFrameSlotNode contextReader,
-      JSReadFrameSlotNode completionReader) {
-    return new AsyncCall.SuspendingNode(
-        context, promises, stateSlot.getIndex(), expression, contextReader, completionReader);
-  }
-
-  @Override
-  public GetIteratorUnaryNode createGetIterator(JavaScriptNode iterable) {
-    return arrayIteration.new BeginNode(iterable);
-  }
-
-  @Override
-  public JavaScriptNode createIteratorGetNextValue(
-      JSContext context,
-      JavaScriptNode recordReader,
-      JavaScriptNode endValue,
-      boolean setDone,
-      boolean readValue) {
-    return arrayIteration
-    .new NextValueNode(
-        recordReader, IteratorGetNextValueNode.create(context, null, endValue, setDone, readValue));
+  public FunctionBodyNode createFunctionBody(JavaScriptNode body) {
+    return super.createFunctionBody(new CompiledCodeEntry(body));
   }
 
   @Override
@@ -99,6 +49,29 @@ final class ScriptNodeFactory extends com.oracle.truffle.js.nodes.NodeFactory {
   @Override
   public JavaScriptNode createTryFinally(JavaScriptNode tryBlock, JavaScriptNode finallyBlock) {
     return super.createTryFinally(tryBlock, createExprBlock(new StopCheck(), finallyBlock));
+  }
+
+  /** Serves calls from built-ins and from interpreted functions. */
+  private final class CompiledCodeEntry extends JavaScriptNode {
+    @Child private JavaScriptNode body;
+
+    CompiledCodeEntry(JavaScriptNode body) {
+      this.body = body;
+    }
+
+    @Override
+    public Object execute(VirtualFrame frame) {
+      FunctionCode code = realm.getCode(JSFrameUtil.getFunctionObjectNoCast(frame));
+      return code.equals(FunctionCode.INTERPRETED)
+          ? body.execute(frame)
+          : code.callWithFrame(frame);
+    }
+
+    @Override
+    protected JavaScriptNode copyUninitialized(
+        Set<Class<? extends com.oracle.truffle.api.instrumentation.Tag>> materializedTags) {
+      return new CompiledCodeEntry(cloneUninitialized(body, materializedTags));
+    }
   }
 
   /** Calls no method, because it may run with the stack nearly full. */

@@ -36,9 +36,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -59,7 +57,7 @@ public final class SharedData {
 
   private final Realm realm;
   private final Set<String> assignedNames = new HashSet<>();
-  private final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final List<JSFunctionObject> functions = new ArrayList<>();
   private final ArrayDeque<Object> queue = new ArrayDeque<>();
   private final List<Variable> variables = new ArrayList<>();
 
@@ -93,6 +91,11 @@ public final class SharedData {
     enqueueValue(realm.jsRealm.getGlobalObject());
   }
 
+  /** Returns every function that top-level code has left reachable, except bound functions. */
+  public List<JSFunctionObject> getFunctions() {
+    return functions;
+  }
+
   /** Restores what a step has changed. Returns the name of a variable that it assigned, or null. */
   public @Nullable String restore() {
     String assigned = null;
@@ -115,7 +118,7 @@ public final class SharedData {
    * path.
    */
   void excludeScope(MaterializedFrame scope) {
-    visited.add(scope);
+    realm.sharedValues.add(scope);
   }
 
   void freezeModule(MaterializedFrame scope, boolean watchVariables) {
@@ -133,7 +136,8 @@ public final class SharedData {
   }
 
   void enqueueValue(@Nullable Object value) {
-    if ((value instanceof JSObject || value instanceof MaterializedFrame) && visited.add(value)) {
+    if ((value instanceof JSObject || value instanceof MaterializedFrame)
+        && realm.sharedValues.add(value)) {
       queue.add(value);
     }
   }
@@ -187,6 +191,7 @@ public final class SharedData {
         Arrays.stream(bound.getBoundArguments()).forEach(this::enqueueValue);
       }
       case JSFunctionObject function -> {
+        functions.add(function);
         enqueueValue(function.getEnclosingFrame());
         enqueueValue(function.getLexicalThis());
       }

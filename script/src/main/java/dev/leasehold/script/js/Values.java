@@ -36,6 +36,14 @@ public final class Values {
     return JSRuntime.longToIntOrDouble(number);
   }
 
+  /** Returns an {@code Integer} if that is exact. */
+  public static Object fromDouble(double number) {
+    int integer = (int) number;
+    return Double.doubleToRawLongBits(integer) == Double.doubleToRawLongBits(number)
+        ? (Object) integer
+        : (Object) number;
+  }
+
   public static boolean isAbsent(Object value) {
     return value == Undefined.instance || value == Null.instance;
   }

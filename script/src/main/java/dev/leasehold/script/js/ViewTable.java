@@ -2,7 +2,6 @@ package dev.leasehold.script.js;
 
 import static java.util.Objects.requireNonNull;
 
-import com.oracle.truffle.api.CompilerDirectives.TruffleBoundary;
 import com.oracle.truffle.js.runtime.objects.Null;
 import com.oracle.truffle.js.runtime.objects.Undefined;
 import dev.leasehold.script.state.Constant;
@@ -58,7 +57,6 @@ public final class ViewTable {
   }
 
   /** Converts the value of an entry; null, for an absent entry, becomes {@code undefined}. */
-  @TruffleBoundary
   public Object toScriptValue(@Nullable Object value) {
     if (value instanceof Node node) {
       NodeView view = findView(node);
@@ -68,11 +66,11 @@ public final class ViewTable {
     } else if (value == Constant.NULL) {
       return Null.instance;
     }
-    return value == null || value == Constant.UNDEFINED ? Undefined.instance : value;
+    return (value == null || value == Constant.UNDEFINED) ? Undefined.instance : value;
   }
 
   @Nullable NodeView findView(Node node) {
-    return node.viewIndex < viewCount && views[node.viewIndex].node == node
+    return (node.viewIndex < viewCount && views[node.viewIndex].node == node)
         ? views[node.viewIndex]
         : null;
   }

@@ -85,7 +85,21 @@ public abstract class JsonReader {
     }
   }
 
-  private String readKey() {
+  /** Advances past {@code expected} if the text continues with exactly those bytes. */
+  protected final boolean skipBytes(byte[] expected) {
+    if (expected.length > json.length - position) {
+      return false;
+    }
+    for (int index = 0; index < expected.length; index++) {
+      if (json[position + index] != expected[index]) {
+        return false;
+      }
+    }
+    position += expected.length;
+    return true;
+  }
+
+  protected final String readKey() {
     String key = readString();
     requireToken(':');
     return key;
@@ -225,7 +239,7 @@ public abstract class JsonReader {
     return next;
   }
 
-  private boolean skipToken(char token) {
+  protected final boolean skipToken(char token) {
     return peekToken() == token && skipByte(token);
   }
 

@@ -1,0 +1,18 @@
+package dev.leasehold.script.compiler;
+
+import com.oracle.truffle.api.source.Source;
+import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
+import dev.leasehold.script.js.Realm;
+import dev.leasehold.script.runtime.Operators;
+
+/**
+ * What an instance of a generated class is bound to.
+ *
+ * @param outermostFunction the function object, created by top-level code, that is or contains the
+ *     compiled function
+ */
+record Linkage(Operators operators, Source source, JSFunctionObject outermostFunction) {
+  Realm getRealm() {
+    return operators.realm;
+  }
+}
