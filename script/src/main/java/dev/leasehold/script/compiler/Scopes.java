@@ -147,7 +147,9 @@ final class Scopes {
       emitter.code.pop();
     }
     if (!isDeclaration && (variable.symbol.isConst() || variable.symbol.isFunctionSelf())) {
-      emitter.invoke(Variables.class, "rejectAssignment", emitter.addConstant(String.class, name));
+      emitter.invoke(
+          Variables.class, "createAssignmentError", emitter.addConstant(String.class, name));
+      emitter.code.athrow();
     } else if (variable.isCell) {
       emitter.invoke(Variables.class, "writeCell", getStorage(variable), value);
     } else {

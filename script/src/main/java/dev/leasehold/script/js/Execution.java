@@ -70,6 +70,7 @@ public final class Execution {
    * Returns the error of the realm's stopped execution, with a location in the compiled function at
    * {@code definition}.
    */
+  @SuppressWarnings("UnnecessaryStringBuilder")
   public static StoppedError createStoppedError(
       Realm realm, ScriptErrors.Frame definition, int lineOffset) {
     StoppedError error = requireNonNull(requireNonNull(realm.execution).stopRequest);

@@ -117,7 +117,7 @@ public final class ModuleLoader {
   public SharedData seal() {
 
     SharedData data = new SharedData(realm, sources.values());
-    var importMetaFactory = realm.nodeParent.adoptNode(CreateImportMetaNode.create());
+    var importMetaFactory = realm.adoptNode(CreateImportMetaNode.create());
     modules.values().forEach(module -> data.excludeScope(module.getEnvironment()));
     modules.forEach(
         (path, module) -> {

@@ -38,8 +38,8 @@ public final class Variables {
     return value;
   }
 
-  public static void rejectAssignment(String name) {
-    throw Values.createTypeError("Assignment to constant \"" + name + "\"");
+  public static RuntimeException createAssignmentError(String name) {
+    return Values.createTypeError("Assignment to constant \"" + name + "\"");
   }
 
   public static Object replaceNull(@Nullable Object value) {
