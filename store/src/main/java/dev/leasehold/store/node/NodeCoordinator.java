@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -371,7 +372,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
       refuseLeadershipUntilNanos = nowNanos + SLOW_DISK_PENALTY_NANOS;
     }
     if (!acceptsLeadership()) {
-      leader.transferLeadership(null);
+      leader.transferLeadership(findPreferredSuccessor(leader, groupId));
       return;
     }
     switch (Rebalancing.chooseStep(
@@ -383,15 +384,25 @@ public final class NodeCoordinator implements PeerTransport.Handler {
       case Rebalancing.None _ -> {}
       case Rebalancing.ChangeVoters change -> leader.changeVoters(change.voters());
       case Rebalancing.TransferLeadership transfer -> {
+        String successorName = findPreferredSuccessor(leader, groupId);
         if (nowNanos - nextTransferNanos.getOrDefault(groupId, nowNanos) >= 0
-            && (transfer.successorName() == null
-                || (leader.findSuccessors().contains(transfer.successorName())
-                    && !leader.hasPeerResigned(transfer.successorName())))) {
+            && (transfer.successorName() == null || successorName != null)) {
           nextTransferNanos.put(groupId, nowNanos + TRANSFER_RETRY_NANOS);
-          leader.transferLeadership(transfer.successorName());
+          leader.transferLeadership(successorName);
         }
       }
     }
+  }
+
+  /**
+   * Returns the group's preferred leader if it can take over now. Any other successor would
+   * transfer the leadership again, and each transfer interrupts the group.
+   */
+  private @Nullable String findPreferredSuccessor(Replica leader, int groupId) {
+    return placement.getReplicaNames(groupId).stream()
+        .findFirst()
+        .filter(name -> leader.findSuccessors().contains(name) && !leader.hasPeerResigned(name))
+        .orElse(null);
   }
 
   private boolean hasCurrentReplica(String peerName, int groupId) {
