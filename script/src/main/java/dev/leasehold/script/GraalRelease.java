@@ -48,11 +48,13 @@ final class GraalRelease implements LoadedRelease {
   final Object contextObject;
   final SuspendedMemory suspendedMemory = new SuspendedMemory();
   final ScriptCompiler compiler;
+  final HandlerTable.Ring handlerRing = new HandlerTable.Ring();
   private final Release release;
   private final @Nullable Watchdog watchdog;
   private final Consumer<GraalRelease> onClose;
   private final Map<String, ObjectType> types = new LinkedHashMap<>();
   private @Nullable Step currentStep;
+  private DeltaBuffer deltaBuffer = new DeltaBuffer();
 
   /**
    * {@code loadWatchdog} limits the modules' top-level code; a release that was validated needs
@@ -231,6 +233,15 @@ final class GraalRelease implements LoadedRelease {
     return types.get(name);
   }
 
+  DeltaBuffer getEmptyDeltaBuffer() {
+    if (!deltaBuffer.isEmpty()) {
+      deltaBuffer.isShared = false;
+      deltaBuffer = new DeltaBuffer();
+    }
+    deltaBuffer.isShared = true;
+    return deltaBuffer;
+  }
+
   void enter(Step step) {
     if (currentStep != null) {
       throw new IllegalStateException(
@@ -276,6 +287,7 @@ final class GraalRelease implements LoadedRelease {
 
   @Override
   public void close() {
+    handlerRing.evictAll();
     onClose.accept(this);
   }
 }

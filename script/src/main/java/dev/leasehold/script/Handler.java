@@ -70,6 +70,18 @@ final class Handler {
         "The handler " + invocation.name() + " exceeded its limit of " + limit);
   }
 
+  /** See {@link ScriptInstance#prefetch}. */
+  int prefetch(int level) {
+    if (level == 0 || continuation == null) {
+      return stepCount;
+    }
+    return switch (level) {
+      case 1 -> continuation.outstandingCount + requireNonNull(attachment).length;
+      case 2 -> continuation.operations.size() + continuation.views.size();
+      default -> continuation.findOperation(continuation.operations.size() - 1) == null ? 0 : 1;
+    };
+  }
+
   SuspendedHandler describe() {
     return new SuspendedHandler(
         id, releaseNumber, invocation, requireNonNull(attachment), stepCount, hasReplied);

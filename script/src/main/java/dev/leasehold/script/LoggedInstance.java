@@ -11,7 +11,6 @@ import dev.leasehold.script.state.StateJsonReader;
 import dev.leasehold.script.state.StateJsonWriter;
 import dev.leasehold.script.state.StateTree;
 import dev.leasehold.script.state.Transaction;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -27,15 +26,11 @@ import org.slf4j.LoggerFactory;
  * snapshot on, and the handler's steps are run again in place of their deltas: each sees exactly
  * the state that it saw before, so state reads need no record.
  */
-final class LoggedInstance implements ScriptInstance {
+final class LoggedInstance extends HandlerTable implements ScriptInstance {
   private static final Logger LOG = LoggerFactory.getLogger(LoggedInstance.class);
 
   final String objectId;
   final String typeName;
-
-  /** By ID, oldest first. */
-  private final Long2ObjectLinkedOpenHashMap<Handler> handlers =
-      new Long2ObjectLinkedOpenHashMap<>(1);
 
   /** Null after a load, until the state is needed. */
   private @Nullable StateTree tree;
@@ -48,7 +43,11 @@ final class LoggedInstance implements ScriptInstance {
 
   private int stateVersion;
   private long nextHandlerId = 1;
-  private @Nullable ByteWriter delta;
+
+  /** Another instance may be using it, unless {@link #hasDelta}. */
+  private @Nullable DeltaBuffer delta;
+
+  private boolean hasDelta;
   private boolean hasLog;
 
   /** The length of all entries that were loaded or appended. */
@@ -88,24 +87,25 @@ final class LoggedInstance implements ScriptInstance {
       switch (entry) {
         case LogEntry.Change _ -> {}
         case LogEntry.StateVersion(int version) -> stateVersion = version;
-        case LogEntry.Finish(long handlerId) -> handlers.remove(handlerId);
+        case LogEntry.Finish(long handlerId) -> deleteHandler(handlerId);
         case LogEntry.Suspension suspension ->
             addHandler(new Handler(suspension.release(), suspension.invocation()), suspension);
         case LogEntry.Stop(long handlerId, ScriptFailure failure) -> {
-          if (handlers.containsKey(handlerId)) {
-            handlers.get(handlerId).stop(failure);
+          Handler handler = findHandler(handlerId);
+          if (handler != null) {
+            handler.stop(failure);
           }
         }
         case LogEntry.HandlerStep step -> {
           // Unknown if it began before the snapshot; it has finished then.
-          Handler handler = handlers.get(step.handlerId());
+          Handler handler = findHandler(step.handlerId());
           if (handler != null) {
             handler.countStep(step);
           }
         }
       }
     }
-    for (Handler handler : handlers.values()) {
+    for (Handler handler : listAllHandlers()) {
       handler.logOffset = log.suspensionOffsets.get(handler.id);
     }
   }
@@ -114,7 +114,7 @@ final class LoggedInstance implements ScriptInstance {
     handler.id = suspension.handlerId();
     handler.attachment = suspension.attachment();
     handler.logOffset = entryBytes;
-    handlers.put(handler.id, handler);
+    putHandler(handler);
     nextHandlerId = handler.id + 1;
   }
 
@@ -122,7 +122,7 @@ final class LoggedInstance implements ScriptInstance {
     if (tree == null) {
       tree = savedLog == null ? new StateTree() : savedLog.buildState((_, _) -> false);
     }
-    if (savedLog != null && handlers.isEmpty()) {
+    if (savedLog != null && getHandlerCount() == 0) {
       savedLog = null;
     }
     return tree;
@@ -130,8 +130,8 @@ final class LoggedInstance implements ScriptInstance {
 
   @Override
   public void restoreHandlers(ScriptHost host) {
-    if (savedLog != null && !handlers.isEmpty()) {
-      for (Handler handler : handlers.values()) {
+    if (savedLog != null && getHandlerCount() > 0) {
+      for (Handler handler : listAllHandlers()) {
         if (handler.findStopReason() == null) {
           handler.continuation =
               new Continuation((GraalRelease) host.getRelease(handler.releaseNumber));
@@ -143,7 +143,7 @@ final class LoggedInstance implements ScriptInstance {
   }
 
   private boolean replayStep(StateTree loadingTree, LogEntry.HandlerStep entry) {
-    Handler handler = handlers.get(entry.handlerId());
+    Handler handler = findHandler(entry.handlerId());
     if (handler == null || handler.continuation == null) {
       return false;
     }
@@ -230,7 +230,7 @@ final class LoggedInstance implements ScriptInstance {
   private @Nullable Handler findWaitingHandler(
       long handlerId, int operationIndex, ScriptHost host) {
     restoreHandlers(host);
-    Handler handler = handlers.get(handlerId);
+    Handler handler = findHandler(handlerId);
     return (handler == null
             || (handler.continuation != null
                 && handler.continuation.findOperation(operationIndex) == null))
@@ -285,7 +285,7 @@ final class LoggedInstance implements ScriptInstance {
     step.commit();
     if (step.isHandlerFinished()) {
       if (step.changes.length > 0) {
-        appendEntry(new LogEntry.Change(step.changes));
+        appendEntry(step.continuation, new LogEntry.Change(step.changes));
       }
       removeHandler(handler);
     } else {
@@ -294,7 +294,7 @@ final class LoggedInstance implements ScriptInstance {
             new LogEntry.Suspension(
                 nextHandlerId, handler.releaseNumber, handler.invocation, host.createAttachment());
         addHandler(handler, suspension);
-        appendEntry(suspension);
+        appendEntry(step.continuation, suspension);
       }
       var entry =
           new LogEntry.HandlerStep(
@@ -305,7 +305,7 @@ final class LoggedInstance implements ScriptInstance {
               step.continuation.returnedValue == null,
               step.changes);
       handler.countStep(entry);
-      appendEntry(entry);
+      appendEntry(step.continuation, entry);
     }
     if (!step.undone) {
       step.hostAccess.applyEffects();
@@ -324,7 +324,7 @@ final class LoggedInstance implements ScriptInstance {
 
   @Override
   public @Nullable StepResult cancelHandler(long handlerId, ScriptFailure failure) {
-    Handler handler = handlers.get(handlerId);
+    Handler handler = findHandler(handlerId);
     return handler == null ? null : finishHandler(handler, handler.hasReplied ? null : failure);
   }
 
@@ -335,18 +335,26 @@ final class LoggedInstance implements ScriptInstance {
 
   private void removeHandler(Handler handler) {
     if (handler.id != 0) {
-      handlers.remove(handler.id);
-      appendEntry(new LogEntry.Finish(handler.id));
+      deleteHandler(handler.id);
+      appendEntry(handler.continuation, new LogEntry.Finish(handler.id));
     }
   }
 
   private void appendEntry(LogEntry entry) {
-    if (delta == null) {
-      delta = new ByteWriter(64);
+    appendEntry(null, entry);
+  }
+
+  /** Uses the shared buffer of the release of {@code continuation}, if there is one. */
+  private void appendEntry(@Nullable Continuation continuation, LogEntry entry) {
+    if (!hasDelta) {
+      DeltaBuffer buffer =
+          continuation == null ? new DeltaBuffer() : continuation.release.getEmptyDeltaBuffer();
+      if (!buffer.equals(delta)) {
+        delta = buffer;
+      }
+      hasDelta = true;
     }
-    int previousSize = delta.size();
-    LogEntryCodec.writeEntry(delta, entry);
-    entryBytes += delta.size() - previousSize;
+    entryBytes += requireNonNull(delta).appendEntry(entry);
     if (savedLog != null) {
       savedLog.entries.add(entry);
     }
@@ -396,44 +404,48 @@ final class LoggedInstance implements ScriptInstance {
   }
 
   @Override
-  public int getHandlerCount() {
-    return handlers.size();
+  public int prefetch(int level) {
+    if (level == 0 || tree == null) {
+      return stateVersion + (snapshot == null ? 0 : 1);
+    }
+    Handler handler = findRingHandler();
+    return tree.prefetch(level - 1) + (handler == null ? 0 : handler.prefetch(level - 1));
   }
 
   @Override
   public long getRetainedLogBytes() {
-    if (handlers.isEmpty()) {
+    if (getHandlerCount() == 0) {
       return 0;
     }
-    Handler oldest = handlers.get(handlers.firstLongKey());
+    Handler oldest = getOldestHandler();
     return entryBytes - oldest.logOffset - oldest.replayBytes;
   }
 
   @Override
   public List<SuspendedHandler> listHandlers() {
-    return handlers.isEmpty()
+    return getHandlerCount() == 0
         ? List.of()
-        : handlers.values().stream().map(Handler::describe).toList();
+        : listAllHandlers().stream().map(Handler::describe).toList();
   }
 
   @Override
   public byte @Nullable [] getAttachment(long handlerId) {
-    Handler handler = handlers.get(handlerId);
+    Handler handler = findHandler(handlerId);
     return handler == null ? null : handler.attachment;
   }
 
   @Override
   public boolean hasDelta() {
-    return delta != null;
+    return hasDelta;
   }
 
   @Override
   public void writeDelta(ByteWriter output) {
     output.writeByte(hasLog ? SavedLog.DELTA : SavedLog.FIRST_DELTA);
     hasLog = true;
-    if (delta != null) {
-      output.writeRaw(delta.getBuffer(), 0, delta.size());
-      delta = null;
+    if (hasDelta) {
+      requireNonNull(delta).moveTo(output);
+      hasDelta = false;
     }
   }
 
@@ -468,7 +480,7 @@ final class LoggedInstance implements ScriptInstance {
   public boolean isSnapshotBlocked() {
     return snapshot != null
         && snapshot.isWritten
-        && !handlers.isEmpty()
-        && handlers.firstLongKey() < snapshot.firstLaterHandlerId;
+        && getHandlerCount() > 0
+        && getOldestHandler().id < snapshot.firstLaterHandlerId;
   }
 }

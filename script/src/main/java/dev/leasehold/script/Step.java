@@ -102,11 +102,13 @@ final class Step {
       abort(error.getMessage());
     } catch (AbandonedStepError error) {
       undone = true;
+      release.handlerRing.evictAll();
       // The error may have prevented the regular call.
       release.endWatch();
       throw new AbandonedStepError(error.getMessage() + describeLocation());
     } catch (OutOfMemoryError error) {
       undone = true;
+      release.handlerRing.evictAll();
       if (getAllocatedBytes() < HeapUsage.MAX_BYTES / 32 && HeapUsage.isNearlyFull(0)) {
         // Something else has filled the heap.
         throw error;

@@ -8,9 +8,7 @@ import com.oracle.truffle.js.runtime.objects.Undefined;
 import dev.leasehold.script.state.BytesNode;
 import dev.leasehold.script.state.SortedMapNode;
 import dev.leasehold.script.state.StateTree;
-import java.util.ArrayList;
 import java.util.Base64;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
@@ -93,16 +91,22 @@ public final class ContainerFunctions {
             Values.requireOptionalString("from", Values.getProperty(options, FROM)),
             Values.requireOptionalString("to", Values.getProperty(options, TO)),
             JSRuntime.toBoolean(Values.getProperty(options, REVERSE)));
-    List<Object> pairs = new ArrayList<>();
-    while (pairs.size() < limit && entries.hasNext()) {
+    ArrayBuilder page = new ArrayBuilder();
+    while (page.size() < limit && entries.hasNext()) {
       Map.Entry<String, Object> entry = entries.next();
-      pairs.add(
-          realm.createArray(
-              new Object[] {
-                Values.fromString(entry.getKey()), views.toScriptValue(entry.getValue())
-              }));
+      page.add(new Object[] {entry.getKey(), entry.getValue()});
+      // In this short loop, the cache misses of several entries overlap.
+      realm.prefetchSink +=
+          entry.getKey().length() + (entry.getValue() instanceof String text ? text.length() : 0);
     }
-    return realm.createArray(pairs.toArray());
+    Object[] pairs = page.toArray();
+    for (int index = 0; index < pairs.length; index++) {
+      Object[] pair = (Object[]) pairs[index];
+      pair[0] = views.toScriptValue(pair[0]);
+      pair[1] = views.toScriptValue(pair[1]);
+      pairs[index] = realm.createArray(pair);
+    }
+    return realm.createArray(pairs);
   }
 
   private static void defineByteArrayMethods(Realm realm, JSObject natives) {

@@ -131,6 +131,7 @@ public final class ModuleLoader {
                 String.valueOf(error.getMessage()));
           }
         });
+    realm.hasInterpreted = false;
     return data;
   }
 

@@ -89,6 +89,14 @@ public final class Realm implements AutoCloseable {
 
   @Nullable Execution execution;
 
+  /** Whether the interpreter has run a script's function since the realm was frozen. */
+  boolean hasInterpreted;
+
+  /**
+   * Receives the results of reads that only load cache lines, so that the JIT compiler keeps them.
+   */
+  int prefetchSink;
+
   /** The parent of Truffle nodes that Java code executes directly. */
   static final class NodeParent extends JavaScriptRootNode {
     NodeParent(JSContext context) {

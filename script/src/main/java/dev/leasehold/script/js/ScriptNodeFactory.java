@@ -62,9 +62,11 @@ final class ScriptNodeFactory extends com.oracle.truffle.js.nodes.NodeFactory {
     @Override
     public Object execute(VirtualFrame frame) {
       FunctionCode code = realm.getCode(JSFrameUtil.getFunctionObjectNoCast(frame));
-      return code.equals(FunctionCode.INTERPRETED)
-          ? body.execute(frame)
-          : code.callWithFrame(frame);
+      if (!code.equals(FunctionCode.INTERPRETED)) {
+        return code.callWithFrame(frame);
+      }
+      realm.hasInterpreted = true;
+      return body.execute(frame);
     }
 
     @Override

@@ -99,7 +99,8 @@ public final class SharedData {
   /** Restores what a step has changed. Returns the name of a variable that it assigned, or null. */
   public @Nullable String restore() {
     String assigned = null;
-    for (int index = 0; index < variables.size(); index++) {
+    // Compiled code assigns neither module-level variables nor private fields.
+    for (int index = 0; realm.hasInterpreted && index < variables.size(); index++) {
       Variable variable = variables.get(index);
       Object current = variable.getter.get();
       if (current != variable.value && !JSRuntime.isSameValue(current, variable.value)) {

@@ -14,6 +14,7 @@ import com.oracle.truffle.js.runtime.objects.JSOrdinaryObject;
 import com.oracle.truffle.js.runtime.objects.Null;
 import com.oracle.truffle.js.runtime.objects.Undefined;
 import dev.leasehold.script.state.ObjectNode;
+import dev.leasehold.script.state.StateJsonReader;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +39,7 @@ public final class Values {
 
   /** Returns an {@code Integer} if that is exact. */
   public static Object fromDouble(double number) {
-    int integer = (int) number;
-    return Double.doubleToRawLongBits(integer) == Double.doubleToRawLongBits(number)
-        ? (Object) integer
-        : (Object) number;
+    return StateJsonReader.boxNumber(number);
   }
 
   public static boolean isAbsent(Object value) {

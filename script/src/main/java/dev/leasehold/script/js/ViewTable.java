@@ -52,6 +52,10 @@ public final class ViewTable {
     }
   }
 
+  public int size() {
+    return viewCount;
+  }
+
   public void endStep() {
     transaction = null;
   }

@@ -19,6 +19,8 @@ import dev.leasehold.script.js.Values;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,7 +106,19 @@ public final class Intrinsics {
             (left instanceof Number a && right instanceof Number b)
                 ? Values.fromDouble(Math.max(a.doubleValue(), b.doubleValue()))
                 : null);
-    register(global, "String", (_, value, _) -> value instanceof TruffleString ? value : null);
+    register(
+        global,
+        "String",
+        (_, value, _) ->
+            value instanceof Integer
+                ? Values.fromString(value.toString())
+                : value instanceof TruffleString ? value : null);
+    registerSearch("startsWith", String::startsWith);
+    registerSearch("endsWith", String::endsWith);
+    registerSearch("includes", String::contains);
+    registerSearch("indexOf", String::indexOf);
+    registerSearch("lastIndexOf", String::lastIndexOf);
+    register(realm.jsRealm.getStringPrototype(), "slice", Intrinsics::sliceString);
     registerTraversal("map", Traversal.MAP);
     registerTraversal("filter", Traversal.FILTER);
     registerTraversal("forEach", Traversal.FOR_EACH);
@@ -151,6 +165,39 @@ public final class Intrinsics {
                 : INTERPRETED.call(function, thisValue, first, second, third, others);
           }
         });
+  }
+
+  private void registerSearch(String name, BiFunction<String, String, Object> search) {
+    register(
+        realm.jsRealm.getStringPrototype(),
+        name,
+        (text, part, position) ->
+            (position == null && isShortString(text) && isShortString(part))
+                ? search.apply(toJavaString(text), toJavaString(part))
+                : null);
+  }
+
+  private static @Nullable Object sliceString(Object value, Object first, @Nullable Object second) {
+    if (!isShortString(value) || !(first instanceof Integer start)) {
+      return null;
+    }
+    String text = toJavaString(value);
+    return (Objects.requireNonNullElse(second, text.length()) instanceof Integer end
+            && start >= 0
+            && start <= end
+            && end <= text.length())
+        ? Values.fromString(text.substring(start, end))
+        : null;
+  }
+
+  /** A longer string is not converted, because that may copy it. */
+  private static boolean isShortString(Object value) {
+    return value instanceof TruffleString text
+        && Strings.length(text) <= Operators.MAX_SHORT_STRING_LENGTH;
+  }
+
+  private static String toJavaString(Object value) {
+    return Strings.toJavaString((TruffleString) value);
   }
 
   private void registerTraversal(String name, Traversal traversal) {

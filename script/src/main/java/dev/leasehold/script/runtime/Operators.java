@@ -30,7 +30,7 @@ public final class Operators {
   /**
    * GraalJS concatenates longer strings lazily, which keeps {@code text += part} in a loop linear.
    */
-  private static final int MAX_EAGER_CONCATENATION_LENGTH = 128;
+  static final int MAX_SHORT_STRING_LENGTH = 128;
 
   public final Realm realm;
   final Promises promises;
@@ -84,10 +84,10 @@ public final class Operators {
 
   private Object addOthers(Object left, Object right) {
     if (left instanceof Number a && right instanceof Number b) {
-      return a.doubleValue() + b.doubleValue();
+      return Values.fromDouble(a.doubleValue() + b.doubleValue());
     } else if (left instanceof TruffleString a
         && right instanceof TruffleString b
-        && Strings.length(a) + Strings.length(b) <= MAX_EAGER_CONCATENATION_LENGTH) {
+        && Strings.length(a) + Strings.length(b) <= MAX_SHORT_STRING_LENGTH) {
       return Values.fromString(Strings.toJavaString(a).concat(Strings.toJavaString(b)));
     }
     return applyBinary(BinaryOperation.ADD, left, right);
@@ -98,7 +98,7 @@ public final class Operators {
       return Values.fromLong((long) a - b);
     }
     return (left instanceof Number a && right instanceof Number b)
-        ? a.doubleValue() - b.doubleValue()
+        ? Values.fromDouble(a.doubleValue() - b.doubleValue())
         : applyBinary(BinaryOperation.SUBTRACT, left, right);
   }
 
@@ -226,7 +226,7 @@ public final class Operators {
     for (; index < parts.length; index++) {
       if (parts[index] instanceof Integer number) {
         prefix.append(number.intValue());
-      } else if (Strings.length((TruffleString) parts[index]) <= MAX_EAGER_CONCATENATION_LENGTH) {
+      } else if (Strings.length((TruffleString) parts[index]) <= MAX_SHORT_STRING_LENGTH) {
         prefix.append(Strings.toJavaString((TruffleString) parts[index]));
       } else {
         break;

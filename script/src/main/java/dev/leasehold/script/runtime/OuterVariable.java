@@ -97,7 +97,10 @@ public final class OuterVariable {
           : requireNonNull(
               findBinding(export.getModule().getEnvironment(), export.getBindingName()));
     }
-    return (value != null && JSFrameUtil.isConst(scope.getFrameDescriptor(), slot))
+    FrameDescriptor descriptor = scope.getFrameDescriptor();
+    // A function declaration counts as a constant, because a step that changes one fails.
+    return (value != null
+            && (JSFrameUtil.isConst(descriptor, slot) || JSFrameUtil.isHoistable(descriptor, slot)))
         ? value
         : new OuterVariable(name, () -> readSlot(scope, slot));
   }

@@ -27,6 +27,7 @@ import dev.leasehold.script.js.ObjectLayout;
 import dev.leasehold.script.js.PlainObjects;
 import dev.leasehold.script.js.Realm;
 import dev.leasehold.script.js.RecordView;
+import dev.leasehold.script.js.Values;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ public final class PropertyReader {
   private static final int INHERITED_CONSTANT = 3;
   private static final int OWN_VALUE = 4;
   private static final int COMPUTED = 5;
+  private static final int ARRAY_LENGTH = 6;
 
   private final Realm realm;
   private final TruffleString key;
@@ -83,6 +85,7 @@ public final class PropertyReader {
               ? entry.constant
               : PlainObjects.readLocation(object, requireNonNull(entry.location));
       case COMPUTED -> ((PropertyProxy) entry.constant).get(object);
+      case ARRAY_LENGTH -> Values.fromLong(JSArray.arrayGetLength(object));
       default -> readGenerically(object);
     };
   }
@@ -145,6 +148,8 @@ public final class PropertyReader {
               : null;
       constant = Variables.replaceNull(inherited);
       return inherited == null ? GENERIC : INHERITED_CONSTANT;
+    } else if (key == Strings.LENGTH && realm.isPlainArray(object)) {
+      return ARRAY_LENGTH;
     } else if (JSProperty.isProxy(property) && property.getLocation().isConstant()) {
       constant = JSProperty.getConstantProxy(property);
       index = RecordView.findSlot(property);

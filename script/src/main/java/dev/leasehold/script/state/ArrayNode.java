@@ -11,7 +11,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An array. Removal at either end takes constant time. Holes may exist only during a transaction.
+ * An array. Insertion and removal at either end take amortized constant time. Holes may exist only
+ * during a transaction.
  */
 @SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
 public final class ArrayNode extends Node {
@@ -75,7 +76,7 @@ public final class ArrayNode extends Node {
     Object[] holes = new Object[count];
     Arrays.setAll(holes, _ -> new Written());
     Change change = transaction.beginChange(this);
-    ensureCapacity(count);
+    ensureCapacity(index, count);
     Transaction.reserveStack();
     if (change instanceof ArrayChange arrayChange) {
       arrayChange.recordInsertion(index, count);
@@ -96,18 +97,35 @@ public final class ArrayNode extends Node {
     removeElements(index, count);
   }
 
-  private void ensureCapacity(int extraCount) {
-    if (head + size + extraCount > elements.length) {
-      elements = Arrays.copyOfRange(elements, head, head + size + size / 2 + extraCount);
-      head = 0;
+  /**
+   * Makes space for an insertion at {@code index}. The other end keeps some of its space, so that
+   * alternating ends does not copy each time.
+   */
+  private void ensureCapacity(int index, int extraCount) {
+    int tailCount = elements.length - head - size;
+    boolean isPrepended = isFront(index);
+    if (extraCount > (isPrepended ? head : tailCount)) {
+      int newHead = isPrepended ? extraCount + size / 2 : Math.min(head, size / 4);
+      Object[] grown =
+          new Object
+              [newHead
+                  + size
+                  + (isPrepended ? Math.min(tailCount, size / 4) : extraCount + size / 2)];
+      System.arraycopy(elements, head, grown, newHead, size);
+      elements = grown;
+      head = newHead;
     }
   }
 
+  private boolean isFront(int index) {
+    return index == 0 && size > 0;
+  }
+
   private void insertElements(int index, Object[] inserted) {
-    if (index == 0 && head >= inserted.length) {
+    ensureCapacity(index, inserted.length);
+    if (isFront(index)) {
       head -= inserted.length;
     } else {
-      ensureCapacity(inserted.length);
       System.arraycopy(
           elements, head + index, elements, head + index + inserted.length, size - index);
     }

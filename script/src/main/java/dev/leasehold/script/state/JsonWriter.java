@@ -116,6 +116,10 @@ public class JsonWriter {
       throw new InvalidValueException(
           "makes the JSON text larger than the limit of " + maxBytes + " bytes");
     }
-    buffer = Arrays.copyOf(buffer, Math.clamp(2L * buffer.length, size + byteCount, maxBytes));
+    buffer =
+        Arrays.copyOf(
+            buffer,
+            Math.clamp(
+                (buffer.length < 1024 ? 4L : 2L) * buffer.length, size + byteCount, maxBytes));
   }
 }

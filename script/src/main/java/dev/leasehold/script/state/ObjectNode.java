@@ -13,14 +13,24 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectNode extends Node {
   private static final int PUT = 1;
   private static final int DELETE = 2;
+  private static final int MAX_PREFETCHED_SLOT_COUNT = 16;
 
   /** Plus the slot. Used only with a shared key table, whose slots are the same after a reload. */
   private static final int SET_SLOT = 3;
+
+  /** In {@link #values}, stands for the slot's element of {@link #numbers}. */
+  private static final Object UNBOXED = new Object();
 
   private KeyTable keys;
 
   /** By slot; null if the key was deleted. */
   private @Nullable Object[] values;
+
+  /**
+   * By slot, the numbers that scripts have changed; null until the first change. Changing one again
+   * stores no reference, so it gives the garbage collector nothing to scan or copy.
+   */
+  private double @Nullable [] numbers;
 
   /** Takes ownership of both arrays. The keys must be distinct. */
   public ObjectNode(String[] keys, @Nullable Object[] values) {
@@ -41,18 +51,45 @@ public final class ObjectNode extends Node {
   }
 
   public @Nullable Object getSlot(int slot) {
-    return values[slot];
+    Object value = values[slot];
+    return value == UNBOXED ? StateJsonReader.boxNumber(requireNonNull(numbers)[slot]) : value;
+  }
+
+  /** Reads memory that is {@code level} pointers away, from 0 to 2, and returns any number. */
+  int prefetch(int level) {
+    if (level == 0) {
+      return changeIndex;
+    }
+    int sum = numbers == null ? 0 : (int) numbers[numbers.length - 1];
+    for (int slot = 0; slot < Math.min(values.length, MAX_PREFETCHED_SLOT_COUNT); slot++) {
+      sum += (level == 1 ? values[slot] == null : values[slot] instanceof Node) ? 1 : 0;
+    }
+    return sum;
   }
 
   public @Nullable Object get(String key) {
     int slot = keys.findSlot(key);
-    return slot < 0 ? null : values[slot];
+    return slot < 0 ? null : getSlot(slot);
   }
 
   /** Replaces the value in a slot that is not deleted. */
   public void setSlot(Transaction transaction, int slot, Object value) {
     saveSlot(transaction, slot);
-    values[slot] = value;
+    storeValue(slot, value);
+  }
+
+  private void storeValue(int slot, Object value) {
+    Object stored = value;
+    if (value instanceof Number number && keys.isShared()) {
+      if (numbers == null) {
+        numbers = new double[keys.getSlotCount()];
+      }
+      numbers[slot] = number.doubleValue();
+      stored = UNBOXED;
+    }
+    if (values[slot] != stored) {
+      values[slot] = stored;
+    }
   }
 
   public void put(Transaction transaction, String key, Object value) {
@@ -105,7 +142,7 @@ public final class ObjectNode extends Node {
     for (int slot = 0, index = 0; index < size; slot++) {
       if (values[slot] != null) {
         liveKeys[index] = keys.getKey(slot);
-        liveValues[index++] = values[slot];
+        liveValues[index++] = getSlot(slot);
       }
     }
     replaceContents(KeyTable.create(liveKeys), liveValues);
@@ -114,16 +151,20 @@ public final class ObjectNode extends Node {
   void replaceContents(KeyTable newKeys, @Nullable Object[] newValues) {
     keys = newKeys;
     values = newValues;
+    numbers = null;
   }
 
   ObjectNode createShallowCopy() {
-    return new ObjectNode(keys.isShared() ? keys : keys.createPrivateCopy(), values.clone());
+    ObjectNode copy =
+        new ObjectNode(keys.isShared() ? keys : keys.createPrivateCopy(), values.clone());
+    copy.numbers = numbers == null ? null : numbers.clone();
+    return copy;
   }
 
   @Override
   public void visitEntries(EntryVisitor visitor) {
     for (int slot = 0; slot < keys.getSlotCount(); slot++) {
-      Object value = values[slot];
+      Object value = getSlot(slot);
       if (value != null) {
         Object replacement = visitor.visit(keys.getKey(slot), slot, value);
         if (replacement != value) {
@@ -166,7 +207,7 @@ public final class ObjectNode extends Node {
       }
       if (slot < Long.SIZE) {
         if ((savedLowSlots & (1L << slot)) == 0) {
-          savedSlots = new SavedSlot(slot, requireNonNull(values[slot]), savedSlots);
+          savedSlots = new SavedSlot(slot, requireNonNull(getSlot(slot)), savedSlots);
           savedLowSlots |= 1L << slot;
         }
         return;
@@ -176,7 +217,7 @@ public final class ObjectNode extends Node {
       }
       if (!savedHighSlots.contains(slot)) {
         Transaction.reserveStack();
-        savedSlots = new SavedSlot(slot, requireNonNull(values[slot]), savedSlots);
+        savedSlots = new SavedSlot(slot, requireNonNull(getSlot(slot)), savedSlots);
         savedHighSlots.add(slot);
       }
     }
@@ -195,7 +236,7 @@ public final class ObjectNode extends Node {
         keys.deletedCount = originalDeletedCount;
       }
       for (SavedSlot saved = savedSlots; saved != null; saved = saved.next) {
-        values[saved.slot] = saved.value;
+        storeValue(saved.slot, saved.value);
         keys.indexSlot(saved.slot);
       }
     }
@@ -212,7 +253,7 @@ public final class ObjectNode extends Node {
 
     private void encodeSlot(DeltaEncoder encoder, int slot, @Nullable Object original) {
       String key = keys.getKey(slot);
-      Object written = values[slot];
+      Object written = getSlot(slot);
       if (written == null) {
         if (original != null) {
           recordRemoval(key, original);
@@ -222,12 +263,11 @@ public final class ObjectNode extends Node {
         return;
       }
       Object value = encoder.importEntry(ObjectNode.this, key, slot, written);
-      if (value != written) {
-        values[slot] = value;
-      }
       if (value.equals(original)) {
+        storeValue(slot, requireNonNull(original));
         return;
       }
+      storeValue(slot, value);
       recordRemoval(key, original);
       recordAddition(key, value);
       if (original != null && originalKeys.isShared()) {

@@ -3,7 +3,6 @@ package dev.leasehold.script.state;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -20,31 +19,38 @@ public final class SortedMapNode extends Node {
   private static final int PUT = 1;
   private static final int DELETE = 2;
 
-  private static final int MIN_INDEXED_SIZE = 32;
+  private static final int MIN_CACHED_SIZE = 3;
 
   /** Only a reader that fills a new or cleared node modifies this directly. */
   final TreeMap<String, Object> entries = new TreeMap<>();
 
-  /**
-   * The same entries, built at the first lookup in a large map, where each level of the tree is a
-   * cache miss.
-   */
-  private @Nullable Map<String, Object> hashIndex;
+  /** A table of {@link EntryCache}. Lookups fill it, so no operation visits all entries. */
+  private @Nullable Object @Nullable [] cache;
 
   public int size() {
     return entries.size();
   }
 
   public @Nullable Object get(String key) {
-    if (hashIndex == null && entries.size() >= MIN_INDEXED_SIZE) {
-      hashIndex = new HashMap<>(entries);
+    Object cached = cache == null ? null : EntryCache.findValue(cache, key);
+    if (cached != null) {
+      return cached;
     }
-    return hashIndex != null ? hashIndex.get(key) : entries.get(key);
+    // The cache gets the tree's own key, so that it retains no second copy.
+    Map.Entry<String, Object> entry = entries.ceilingEntry(key);
+    if (entry == null || !entry.getKey().equals(key)) {
+      return null;
+    }
+    if (cache == null && entries.size() >= MIN_CACHED_SIZE) {
+      cache = EntryCache.createTable(entries.size());
+    }
+    updateCache(entry.getKey(), entry.getValue());
+    return entry.getValue();
   }
 
   void clearEntries() {
     entries.clear();
-    hashIndex = null;
+    cache = null;
   }
 
   /**
@@ -53,7 +59,7 @@ public final class SortedMapNode extends Node {
    */
   public boolean put(Transaction transaction, String key, @Nullable Object value) {
     Transaction.reserveStack();
-    Object original = (hashIndex != null ? hashIndex : entries).get(key);
+    Object original = entries.get(key);
     if (transaction.beginChange(this) instanceof MapChange change
         && !change.originals.containsKey(key)) {
       transaction.preserveEntry(this, key, original);
@@ -69,12 +75,14 @@ public final class SortedMapNode extends Node {
     } else {
       entries.put(key, value);
     }
-    updateIndex(key, value);
+    updateCache(key, value);
   }
 
-  private void updateIndex(String key, @Nullable Object value) {
-    if (hashIndex != null) {
-      hashIndex.compute(key, (_, _) -> value);
+  private void updateCache(String key, @Nullable Object value) {
+    if (cache != null && EntryCache.hasSuitableSize(cache, entries.size())) {
+      EntryCache.putValue(cache, key, value);
+    } else if (cache != null) {
+      cache = null;
     }
   }
 
@@ -96,7 +104,7 @@ public final class SortedMapNode extends Node {
       Object replacement = visitor.visit(entry.getKey(), index++, entry.getValue());
       if (replacement != entry.getValue()) {
         entry.setValue(requireNonNull(replacement));
-        updateIndex(entry.getKey(), replacement);
+        updateCache(entry.getKey(), replacement);
       }
     }
   }
@@ -136,7 +144,7 @@ public final class SortedMapNode extends Node {
       Object value =
           entries.computeIfPresent(
               key, (_, written) -> encoder.importEntry(SortedMapNode.this, key, 0, written));
-      updateIndex(key, value);
+      updateCache(key, value);
       if (Objects.equals(value, original)) {
         return;
       }

@@ -26,10 +26,15 @@ public final class StateJsonReader extends JsonReader {
     if (!Double.isFinite(number)) {
       throw new InvalidValueException("is " + number + ", which cannot be saved");
     }
-    if (Double.compare(number, (int) number) == 0) {
-      return (int) number;
-    }
-    return number;
+    return boxNumber(number);
+  }
+
+  /** Returns an {@code Integer} if that is exact, else a {@code Double}. */
+  public static Object boxNumber(double number) {
+    int integer = (int) number;
+    return Double.doubleToRawLongBits(integer) == Double.doubleToRawLongBits(number)
+        ? (Object) integer
+        : (Object) number;
   }
 
   @Override

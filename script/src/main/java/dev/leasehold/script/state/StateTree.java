@@ -18,6 +18,12 @@ public final class StateTree {
   /** Holds the state in its only slot, so that replacing the state is an ordinary change. */
   private final ObjectNode root = new ObjectNode(ROOT_KEYS, new Object[] {Constant.NULL});
 
+  /**
+   * The value of the root's slot, which saves two cache misses per step; null from a replacement
+   * until its commit.
+   */
+  private @Nullable Object cachedState;
+
   long nextNodeId = Node.ROOT_ID + 1;
 
   /**
@@ -70,6 +76,7 @@ public final class StateTree {
   }
 
   private void loadChanges(Consumer<Transaction> reader) {
+    cachedState = null;
     Transaction transaction = new Transaction(this);
     try {
       reader.accept(transaction);
@@ -90,10 +97,26 @@ public final class StateTree {
   }
 
   public Object getState() {
-    return requireNonNull(root.getSlot(0));
+    return cachedState != null ? cachedState : requireNonNull(root.getSlot(0));
+  }
+
+  void cacheState() {
+    if (cachedState == null) {
+      cachedState = getState();
+    }
+  }
+
+  /** Reads memory that is {@code level} pointers away, from 0 to 3, and returns any number. */
+  public int prefetch(int level) {
+    if (level == 0 || cachedState == null) {
+      return (int) nextNodeId;
+    }
+    return root.height
+        + (cachedState instanceof ObjectNode object ? object.prefetch(level - 1) : 0);
   }
 
   public void setState(Transaction transaction, Object state) {
+    cachedState = null;
     root.setSlot(transaction, 0, state);
   }
 

@@ -112,6 +112,7 @@ public final class Transaction {
     for (int index = 0; index < changes.size(); index++) {
       changes.get(index).finish();
     }
+    tree.cacheState();
   }
 
   /** Restores the state. The transaction is empty afterwards. */
