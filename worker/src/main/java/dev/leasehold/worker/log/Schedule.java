@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** An object's durable tick schedule and timers. Times are wall-clock milliseconds. */
 public final class Schedule {
-  /** A tick that is later than this restarts the schedule instead of catching up. */
-  public static final long MAX_CATCH_UP_MILLIS = 60_000;
+  /**
+   * After a longer stop, the schedule restarts. An object that is late but still ticks catches up.
+   */
+  private static final long MAX_STOP_MILLIS = 60_000;
 
   /** The limit of {@link #getTimerBytes}. A snapshot writes all timers in one record. */
   public static final int MAX_TIMER_BYTES = 32 << 20;
@@ -67,13 +69,13 @@ public final class Schedule {
 
   /**
    * Returns the time until the next tick may run, which is not positive if it is due. Restarts the
-   * schedule if there is none, the interval or the clock has changed, or the delay is too long to
-   * catch up.
+   * schedule if there is none, the interval or the clock has changed, or the object was stopped.
    */
   public long planNextTick(String objectId, int typeIntervalMillis, long nowMillis) {
     long delayMillis = nextTickMillis - nowMillis;
+    long stopMillis = nowMillis - Math.max(nextTickMillis, lastTickMillis);
     if (intervalMillis != typeIntervalMillis
-        || delayMillis < -MAX_CATCH_UP_MILLIS
+        || stopMillis > MAX_STOP_MILLIS
         || delayMillis > intervalMillis + MAX_CLOCK_SKEW_MILLIS) {
       intervalMillis = typeIntervalMillis;
       skipDueTicks(objectId, nowMillis);

@@ -37,6 +37,17 @@ class ScheduleTest {
   }
 
   @Test
+  void losesNoTickWhileFallingMinutesBehind() {
+    runNextTick();
+    long firstTickMillis = nowMillis;
+    for (int index = 0; index < 100; index++) {
+      nowMillis += 10_000;
+      runNextTick();
+    }
+    assertThat(schedule.getNextTickMillis()).isEqualTo(firstTickMillis + 101L * INTERVAL_MILLIS);
+  }
+
+  @Test
   void restartsFromNowAfterALongStop() {
     runNextTick();
     nowMillis += 3_600_001;
