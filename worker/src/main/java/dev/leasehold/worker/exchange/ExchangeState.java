@@ -31,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,10 @@ final class ExchangeState {
   private final String objectId;
   private final Custody custody;
   private final Map<Long, Exchange> exchanges = new LinkedHashMap<>(2);
+
+  /** The keys of {@link #exchanges} by handler ID. A hot object has thousands of each. */
+  private final Map<Long, Set<Long>> sequencesByHandler = new HashMap<>(2);
+
   private final Map<ExchangeId, List<Step.Reserve>> reservations = new LinkedHashMap<>(2);
   private final Map<String, Integer> pinCounts = new HashMap<>(2);
   private final List<AddWaiter> blockedWaiters = new ArrayList<>();
@@ -82,6 +87,12 @@ final class ExchangeState {
 
   Collection<Exchange> getExchanges() {
     return exchanges.values();
+  }
+
+  /** Lists the open exchanges of one handler, oldest first. */
+  List<Exchange> listExchanges(long handlerId) {
+    Set<Long> sequences = sequencesByHandler.get(handlerId);
+    return sequences == null ? List.of() : sequences.stream().map(this::getExchange).toList();
   }
 
   Set<ExchangeId> getReservingExchanges() {
@@ -211,6 +222,7 @@ final class ExchangeState {
       case Reset reset -> {
         List.copyOf(reservations.keySet()).forEach(this::endReservations);
         exchanges.clear();
+        sequencesByHandler.clear();
         blockedWaiters.clear();
         readyWaiters.clear();
         pendingHooks.clear();
@@ -219,6 +231,9 @@ final class ExchangeState {
       case BeginAttempt(Exchange.Request request, int attempt, int planChangeCount, Legs legs) -> {
         exchanges.put(
             request.id().sequence(), new Exchange(request, attempt, planChangeCount, legs));
+        sequencesByHandler
+            .computeIfAbsent(request.operation().handlerId(), _ -> new TreeSet<>())
+            .add(request.id().sequence());
         lastSequence = Math.max(lastSequence, request.id().sequence());
       }
       case AddVote(String participant, Step.Reserved vote) ->
@@ -235,7 +250,7 @@ final class ExchangeState {
       }
       case SetDecidedMoves(long sequence, List<DecidedMove> moves) ->
           getExchange(sequence).decidedMoves = moves;
-      case EndExchange(long sequence) -> exchanges.remove(sequence);
+      case EndExchange(long sequence) -> endExchange(sequence);
       case AddReservation(Step.Reserve request) -> {
         reservations.computeIfAbsent(request.id(), _ -> new ArrayList<>(1)).add(request);
         markReservation(request, 1);
@@ -257,6 +272,18 @@ final class ExchangeState {
           deferredSettlements.put(deferred.settlement().id(), deferred);
       case AddHook hook -> pendingHooks.addLast(hook);
       case RemoveFirstHook _ -> pendingHooks.removeFirst();
+    }
+  }
+
+  private void endExchange(long sequence) {
+    Exchange exchange = exchanges.remove(sequence);
+    if (exchange != null) {
+      sequencesByHandler.computeIfPresent(
+          exchange.request.operation().handlerId(),
+          (_, sequences) -> {
+            sequences.remove(sequence);
+            return sequences.isEmpty() ? null : sequences;
+          });
     }
   }
 

@@ -79,8 +79,8 @@ final class Initiator {
   }
 
   void abortExchanges(long handlerId) {
-    for (Exchange exchange : List.copyOf(state.getExchanges())) {
-      if (exchange.request.operation().handlerId() == handlerId && !exchange.isDecided()) {
+    for (Exchange exchange : state.listExchanges(handlerId)) {
+      if (!exchange.isDecided()) {
         rejectExchange(
             exchange,
             new Failure(
