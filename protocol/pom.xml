@@ -9,4 +9,10 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>leasehold-protocol</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+  </dependencies>
 </project>

@@ -7,6 +7,8 @@ import java.util.Objects;
 
 /** A growable output buffer. Integers are unsigned LEB128, so a negative value takes 10 bytes. */
 public final class ByteWriter {
+  private static final int MAX_SHORT_STRING_LENGTH = 24;
+
   private byte[] buffer;
   private int size;
 
@@ -74,7 +76,27 @@ public final class ByteWriter {
   }
 
   public void writeString(String value) {
-    writeBytes(value.getBytes(UTF_8));
+    if (value.length() > MAX_SHORT_STRING_LENGTH || !tryWriteAscii(value)) {
+      writeBytes(value.getBytes(UTF_8));
+    }
+  }
+
+  /** Writes a short string without a temporary array, or returns false if it is not ASCII. */
+  private boolean tryWriteAscii(String value) {
+    int length = value.length();
+    ensureCapacity(1 + length);
+    int allBits = 0;
+    for (int index = 0; index < length; index++) {
+      char next = value.charAt(index);
+      allBits |= next;
+      buffer[size + 1 + index] = (byte) next;
+    }
+    if (allBits >= 0x80) {
+      return false;
+    }
+    buffer[size] = (byte) length;
+    size += 1 + length;
+    return true;
   }
 
   /** Writes the length of {@code value}, then its bytes. */

@@ -15,6 +15,11 @@ import static java.util.Objects.requireNonNull;
  * <p>A codec is thread-safe. Keep it in a static final field.
  */
 public final class Codec<T> {
+  private static final int MAX_RETAINED_BUFFER_BYTES = 4 << 20;
+
+  /** Saves the copies that a growing buffer would make for every value. */
+  private static final ThreadLocal<ByteWriter> BUFFER = ThreadLocal.withInitial(ByteWriter::new);
+
   private final Class<T> type;
   private final ValueCodec codec;
 
@@ -41,8 +46,12 @@ public final class Codec<T> {
   }
 
   public byte[] encode(T value) {
-    ByteWriter output = new ByteWriter();
+    ByteWriter output = BUFFER.get();
+    output.truncate(0);
     write(output, value);
+    if (output.getBuffer().length > MAX_RETAINED_BUFFER_BYTES) {
+      BUFFER.remove();
+    }
     return output.toByteArray();
   }
 

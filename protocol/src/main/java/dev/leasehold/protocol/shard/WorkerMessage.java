@@ -53,7 +53,8 @@ public sealed interface WorkerMessage extends Message {
    * as the registration is known.
    *
    * @param sendTimeNanos returned in {@link Renewed}
-   * @param loadPermille the share of recent time in which the executor was busy, from 0 to 1000
+   * @param loadPermille the share of recent time in which the executor was busy, plus that of a hot
+   *     object
    */
   @Tag(13)
   record Renew(long registrationId, long sendTimeNanos, int loadPermille)

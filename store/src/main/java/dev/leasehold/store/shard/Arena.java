@@ -59,6 +59,25 @@ final class Arena {
     return readChain(position, minimumTag, Long.MAX_VALUE);
   }
 
+  /**
+   * Brings the chains that end at {@code positions} into the processor's cache, by following them
+   * in step so that their cache misses overlap. Overwrites {@code positions}.
+   */
+  void prefetchChains(long[] positions) {
+    boolean hasMore = true;
+    while (hasMore) {
+      hasMore = false;
+      for (int index = 0; index < positions.length; index++) {
+        long position = positions[index];
+        int offset = (int) (position % PAGE_BYTES);
+        if (contains(position) && offset <= PAGE_BYTES - Long.BYTES) {
+          positions[index] = ByteBuffer.wrap(pages.get(getPageIndex(position))).getLong(offset);
+          hasMore = true;
+        }
+      }
+    }
+  }
+
   /** Stops at the fragment with which the chain reaches {@code maxBytes}. */
   List<Fragment> readChain(long position, long minimumTag, long maxBytes) {
     List<Fragment> chain = new ArrayList<>();

@@ -139,9 +139,7 @@ final class ChannelReceiver {
     Channel channel = channels[sourceShardId];
     ConsumedSet consumed = term.state.consumedSets[sourceShardId];
     channel.needsAcknowledgement = true;
-    List<String> targets = new ArrayList<>(envelopes.size());
-    envelopes.forEach(envelope -> targets.add(envelope.targets().getFirst()));
-    term.state.objects.prefetchObjects(targets);
+    term.state.objects.prefetchObjects(envelopes, envelope -> envelope.targets().getFirst());
     for (ChannelMessage.Envelope envelope : envelopes) {
       for (int index = 0; index < envelope.targets().size(); index++) {
         long sequence = envelope.firstSequence() + index;

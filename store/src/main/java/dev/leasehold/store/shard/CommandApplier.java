@@ -93,11 +93,9 @@ final class CommandApplier {
     }
     ByteReader input = new ByteReader(batch.records());
     List<TurnRecord> records = new ArrayList<>();
-    List<String> objectIds = new ArrayList<>();
     try {
       while (input.hasRemaining()) {
         records.add(TurnRecord.CODEC.read(input));
-        objectIds.add(records.getLast().objectId());
       }
     } catch (DecodingException error) {
       LOGGER.error(
@@ -108,7 +106,7 @@ final class CommandApplier {
       expireRegistration(batch.registrationId());
       return;
     }
-    state.objects.prefetchObjects(objectIds);
+    state.objects.prefetchObjects(records, TurnRecord::objectId);
     for (TurnRecord record : records) {
       StoredObject object = state.objects.getCached(record.objectId());
       if (object == null || !holdsLease(registration, object, record.epoch())) {

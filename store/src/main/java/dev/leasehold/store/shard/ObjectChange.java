@@ -10,6 +10,7 @@ import java.util.List;
  * endObsoleteSegment} are deleted.
  */
 record ObjectChange(
+    String objectId,
     StoredObject.Row row,
     long lastFragment,
     long firstObsoleteSegment,
@@ -18,31 +19,39 @@ record ObjectChange(
     boolean isResident,
     long previousTimerMillis,
     long timerMillis) {
-  void writeTo(StorageWriter writer, Arena arena) {
-    String id = row.header().objectId();
+  void writeHeader(StorageWriter writer) {
     writer.put(
-        StorageKeys.encodeObjectKey(StorageKeys.HEADER, id), StoredObject.Row.CODEC.encode(row));
+        StorageKeys.encodeObjectKey(StorageKeys.HEADER, objectId),
+        StoredObject.Row.CODEC.encode(row));
+  }
+
+  void writeLog(StorageWriter writer, Arena arena) {
     for (long segment = firstObsoleteSegment; segment < endObsoleteSegment; segment++) {
-      writer.delete(StorageKeys.encodeNumberedKey(StorageKeys.SEGMENT, id, segment));
+      writer.delete(StorageKeys.encodeNumberedKey(StorageKeys.SEGMENT, objectId, segment));
     }
     List<byte[]> segments = ObjectLogs.readArenaSegments(arena, lastFragment, row.firstSegment());
     long segmentNumber = row.endSegment() - segments.size();
     for (byte[] segment : segments) {
-      writer.put(StorageKeys.encodeNumberedKey(StorageKeys.SEGMENT, id, segmentNumber++), segment);
+      writer.put(
+          StorageKeys.encodeNumberedKey(StorageKeys.SEGMENT, objectId, segmentNumber++), segment);
     }
+  }
+
+  void writeIndexes(StorageWriter writer) {
     if (isResident && !wasResident) {
-      writer.put(StorageKeys.encodeObjectKey(StorageKeys.RESIDENT, id), StorageKeys.EMPTY);
+      writer.put(StorageKeys.encodeObjectKey(StorageKeys.RESIDENT, objectId), StorageKeys.EMPTY);
     } else if (wasResident && !isResident) {
-      writer.delete(StorageKeys.encodeObjectKey(StorageKeys.RESIDENT, id));
+      writer.delete(StorageKeys.encodeObjectKey(StorageKeys.RESIDENT, objectId));
     }
     if (timerMillis != previousTimerMillis) {
       if (previousTimerMillis != 0) {
         writer.delete(
-            StorageKeys.encodeTimedKey(StorageKeys.TIMER, previousTimerMillis, id.getBytes(UTF_8)));
+            StorageKeys.encodeTimedKey(
+                StorageKeys.TIMER, previousTimerMillis, objectId.getBytes(UTF_8)));
       }
       if (timerMillis != 0) {
         writer.put(
-            StorageKeys.encodeTimedKey(StorageKeys.TIMER, timerMillis, id.getBytes(UTF_8)),
+            StorageKeys.encodeTimedKey(StorageKeys.TIMER, timerMillis, objectId.getBytes(UTF_8)),
             StorageKeys.EMPTY);
       }
     }

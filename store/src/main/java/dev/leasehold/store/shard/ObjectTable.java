@@ -2,16 +2,19 @@ package dev.leasehold.store.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.ObjectMap;
 import dev.leasehold.store.group.Checkpoint;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.group.StorageWriter;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +22,15 @@ import org.jspecify.annotations.Nullable;
  * active set.
  */
 final class ObjectTable {
-  private final Map<String, StoredObject> objects = new HashMap<>();
+  private static final int PREFETCHED_CHAIN_COUNT = 32;
+
+  private final ObjectMap<StoredObject> objects =
+      new ObjectMap<>(
+          object ->
+              object.epoch
+                  + object.lastFragment
+                  + object.modifiedGeneration
+                  + (object.queue == null ? 0 : object.queue.size));
   private final Arena arena = new Arena();
 
   /** The unowned objects in memory that have a timer; storage may not index them yet. */
@@ -29,9 +40,6 @@ final class ObjectTable {
   private StorageView view;
   private int generation = 1;
   private int completedGeneration;
-
-  @SuppressWarnings("UnusedVariable") // Keeps the JIT from removing the reads of prefetchObjects.
-  private long prefetchSink;
 
   private long capturedArenaEnd = arena.getEnd();
 
@@ -85,22 +93,8 @@ final class ObjectTable {
     return value == null ? null : StoredObject.Row.CODEC.decode(value);
   }
 
-  /**
-   * Brings objects into the processor's cache. A lookup is a chain of five cache misses; a loop
-   * that does nothing else overlaps the chains.
-   */
-  void prefetchObjects(List<String> objectIds) {
-    long sum = 0;
-    for (int index = 0; index < objectIds.size(); index++) {
-      sum += objectIds.get(index).hashCode();
-    }
-    for (int index = 0; index < objectIds.size(); index++) {
-      StoredObject object = objects.get(objectIds.get(index));
-      if (object != null) {
-        sum += object.epoch + object.lastFragment + (object.queue == null ? 0 : object.queue.size);
-      }
-    }
-    prefetchSink = sum;
+  <T> void prefetchObjects(List<T> elements, Function<T, String> idReader) {
+    objects.prefetchEntries(elements, idReader);
   }
 
   void markModified(StoredObject object) {
@@ -161,7 +155,18 @@ final class ObjectTable {
     return new Checkpoint() {
       @Override
       public void writeTo(StorageWriter writer) {
-        changes.forEach(change -> change.writeTo(writer, fragments));
+        // Keys that arrive in order cost RocksDB a third as much.
+        changes.sort(Comparator.comparing(ObjectChange::objectId));
+        changes.forEach(change -> change.writeHeader(writer));
+        changes.stream()
+            .gather(Gatherers.windowFixed(PREFETCHED_CHAIN_COUNT))
+            .forEach(
+                group -> {
+                  fragments.prefetchChains(
+                      group.stream().mapToLong(ObjectChange::lastFragment).toArray());
+                  group.forEach(change -> change.writeLog(writer, fragments));
+                });
+        changes.forEach(change -> change.writeIndexes(writer));
       }
 
       @Override

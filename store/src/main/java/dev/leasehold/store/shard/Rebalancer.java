@@ -17,10 +17,11 @@ final class Rebalancer {
 
   private static final int MIN_OBJECTS_PER_RECEIVER = 20;
   // A busy executor gets no objects and an overloaded one sheds them. The gap prevents oscillation.
-  private static final int BUSY_PERMILLE = 500;
-  private static final double BUSY_RATIO = 1.5;
-  private static final int OVERLOADED_PERMILLE = 650;
-  private static final double OVERLOADED_RATIO = 1.8;
+  private static final int BUSY_EXCESS_PERMILLE = 100;
+  private static final int OVERLOADED_EXCESS_PERMILLE = 180;
+
+  /** Below this load, queueing delay is too small to justify moving objects. */
+  private static final int MIN_REFERENCE_PERMILLE = 300;
 
   private final LeaderTerm term;
   private final Placement placement;
@@ -40,8 +41,9 @@ final class Rebalancer {
     double meanLoad =
         available.stream().mapToInt(session -> session.loadPermille).average().orElse(0);
     for (WorkerSession session : available) {
-      session.isBusy = session.loadPermille > Math.max(BUSY_PERMILLE, BUSY_RATIO * meanLoad);
-      if (session.loadPermille > Math.max(OVERLOADED_PERMILLE, OVERLOADED_RATIO * meanLoad)) {
+      double excessPermille = session.loadPermille - Math.max(MIN_REFERENCE_PERMILLE, meanLoad);
+      session.isBusy = excessPermille > BUSY_EXCESS_PERMILLE;
+      if (excessPermille > OVERLOADED_EXCESS_PERMILLE) {
         shedObjects(session, session.getObjectCount() / 10);
       }
     }

@@ -167,6 +167,7 @@ final class StoredObject {
             lengthBeforeSnapshot);
     ObjectChange change =
         new ObjectChange(
+            id,
             row,
             lastFragment,
             capturedFirstSegment,

@@ -17,6 +17,9 @@ final class Activation {
   /** The value of {@link #boundRelease} that makes the next turn choose a release first. */
   static final int UNBOUND = Integer.MIN_VALUE;
 
+  /** The number of pointers that {@link #prefetchFields} follows. */
+  static final int PREFETCH_DEPTH = 4;
+
   final Registration registration;
   final String objectId;
   final long epoch;
@@ -100,6 +103,26 @@ final class Activation {
 
   boolean isLoaded() {
     return log != null;
+  }
+
+  /**
+   * Reads fields that a turn needs and that are {@code depth} pointers away. Returns any number.
+   */
+  long prefetchFields(int depth) {
+    if (log == null) {
+      return 0;
+    }
+    return switch (depth) {
+      case 0 -> epoch + wakeTimeMillis;
+      case 1 ->
+          log.getVersion()
+              + cost.getTurnCount()
+              + objectId.hashCode()
+              + (mailbox.hasHeldInput() ? 1 : 0);
+      case 2 ->
+          log.getSchedule().getNextTickMillis() + objectId.length() + (log.hasOpenWork() ? 1 : 0);
+      default -> log.getScript().getStateBytes() + (log.hasChanges() ? 1L : 0L);
+    };
   }
 
   /** Returns the granted log, once. */

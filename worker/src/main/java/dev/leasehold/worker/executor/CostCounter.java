@@ -6,6 +6,10 @@ import dev.leasehold.protocol.control.CostEntry;
 final class CostCounter {
   private static final long WINDOW_MILLIS = 4096;
 
+  // A single long turn, or a pause of the process, must not make an object hot.
+  private static final int MIN_HOT_TURN_COUNT = 2000;
+  private static final double MIN_HOT_LOAD = 0.1;
+
   private int window;
   private int turnCount;
   private int previousTurnCount;
@@ -23,10 +27,27 @@ final class CostCounter {
     return nanos + previousNanos;
   }
 
+  int getTurnCount() {
+    return turnCount + previousTurnCount;
+  }
+
+  /** Returns the share of recent time that a hot object ran, or 0 if it is not hot. */
+  double getHotLoad(long uptimeMillis) {
+    if (getTurnCount() < MIN_HOT_TURN_COUNT) {
+      return 0;
+    }
+    double load = getRecentNanos(uptimeMillis) / 1e9 / getRecentSeconds(uptimeMillis);
+    return load < MIN_HOT_LOAD ? 0 : load;
+  }
+
   CostEntry createEntry(String name, long uptimeMillis) {
     double millis = getRecentNanos(uptimeMillis) / 1e6;
-    double seconds = (WINDOW_MILLIS + uptimeMillis % WINDOW_MILLIS) / 1e3;
-    return new CostEntry(name, (turnCount + previousTurnCount) / seconds, millis / seconds);
+    double seconds = getRecentSeconds(uptimeMillis);
+    return new CostEntry(name, getTurnCount() / seconds, millis / seconds);
+  }
+
+  private static double getRecentSeconds(long uptimeMillis) {
+    return (WINDOW_MILLIS + uptimeMillis % WINDOW_MILLIS) / 1e3;
   }
 
   private void advanceWindow(long uptimeMillis) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * begun finishes first. Requests keep their order.
  */
 final class Mailbox {
-  // Each queue is null until its first use, because most objects need only one of them.
+  // Each queue is null while it is empty: a new one costs less than the cache misses of an old one.
   private @Nullable ArrayDeque<Input> continuations;
   private @Nullable ArrayDeque<Input> requests;
 
@@ -24,13 +24,19 @@ final class Mailbox {
   }
 
   @Nullable Input poll() {
-    Input input = continuations == null ? null : continuations.pollFirst();
-    return input != null || requests == null ? input : requests.pollFirst();
+    Input input = null;
+    if (continuations != null) {
+      input = continuations.removeFirst();
+      continuations = continuations.isEmpty() ? null : continuations;
+    } else if (requests != null) {
+      input = requests.removeFirst();
+      requests = requests.isEmpty() ? null : requests;
+    }
+    return input;
   }
 
   boolean hasRunnableInput() {
-    return (continuations != null && !continuations.isEmpty())
-        || (requests != null && !requests.isEmpty());
+    return continuations != null || requests != null;
   }
 
   boolean hasHeldInput() {

@@ -44,6 +44,7 @@ public final class ObjectExecutor implements AutoCloseable {
   private volatile boolean isClosed;
   private boolean isDraining;
   private double load;
+  private double hotLoad;
 
   public ObjectExecutor(ExecutorContext context) {
     this.context = context;
@@ -184,8 +185,11 @@ public final class ObjectExecutor implements AutoCloseable {
     long nowNanos = loop.getNanoTime();
     long busyNanos = services.scheduler().getBusyNanos();
     double elapsedNanos = (double) Math.max(1, nowNanos - previousNanos);
+
     double recentLoad = Math.min(1, (busyNanos - previousBusyNanos) / elapsedNanos);
-    load += (recentLoad - load) * Math.min(1, elapsedNanos / LOAD_AVERAGE_NANOS);
+    double weight = Math.min(1, elapsedNanos / LOAD_AVERAGE_NANOS);
+    load += (recentLoad - load) * weight;
+    hotLoad += (services.turn().takeHotLoad() - hotLoad) * weight;
     int loadPermille = (int) (load * 1000);
     int activeCount = 0;
     int tickingCount = 0;
@@ -194,7 +198,8 @@ public final class ObjectExecutor implements AutoCloseable {
       tickingCount += registration.getTickingCount();
       RegistrationLease lease = registration.getLease();
       if (lease != null) {
-        lease.setLoadPermille(loadPermille);
+        // A hot object counts twice, so that shards move other objects away before its queue grows.
+        lease.setLoadPermille(loadPermille + (int) (hotLoad * 1000));
         if (services.releases().isLoaded(getActiveRelease())) {
           hasLoadedRelease = true;
         }

@@ -2,6 +2,7 @@ package dev.leasehold.worker.executor;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.ObjectMap;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.Delivery;
@@ -18,10 +19,8 @@ import dev.leasehold.worker.log.ObjectLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -46,7 +45,8 @@ final class Registration {
   private final int shardId;
   private final ExecutorContext context;
   private final ExecutorServices services;
-  private final Map<String, Activation> activations = new HashMap<>();
+  private final ObjectMap<Activation> activations =
+      new ObjectMap<>(activation -> activation.epoch + (activation.mailbox.hasHeldInput() ? 1 : 0));
   private final List<WorkerMessage.Answer> answers = new ArrayList<>();
   private final List<byte[]> grantPrefix = new ArrayList<>();
   private final ArrayDeque<CommitWaiter> commitWaiters = new ArrayDeque<>();
@@ -213,6 +213,7 @@ final class Registration {
     switch (message) {
       case WorkerMessage.Deliveries deliveries -> {
         acknowledgeBatches(deliveries.committedBatchNumber());
+        activations.prefetchEntries(deliveries.deliveries(), Delivery::objectId);
         for (Delivery delivery : deliveries.deliveries()) {
           acceptDelivery(delivery);
         }
@@ -429,6 +430,7 @@ final class Registration {
 
   private boolean isCheapToMove(Activation activation) {
     return activation.isLoaded()
+        && activation.cost.getHotLoad(services.clock().getUptimeMillis()) == 0
         && !activation.mailbox.hasRunnableInput()
         && !activation.getLog().hasOpenWork()
         && activation.getLog().getLogBytes() < CREDIT_BYTES / 32;

@@ -1,7 +1,6 @@
 package dev.leasehold.worker.executor;
 
 import dev.leasehold.transport.EventLoop;
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,9 +41,9 @@ final class Scheduler {
   private final EventLoop loop;
   private final TurnClock clock;
   private final TimerWheel wheel = new TimerWheel();
-  private final ArrayDeque<Activation> inputQueue = new ArrayDeque<>();
-  private final ArrayDeque<Activation> wakeQueue = new ArrayDeque<>();
-  private final ArrayDeque<Activation> recoveryQueue = new ArrayDeque<>();
+  private final RunQueue inputQueue = new RunQueue();
+  private final RunQueue wakeQueue = new RunQueue();
+  private final RunQueue recoveryQueue = new RunQueue();
   private final Runnable slice = this::runSlice;
   private @Nullable Tasks tasks;
   private Runnable flushOutput = () -> {};
@@ -146,13 +145,13 @@ final class Scheduler {
     for (int count = 0; count < RECOVERY_VISITS_PER_ROUND && !recoveryQueue.isEmpty(); count++) {
       visitWoken(recoveryQueue.removeFirst(), current);
     }
-    Activation withInput = inputQueue.pollFirst();
-    if (withInput == null) {
+    if (inputQueue.isEmpty()) {
       if (!wakeQueue.isEmpty()) {
         visitWoken(wakeQueue.removeFirst(), current);
       }
       return;
     }
+    Activation withInput = inputQueue.removeFirst();
     long startNanos = clock.getNanoTime();
     withInput.isInInputQueue = false;
     current.runInputs(withInput);

@@ -42,6 +42,7 @@ final class Turn {
   private @Nullable MethodBinding chargedMethod;
   private TurnInput input = TurnInput.NONE;
   private int initialStatusFlags;
+  private double hotLoad;
 
   Turn(TurnClock clock, WorkerMetrics metrics) {
     this.clock = clock;
@@ -156,6 +157,13 @@ final class Turn {
     chargeElapsedTime(target);
   }
 
+  /** Returns the highest {@link CostCounter#getHotLoad} of an object since the previous call. */
+  double takeHotLoad() {
+    double taken = hotLoad;
+    hotLoad = 0;
+    return taken;
+  }
+
   /** Forgets a turn that ended in an exception. */
   void discard() {
     clearRecord();
@@ -208,6 +216,7 @@ final class Turn {
     clock.refresh();
     long elapsedNanos = clock.getNanoTime() - startNanos;
     target.cost.addTurn(clock.getUptimeMillis(), elapsedNanos);
+    hotLoad = Math.max(hotLoad, target.cost.getHotLoad(clock.getUptimeMillis()));
     if (chargedMethod != null) {
       chargedMethod.cost.addTurn(clock.getUptimeMillis(), elapsedNanos);
       chargedMethod = null;
