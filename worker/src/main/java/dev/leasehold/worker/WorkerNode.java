@@ -6,6 +6,7 @@ import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.script.HeapUsage;
 import dev.leasehold.script.ScriptEngine;
 import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.CpuAffinity;
 import dev.leasehold.transport.Network;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.worker.executor.ExecutorContext;
@@ -18,6 +19,7 @@ import dev.leasehold.worker.lease.LeaseRenewer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -42,6 +44,9 @@ import org.slf4j.LoggerFactory;
  * worker had died.
  */
 public final class WorkerNode implements AutoCloseable {
+  /** How often a busy loop of a worker is woken. See journal/wake-up-pacing.md. */
+  public static final Duration WAKE_UP_INTERVAL = Duration.ofMillis(2);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerNode.class);
 
   private record RunningExecutor(
@@ -54,8 +59,7 @@ public final class WorkerNode implements AutoCloseable {
   private final WorkerMetrics metrics;
   private final NettyEventLoop leaseLoop = new NettyEventLoop("lease");
   private final ExecutorService background =
-      Executors.newCachedThreadPool(
-          Thread.ofPlatform().daemon().name("worker-background-", 1).factory());
+      Executors.newCachedThreadPool(CpuAffinity.createUnrestrictedFactory("worker-background-"));
   private final ClusterRouter leaseRouter;
   private final LeaseRenewer leaseRenewer;
   private final List<RunningExecutor> executors = new CopyOnWriteArrayList<>();
@@ -200,6 +204,7 @@ public final class WorkerNode implements AutoCloseable {
     NettyEventLoop loop =
         new NettyEventLoop(
             "executor-" + number,
+            WAKE_UP_INTERVAL,
             error -> background.execute(() -> replaceFailedExecutor(number, error)));
     ScriptEngine engine = ScriptEngine.create(config.scriptLimits(), WorkerNode::haltProcess);
     ClusterRouter router = new ClusterRouter(loop, network, config.storeAddresses());

@@ -2,6 +2,7 @@ package dev.leasehold.cli.node;
 
 import dev.leasehold.cli.logging.LogConfigurator;
 import dev.leasehold.store.StoreNodeConfig;
+import dev.leasehold.transport.CpuAffinity;
 import dev.leasehold.transport.netty.NettyNetwork;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -67,6 +68,7 @@ public final class StoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     LogConfigurator.useJsonLines(node.name);
+    CpuAffinity.restrictToShare();
     StoreProcess store = startNode();
     NodeProcesses.runUntilSignal(store::drain, store);
     return 0;

@@ -3,6 +3,7 @@ package dev.leasehold.cli.node;
 import dev.leasehold.cli.logging.LogConfigurator;
 import dev.leasehold.cli.logging.OutOfMemoryExit;
 import dev.leasehold.protocol.control.ScriptLogEntry;
+import dev.leasehold.transport.CpuAffinity;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -22,6 +23,7 @@ public final class WorkerCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     LogConfigurator.useJsonLines(node.name);
     OutOfMemoryExit.install();
+    CpuAffinity.restrictToShare();
     WorkerProcess worker = startNode(ScriptLog::writeToLog);
     NodeProcesses.runUntilSignal(worker::drain, worker);
     return 0;

@@ -80,7 +80,11 @@ final class WorkerProcess implements NodeAgent, AutoCloseable {
 
     List<String> storeAddresses = List.copyOf(node.stores.values());
     Function<String, ClusterRouter> routers =
-        threadName -> new ClusterRouter(new NettyEventLoop(threadName), network, storeAddresses);
+        threadName ->
+            new ClusterRouter(
+                new NettyEventLoop(threadName, WorkerNode.WAKE_UP_INTERVAL),
+                network,
+                storeAddresses);
     ClusterRouter controlRouter = routers.apply("control");
     control = new ControlClient(controlRouter);
     control.start();

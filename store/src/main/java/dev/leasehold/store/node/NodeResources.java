@@ -1,8 +1,10 @@
 package dev.leasehold.store.node;
 
 import dev.leasehold.store.storage.DatabaseOptions;
+import dev.leasehold.transport.CpuAffinity;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -18,6 +20,10 @@ import org.slf4j.LoggerFactory;
 /** The threads and caches that a store node's replicas share. */
 public final class NodeResources implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeResources.class);
+
+  // See journal/wake-up-pacing.md.
+  private static final Duration GROUP_WAKE_UP_INTERVAL = Duration.ofMillis(1);
+  private static final Duration CLIENT_WAKE_UP_INTERVAL = GROUP_WAKE_UP_INTERVAL.dividedBy(2);
 
   private final DatabaseOptions databaseOptions = new DatabaseOptions();
   private final NettyEventLoop peerLoop;
@@ -39,14 +45,18 @@ public final class NodeResources implements AutoCloseable {
         };
     peerLoop = new NettyEventLoop("store-peers", fatalErrorHandler);
     for (int index = 0; index < Math.clamp(processorCount / 2, 1, shardCount); index++) {
-      groupLoops.add(new NettyEventLoop("store-group-" + index, errorHandler));
+      groupLoops.add(
+          new NettyEventLoop("store-group-" + index, GROUP_WAKE_UP_INTERVAL, errorHandler));
     }
     // On few cores, a separate client loop would only add a thread hand-off to every frame.
     clientLoops =
         processorCount < 4
             ? groupLoops
             : IntStream.range(0, Math.clamp(processorCount / 8, 1, 8))
-                .mapToObj(index -> new NettyEventLoop("store-clients-" + index, fatalErrorHandler))
+                .mapToObj(
+                    index ->
+                        new NettyEventLoop(
+                            "store-clients-" + index, CLIENT_WAKE_UP_INTERVAL, fatalErrorHandler))
                 .toList();
     blockingExecutor =
         new ThreadPoolExecutor(
@@ -55,7 +65,7 @@ public final class NodeResources implements AutoCloseable {
             30,
             TimeUnit.SECONDS,
             new SynchronousQueue<>(),
-            Thread.ofPlatform().name("store-blocking-", 0).daemon().factory(),
+            CpuAffinity.createUnrestrictedFactory("store-blocking-"),
             new ThreadPoolExecutor.DiscardPolicy());
     int readerCount = Math.clamp(processorCount / 2, 2, 8);
     readExecutor =

@@ -1,7 +1,7 @@
 package dev.leasehold.store.shard;
 
-import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.transport.Pacer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,8 +29,7 @@ final class Proposer extends LeaderTerm.BufferedOutput {
    * wake-ups on each replica, and a frame to every worker, whatever its size. See
    * journal/commit-pacing.md.
    */
-  private static final long ROUND_INTERVAL_NANOS =
-      Long.getLong("leasehold.commitIntervalMicros", 2_000) * 1_000;
+  private static final long ROUND_INTERVAL_NANOS = 2_000_000;
 
   /**
    * A shard that was idle may start this many rounds at once, so a lone chain of calls never waits.
@@ -38,6 +37,7 @@ final class Proposer extends LeaderTerm.BufferedOutput {
   private static final int BURST_ROUND_COUNT = 16;
 
   private final LeaderTerm term;
+  private final Pacer rounds;
   private final ArrayDeque<Proposal> pending = new ArrayDeque<>();
   private List<Runnable> confirmations = new ArrayList<>();
   private final ArrayDeque<ProposedEntry> inFlight = new ArrayDeque<>();
@@ -45,7 +45,6 @@ final class Proposer extends LeaderTerm.BufferedOutput {
   private long commitNanos;
   private boolean isConfirming;
   private boolean isWaiting;
-  private long nextRoundNanos;
 
   private record Proposal(Command command, Consumer<ShardResponse> callback) {}
 
@@ -54,7 +53,7 @@ final class Proposer extends LeaderTerm.BufferedOutput {
 
   Proposer(LeaderTerm term) {
     this.term = term;
-    nextRoundNanos = term.loop.getNanoTime() - BURST_ROUND_COUNT * ROUND_INTERVAL_NANOS;
+    rounds = new Pacer(ROUND_INTERVAL_NANOS, BURST_ROUND_COUNT, term.loop.getNanoTime());
   }
 
   long getCommittedCount() {
@@ -128,7 +127,7 @@ final class Proposer extends LeaderTerm.BufferedOutput {
   /** Returns false, and flushes again later, if the shard has used up its rounds. */
   private boolean tryStartRound() {
     long now = term.loop.getNanoTime();
-    long delayNanos = nextRoundNanos - now;
+    long delayNanos = rounds.getDelayNanos(now);
     if (delayNanos > 0) {
       isWaiting = true;
       term.schedule(
@@ -139,10 +138,7 @@ final class Proposer extends LeaderTerm.BufferedOutput {
           });
       return false;
     }
-    nextRoundNanos =
-        now
-            + Math.max(delayNanos, -BURST_ROUND_COUNT * ROUND_INTERVAL_NANOS)
-            + ROUND_INTERVAL_NANOS;
+    rounds.countEvent(now);
     return true;
   }
 
@@ -156,12 +152,10 @@ final class Proposer extends LeaderTerm.BufferedOutput {
       commands.add(proposal.command());
       byteCount += estimateBytes(proposal.command());
     }
-    ByteWriter output = new ByteWriter(byteCount);
-    Command.Entry.CODEC.write(output, new Command.Entry(Command.Entry.FORMAT_VERSION, commands));
-    inFlight.add(
-        new ProposedEntry(
-            output.toByteArray(), proposals, takeConfirmations(), term.loop.getNanoTime()));
-    term.log.propose(inFlight.getLast().bytes());
+    byte[] entry =
+        Command.Entry.CODEC.encode(new Command.Entry(Command.Entry.FORMAT_VERSION, commands));
+    inFlight.add(new ProposedEntry(entry, proposals, takeConfirmations(), term.loop.getNanoTime()));
+    term.log.propose(entry);
   }
 
   private List<Runnable> takeConfirmations() {

@@ -2,6 +2,7 @@ package dev.leasehold.testkit.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.leasehold.protocol.control.NodeRole;
+import dev.leasehold.transport.CpuAffinity;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,13 @@ import java.util.List;
  * collector and compiler threads as if it were alone. See journal/local-cluster-jvm-options.md.
  */
 record JvmOptions(int coreCount, long memoryMebibytes) {
+  /** With fewer cores, a fixed division leaves too many of them unused. */
+  private static final int MIN_DIVIDED_CORE_COUNT = 16;
+
+  private static final double WORKER_CORE_FRACTION = 0.625;
+  private static final int YOUNG_MEBIBYTES_PER_CORE = 350;
+  private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+
   static JvmOptions forThisMachine() {
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
@@ -23,8 +31,12 @@ record JvmOptions(int coreCount, long memoryMebibytes) {
     return value == null || value.isBlank() ? List.of() : List.of(value.strip().split("\\s+"));
   }
 
-  /** Returns the defaults followed by {@code overrides}; the JVM uses an option's last value. */
-  List<String> select(NodeRole role, int workerCount, int storeCount, List<String> overrides) {
+  /**
+   * Returns the defaults for the node at {@code index} among those of its role, followed by {@code
+   * overrides}; the JVM uses an option's last value.
+   */
+  List<String> select(
+      NodeRole role, int index, int workerCount, int storeCount, List<String> overrides) {
     int peerCount = role == NodeRole.WORKER ? workerCount : storeCount;
     long roleMebibytes = memoryMebibytes * (role == NodeRole.WORKER ? 34 : 17) / 100;
     long heapMebibytes = Math.clamp(roleMebibytes / peerCount, 128, 8192);
@@ -40,6 +52,20 @@ record JvmOptions(int coreCount, long memoryMebibytes) {
     }
     // Writing the memory-mapped statistics file can block a safepoint while the disk is syncing.
     options.add("-XX:+PerfDisableSharedMem");
+    options.add("-XX:+UseCompactObjectHeaders");
+    boolean dividesCores = IS_LINUX && coreCount >= MIN_DIVIDED_CORE_COUNT;
+    if (dividesCores) {
+      int workerCoreCount = (int) (coreCount * WORKER_CORE_FRACTION);
+      int offset = role == NodeRole.WORKER ? 0 : workerCoreCount;
+      int roleCoreCount = role == NodeRole.WORKER ? workerCoreCount : coreCount - workerCoreCount;
+      int firstCore = offset + index * roleCoreCount / peerCount;
+      int lastCore = Math.max(firstCore, offset + (index + 1) * roleCoreCount / peerCount - 1);
+      options.add("-D%s=%d-%d".formatted(CpuAffinity.PROPERTY, firstCore, lastCore));
+      if (role == NodeRole.WORKER) {
+        // A worker starts one executor for every two processors.
+        processorCount = 2 * (lastCore - firstCore + 1);
+      }
+    }
     options.add("-XX:ActiveProcessorCount=" + processorCount);
     options.add("-Xmx" + heapMebibytes + "m");
     if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
@@ -53,6 +79,18 @@ record JvmOptions(int coreCount, long memoryMebibytes) {
       options.add("-XX:-G1UseConcRefinement");
       options.add("-XX:G1NewSizePercent=35");
       options.add("-XX:MaxTenuringThreshold=2");
+      options.add("-XX:GCCardSizeInBytes=128");
+      if (dividesCores && overrides.stream().noneMatch(option -> option.startsWith("-Xm"))) {
+        long youngMebibytes =
+            Math.min(
+                heapMebibytes / 3,
+                (long) YOUNG_MEBIBYTES_PER_CORE
+                    * (role == NodeRole.WORKER ? processorCount / 2 : 3));
+        options.add("-Xmn" + youngMebibytes + "m");
+        options.add("-Xms" + 2 * youngMebibytes + "m");
+        options.add("-XX:ParallelGCThreads=8");
+        options.add("-XX:-UseDynamicNumberOfGCThreads");
+      }
     }
     if (role == NodeRole.STORE && workerCount + storeCount > coreCount) {
       // Overlapping commits compete for the same cores, so each takes twice as long. See
@@ -64,7 +102,7 @@ record JvmOptions(int coreCount, long memoryMebibytes) {
       options.add("-XX:TieredStopAtLevel=1");
     } else {
       // Under load, much of a turn's time goes to cache and TLB misses.
-      if (System.getProperty("os.name").equals("Linux")) {
+      if (IS_LINUX) {
         options.add("-XX:+UseTransparentHugePages");
       }
     }

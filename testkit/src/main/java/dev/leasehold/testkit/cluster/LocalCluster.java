@@ -295,9 +295,10 @@ public final class LocalCluster implements AutoCloseable {
     }
     List<String> overrides = new ArrayList<>(extraJvmOptions.apply(node));
     overrides.addAll(JvmOptions.readOverrides(node.role()));
+    int index = (node.role() == NodeRole.WORKER ? getWorkers() : getStores()).indexOf(node);
     List<String> jvmOptions =
         JvmOptions.forThisMachine()
-            .select(node.role(), getWorkers().size(), getStores().size(), overrides);
+            .select(node.role(), index, getWorkers().size(), getStores().size(), overrides);
     getProcess(name).start(jvmOptions, buildArguments(node));
   }
 

@@ -2,8 +2,6 @@ package dev.leasehold.transport.netty;
 
 import dev.leasehold.transport.EventLoop;
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -13,6 +11,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -26,24 +25,35 @@ import org.slf4j.LoggerFactory;
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyEventLoop.class);
 
-  private final EventLoopGroup group;
   private final io.netty.channel.EventLoop loop;
   private final Consumer<Throwable> errorHandler;
 
   /** Creates a loop that logs the exceptions of its tasks and continues. */
   public NettyEventLoop(String threadName) {
-    this(threadName, error -> LOGGER.error("Uncaught exception on loop {}", threadName, error));
+    this(threadName, Duration.ZERO);
+  }
+
+  /** As {@link #NettyEventLoop(String)}; under load it is woken once per {@code wakeUpInterval}. */
+  public NettyEventLoop(String threadName, Duration wakeUpInterval) {
+    this(
+        threadName,
+        wakeUpInterval,
+        error -> LOGGER.error("Uncaught exception on loop {}", threadName, error));
   }
 
   /** Creates a loop that passes the exceptions of tasks and listeners to {@code errorHandler}. */
   public NettyEventLoop(String threadName, Consumer<Throwable> errorHandler) {
+    this(threadName, Duration.ZERO, errorHandler);
+  }
+
+  public NettyEventLoop(
+      String threadName, Duration wakeUpInterval, Consumer<Throwable> errorHandler) {
     this.errorHandler = errorHandler;
-    this.group =
-        new MultiThreadIoEventLoopGroup(
-            1,
+    this.loop =
+        new PacedIoLoop(
             new DefaultThreadFactory(threadName, true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-    this.loop = group.next();
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+            wakeUpInterval.toNanos());
   }
 
   public static Class<? extends ServerChannel> getServerChannelClass() {
@@ -93,7 +103,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    */
   @Override
   public void close() {
-    var termination = group.shutdownGracefully(0, 2, TimeUnit.SECONDS);
+    var termination = loop.shutdownGracefully(0, 2, TimeUnit.SECONDS);
     if (!loop.inEventLoop()) {
       termination.awaitUninterruptibly(5, TimeUnit.SECONDS);
     }

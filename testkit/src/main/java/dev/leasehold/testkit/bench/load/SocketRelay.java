@@ -2,6 +2,7 @@ package dev.leasehold.testkit.bench.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.leasehold.transport.netty.NettyEventLoop;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -12,6 +13,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * accepts one connection, and exits when its standard input closes.
  */
 public final class SocketRelay implements SocketPool.Listener {
+  /** The relay shares its machine with the cluster, so it trades a little latency for CPU. */
+  private static final Duration WAKE_UP_INTERVAL = Duration.ofMillis(1);
+
   private final SocketPool pool;
   private final RelayChannel parent;
 
@@ -31,7 +36,7 @@ public final class SocketRelay implements SocketPool.Listener {
     Path authorityFile = arguments[0].isEmpty() ? null : Path.of(arguments[0]);
     Channel server =
         new ServerBootstrap()
-            .group(NettySupport.createGroup(1))
+            .group(new NettyEventLoop("relay", WAKE_UP_INTERVAL).getNettyLoop())
             .channel(NettySupport.getServerChannelClass())
             .childHandler(
                 new ChannelInitializer<>() {

@@ -1,0 +1,62 @@
+package dev.leasehold.transport.netty;
+
+import dev.leasehold.transport.Pacer;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.SingleThreadIoEventLoop;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * A Netty loop that limits how often it is woken, as a network card moderates its interrupts.
+ *
+ * <p>A wake-up costs more than the frame that causes it, and the woken thread starts with cold
+ * caches. Above the limit, the loop sleeps where neither sockets nor tasks wake it, and then
+ * handles all that has accumulated. See journal/wake-up-pacing.md.
+ */
+final class PacedIoLoop extends SingleThreadIoEventLoop {
+  /** A loop that was idle can be woken this often at once, so a lone chain of calls never waits. */
+  private static final int BURST_WAKE_UP_COUNT = 256;
+
+  /** If a sleep collects no more events than this, their senders are waiting for each reply. */
+  private static final double MAX_SEQUENTIAL_EVENT_COUNT = 2;
+
+  private static final double AVERAGE_WEIGHT = 0.1;
+
+  private final Pacer pacer;
+  private double meanEventCount;
+
+  PacedIoLoop(ThreadFactory threads, IoHandlerFactory ioHandlers, long wakeUpIntervalNanos) {
+    super(null, threads, ioHandlers);
+    pacer = new Pacer(wakeUpIntervalNanos, BURST_WAKE_UP_COUNT, System.nanoTime());
+  }
+
+  @Override
+  protected int runIo() {
+    if (hasTasks() || hasScheduledTasks() || !sleepUntilAllowed()) {
+      return super.runIo();
+    }
+    int taskCount = pendingTasks();
+    int readyCount = super.runIo();
+    // The cap lets the average fall within a few sleeps after a busy period.
+    double eventCount = Math.min(taskCount + readyCount, 2 * MAX_SEQUENTIAL_EVENT_COUNT);
+    meanEventCount += (eventCount - meanEventCount) * AVERAGE_WEIGHT;
+    if (meanEventCount <= MAX_SEQUENTIAL_EVENT_COUNT) {
+      pacer.refillBucket(System.nanoTime());
+    }
+    return readyCount;
+  }
+
+  /** Returns whether the loop slept for its whole delay. A timer ends the sleep early. */
+  private boolean sleepUntilAllowed() {
+    long nowNanos = System.nanoTime();
+    long delayNanos = pacer.getDelayNanos(nowNanos);
+    long timerDelayNanos = nextScheduledTaskNano();
+    if (timerDelayNanos >= 0 && timerDelayNanos < delayNanos) {
+      LockSupport.parkNanos(timerDelayNanos);
+      return false;
+    }
+    pacer.countEvent(nowNanos);
+    LockSupport.parkNanos(delayNanos);
+    return delayNanos > 0;
+  }
+}
