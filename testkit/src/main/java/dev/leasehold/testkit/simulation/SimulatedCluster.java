@@ -144,6 +144,11 @@ public final class SimulatedCluster {
     return requireNonNull(workers.get(name)).executor.drain();
   }
 
+  /** Makes a worker wait for the sources of every release until {@code delay} completes. */
+  public void delayReleaseFetches(String workerName, CompletableFuture<?> delay) {
+    requireNonNull(workers.get(workerName)).releaseFetchDelay = delay;
+  }
+
   public CompletableFuture<?> deployNextRelease() {
     return changeSettings(
         new WorldSettings(

@@ -21,6 +21,9 @@ final class SimulatedWorker {
   final ObjectExecutor executor;
   final Forwarder forwarder;
 
+  /** The worker gets the sources of a release only once this has completed. */
+  CompletableFuture<?> releaseFetchDelay = CompletableFuture.completedFuture(true);
+
   SimulatedWorker(
       SimulatedProcess process,
       Supplier<ClusterRouter> routerFactory,
@@ -39,7 +42,7 @@ final class SimulatedWorker {
                 renewer,
                 random,
                 world.getEngine(),
-                number -> CompletableFuture.completedFuture(world.getRelease(number)),
+                number -> releaseFetchDelay.thenApply(_ -> world.getRelease(number)),
                 task -> process.schedule(random.nextLong(200 * Scheduler.MILLISECOND), task),
                 metrics,
                 scriptLog,

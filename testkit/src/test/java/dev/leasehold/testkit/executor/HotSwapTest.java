@@ -89,6 +89,23 @@ class HotSwapTest extends ExecutorTestBase {
   }
 
   @Test
+  void newWorkerTakesObjectsOnlyAfterLoadingTheRelease() {
+    CompletableFuture<Boolean> fetchDelay = new CompletableFuture<>();
+    cluster.startNode("worker-2");
+    cluster.delayReleaseFetches("worker-2", fetchDelay);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    for (int index = 0; index < 12; index++) {
+      call("actor/" + index, "startTicks", "{}");
+    }
+
+    fetchDelay.complete(true);
+    cluster.runFor(Duration.ofSeconds(1));
+    call("actor/a", "startTicks", "{}");
+    assertThat(inspect("actor/a").get("worker").asText()).isEqualTo("worker-2");
+  }
+
+  @Test
   void correctedReleaseHealsAFailedMigration() {
     call("actor/a", "append", "{'entry':'old'}");
     call(

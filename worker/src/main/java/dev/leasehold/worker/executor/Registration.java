@@ -296,7 +296,17 @@ final class Registration {
     if (isDraining) {
       currentLink.send(new WorkerMessage.Drain(true));
     }
-    currentLink.send(new WorkerMessage.Credit(CREDIT_OBJECT_COUNT, CREDIT_BYTES));
+    // A new JVM needs seconds to load its first release, and a granted object would wait for it.
+    int attachedLinkNumber = linkNumber;
+    services
+        .releases()
+        .runWhenActiveIsLoaded(
+            this,
+            () -> {
+              if (linkNumber == attachedLinkNumber) {
+                currentLink.send(new WorkerMessage.Credit(CREDIT_OBJECT_COUNT, CREDIT_BYTES));
+              }
+            });
     returnedObjectCredit = 0;
     returnedByteCredit = 0;
     acknowledgeBatches(attached.lastBatchNumber());

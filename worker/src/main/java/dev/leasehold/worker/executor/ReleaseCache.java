@@ -6,6 +6,7 @@ import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.script.LoadedRelease;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ final class ReleaseCache {
   private final NavigableMap<Integer, Entry> entries = new TreeMap<>();
   private final Map<Integer, CompletableFuture<?>> pendingLoads = new HashMap<>();
   private final Set<Activation> waitingActivations = new LinkedHashSet<>();
+  private final Map<Registration, Runnable> waitingRegistrations = new LinkedHashMap<>();
 
   /** The highest release known to be active in any shard; 0 before the first deployment. */
   private volatile int activeNumber;
@@ -67,6 +69,15 @@ final class ReleaseCache {
     waitingActivations.add(activation);
     loadRelease(number);
     return false;
+  }
+
+  /**
+   * Runs {@code action} once the active release is loaded. It replaces an earlier waiting action of
+   * {@code registration}.
+   */
+  void runWhenActiveIsLoaded(Registration registration, Runnable action) {
+    waitingRegistrations.put(registration, action);
+    resumeRegistrations();
   }
 
   LoadedRelease getScripts(int number) {
@@ -142,5 +153,13 @@ final class ReleaseCache {
       scheduler.wakeNow(activation);
     }
     waitingActivations.clear();
+    resumeRegistrations();
+  }
+
+  private void resumeRegistrations() {
+    if (isLoaded(activeNumber)) {
+      waitingRegistrations.values().forEach(Runnable::run);
+      waitingRegistrations.clear();
+    }
   }
 }
