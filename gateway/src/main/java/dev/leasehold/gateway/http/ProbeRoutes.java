@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.protocol.ErrorCode;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /** The routes that every node serves: {@code /healthz}, {@code /readyz} and {@code /metrics}. */
@@ -27,6 +28,15 @@ public final class ProbeRoutes {
         });
     routes.addPublic(
         "/metrics",
-        _ -> new RouteResponse.Complete(200, PROMETHEUS_TEXT, registry.scrape().getBytes(UTF_8)));
+        _ ->
+            new RouteResponse.Complete(
+                200, PROMETHEUS_TEXT, scrapeMetrics(registry).getBytes(UTF_8)));
+  }
+
+  /**
+   * Uses a platform thread: on a virtual one, the JDK's BufferedWriter grows by one copy per write.
+   */
+  private static String scrapeMetrics(PrometheusMeterRegistry registry) {
+    return CompletableFuture.supplyAsync(registry::scrape).join();
   }
 }

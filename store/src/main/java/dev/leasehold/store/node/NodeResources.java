@@ -22,8 +22,7 @@ public final class NodeResources implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeResources.class);
 
   // See journal/wake-up-pacing.md.
-  private static final Duration GROUP_WAKE_UP_INTERVAL = Duration.ofMillis(1);
-  private static final Duration CLIENT_WAKE_UP_INTERVAL = GROUP_WAKE_UP_INTERVAL.dividedBy(2);
+  private static final Duration WAKE_UP_INTERVAL = Duration.ofMillis(1);
 
   private final DatabaseOptions databaseOptions = new DatabaseOptions();
   private final NettyEventLoop peerLoop;
@@ -45,8 +44,7 @@ public final class NodeResources implements AutoCloseable {
         };
     peerLoop = new NettyEventLoop("store-peers", fatalErrorHandler);
     for (int index = 0; index < Math.clamp(processorCount / 2, 1, shardCount); index++) {
-      groupLoops.add(
-          new NettyEventLoop("store-group-" + index, GROUP_WAKE_UP_INTERVAL, errorHandler));
+      groupLoops.add(new NettyEventLoop("store-group-" + index, WAKE_UP_INTERVAL, errorHandler));
     }
     // On few cores, a separate client loop would only add a thread hand-off to every frame.
     clientLoops =
@@ -56,7 +54,7 @@ public final class NodeResources implements AutoCloseable {
                 .mapToObj(
                     index ->
                         new NettyEventLoop(
-                            "store-clients-" + index, CLIENT_WAKE_UP_INTERVAL, fatalErrorHandler))
+                            "store-clients-" + index, WAKE_UP_INTERVAL, fatalErrorHandler))
                 .toList();
     blockingExecutor =
         new ThreadPoolExecutor(

@@ -13,10 +13,21 @@ final class CheckpointSchedule {
   private static final long IDLE_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   /**
-   * Bounds the log that is kept for a peer that is receiving a snapshot, in multiples of the usual
-   * growth.
+   * The least current peer. Truncating the log that it needs forces it to copy a snapshot, and
+   * under load the log after that snapshot would be gone by the time it has loaded it.
    */
-  private static final int MAX_RETENTION_FACTOR = 16;
+  enum PeerState {
+    CURRENT(0),
+    UNREACHABLE(6),
+    CATCHING_UP(16);
+
+    /** The log that is kept for the peer, in multiples of the usual growth. */
+    private final int retentionFactor;
+
+    PeerState(int retentionFactor) {
+      this.retentionFactor = retentionFactor;
+    }
+  }
 
   private final long checkpointLogBytes;
   private long checkpointBytes;
@@ -44,7 +55,7 @@ final class CheckpointSchedule {
   }
 
   /** Returns the action that is due, and assumes that the caller takes it. */
-  Action takeDueAction(long appliedBytes, long nowNanos, boolean isSendingSnapshot) {
+  Action takeDueAction(long appliedBytes, long nowNanos, PeerState peerState) {
     long newBytes = appliedBytes - checkpointBytes;
     long intervalNanos = newBytes >= BUSY_LOG_BYTES ? BUSY_INTERVAL_NANOS : IDLE_INTERVAL_NANOS;
     if (newBytes == 0
@@ -53,9 +64,7 @@ final class CheckpointSchedule {
       return Action.NONE;
     }
     startInterval(appliedBytes, nowNanos);
-    if (isSendingSnapshot
-        && appliedBytes - snapshotBytes < MAX_RETENTION_FACTOR * checkpointLogBytes) {
-      // Truncating now could leave the peer in need of another snapshot as soon as it has this one.
+    if (appliedBytes - snapshotBytes < peerState.retentionFactor * checkpointLogBytes) {
       return Action.CHECKPOINT;
     }
     snapshotBytes = appliedBytes;

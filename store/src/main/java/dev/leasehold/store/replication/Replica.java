@@ -237,7 +237,7 @@ public final class Replica implements AutoCloseable {
       return;
     }
     switch (checkpointSchedule.takeDueAction(
-        stateMachine.getAppliedBytes(), nowNanos, current.isSendingSnapshot())) {
+        stateMachine.getAppliedBytes(), nowNanos, getPeerState(current))) {
       case NONE -> {}
       case CHECKPOINT -> {
         isSavingSnapshot = true;
@@ -248,6 +248,23 @@ public final class Replica implements AutoCloseable {
         context.blockingExecutor().execute(() -> node.snapshot(_ -> isSavingSnapshot = false));
       }
     }
+  }
+
+  private CheckpointSchedule.PeerState getPeerState(RaftEndpoint current) {
+    List<String> peerNames = leaderLog == null ? List.of() : getVoters();
+    boolean isCatchingUp = current.isSendingSnapshot() || isChangingVoters;
+    boolean isUnreachable = false;
+    for (String name : peerNames) {
+      PeerMessage.NodeStatus status = context.transport().findStatus(name);
+      isCatchingUp |= status != null && !status.hasCurrentReplica(groupId);
+      isUnreachable |= status == null && !name.equals(context.nodeName());
+    }
+    if (isCatchingUp) {
+      return CheckpointSchedule.PeerState.CATCHING_UP;
+    }
+    return isUnreachable
+        ? CheckpointSchedule.PeerState.UNREACHABLE
+        : CheckpointSchedule.PeerState.CURRENT;
   }
 
   void startLeading(long term) {

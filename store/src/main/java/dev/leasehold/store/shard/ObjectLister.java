@@ -3,11 +3,16 @@ package dev.leasehold.store.shard;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.store.group.StorageView;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Lists a shard's objects by merging those in memory with those in storage. */
 final class ObjectLister {
@@ -15,7 +20,29 @@ final class ObjectLister {
 
   private ObjectLister() {}
 
-  static ShardResponse listObjects(ObjectTable objects, ShardRequest.ListObjects request) {
+  /** Compares IDs and reads storage off the loop, which only checks flags. */
+  static void listObjects(
+      LeaderTerm term, ShardRequest.ListObjects request, Consumer<ShardResponse> callback) {
+    List<StoredObject> selected = new ArrayList<>();
+    List<StoredObject> excluded = new ArrayList<>();
+    for (StoredObject object : term.state.objects.getCachedObjects()) {
+      (matchesFilter(object, request.filter()) ? selected : excluded).add(object);
+    }
+    term.readInBackground(
+        term.state.objects.getView(),
+        view -> selectPage(view, selected, excluded, request),
+        page ->
+            callback.accept(
+                new ShardResponse.ObjectPage(
+                    page.stream().map(ObjectLister::createSummary).toList())));
+  }
+
+  /** Reads only the IDs of the objects in memory, which never change. */
+  private static Collection<StoredObject> selectPage(
+      StorageView view,
+      List<StoredObject> selected,
+      List<StoredObject> excluded,
+      ShardRequest.ListObjects request) {
     int limit = Math.clamp(request.limit(), 1, MAX_PAGE_SIZE);
     byte[] afterKey =
         StorageKeys.getSuccessor(
@@ -25,34 +52,34 @@ final class ObjectLister {
     NavigableMap<byte[], StoredObject> page = new TreeMap<>(Arrays::compareUnsigned);
     // Every object that another filter selects is resident.
     if (request.filter() == ShardRequest.ObjectFilter.ALL) {
-      objects
-          .getView()
-          .scan(
-              fromKey,
-              StorageKeys.getEndKey(StorageKeys.HEADER),
-              (key, value) -> {
-                StoredObject object = new StoredObject(StoredObject.Row.CODEC.decode(value), null);
-                if (isSelected(object, request) && objects.getCached(object.id) == null) {
-                  page.put(key, object);
-                }
-                return page.size() < limit && object.id.startsWith(request.prefix());
-              });
+      Set<String> excludedIds =
+          excluded.stream().map(object -> object.id).collect(Collectors.toSet());
+      view.scan(
+          fromKey,
+          StorageKeys.getEndKey(StorageKeys.HEADER),
+          (key, value) -> {
+            StoredObject object = new StoredObject(StoredObject.Row.CODEC.decode(value), null);
+            boolean hasPrefix = object.id.startsWith(request.prefix());
+            if (hasPrefix
+                && matchesFilter(object, request.filter())
+                && !excludedIds.contains(object.id)) {
+              page.put(key, object);
+            }
+            return hasPrefix && page.size() < limit;
+          });
     }
-    for (StoredObject object : objects.getCachedObjects()) {
-      if (!isSelected(object, request)) {
-        continue;
-      }
+    for (StoredObject object : selected) {
       byte[] key = StorageKeys.encodeObjectKey(StorageKeys.HEADER, object.id);
-      if (Arrays.compareUnsigned(key, fromKey) >= 0
-          && (page.size() < limit || Arrays.compareUnsigned(key, page.lastKey()) < 0)) {
+      if (object.id.startsWith(request.prefix())
+          && Arrays.compareUnsigned(key, fromKey) >= 0
+          && (page.size() < limit || Arrays.compareUnsigned(key, page.lastKey()) <= 0)) {
         page.put(key, object);
         if (page.size() > limit) {
           page.pollLastEntry();
         }
       }
     }
-    return new ShardResponse.ObjectPage(
-        page.values().stream().map(ObjectLister::createSummary).toList());
+    return page.values();
   }
 
   static ShardResponse findObjects(ObjectTable objects, List<String> objectIds) {
@@ -72,14 +99,12 @@ final class ObjectLister {
         object.toHeader(), object.owner == null ? null : object.owner.workerName);
   }
 
-  private static boolean isSelected(StoredObject object, ShardRequest.ListObjects request) {
-    boolean matchesFilter =
-        switch (request.filter()) {
-          case ALL -> object.hasAnyFlag(ObjectFlags.EXISTS);
-          case ACTIVE -> object.hasAnyFlag(ObjectFlags.EXISTS) && object.owner != null;
-          case OPEN_WORK -> object.hasAnyFlag(ObjectFlags.OPEN_WORK);
-          case QUARANTINED -> object.isBlocked();
-        };
-    return matchesFilter && object.id.startsWith(request.prefix());
+  private static boolean matchesFilter(StoredObject object, ShardRequest.ObjectFilter filter) {
+    return switch (filter) {
+      case ALL -> object.hasAnyFlag(ObjectFlags.EXISTS);
+      case ACTIVE -> object.hasAnyFlag(ObjectFlags.EXISTS) && object.owner != null;
+      case OPEN_WORK -> object.hasAnyFlag(ObjectFlags.OPEN_WORK);
+      case QUARANTINED -> object.isBlocked();
+    };
   }
 }

@@ -34,7 +34,7 @@ final class RequestHandler {
     switch (request) {
       case ShardRequest.GetStatus _ -> readState(this::getStatus, callback);
       case ShardRequest.ListObjects list ->
-          readState(() -> ObjectLister.listObjects(state.objects, list), callback);
+          term.proposer.confirmLeadership(() -> ObjectLister.listObjects(term, list, callback));
       case ShardRequest.FindObjects find ->
           readState(() -> ObjectLister.findObjects(state.objects, find.objectIds()), callback);
       case ShardRequest.ListDeadLetters list ->

@@ -18,7 +18,7 @@ final class Activation {
   static final int UNBOUND = Integer.MIN_VALUE;
 
   /** The number of pointers that {@link #prefetchFields} follows. */
-  static final int PREFETCH_DEPTH = 4;
+  static final int PREFETCH_DEPTH = 7;
 
   final Registration registration;
   final String objectId;
@@ -120,8 +120,13 @@ final class Activation {
               + objectId.hashCode()
               + (mailbox.hasHeldInput() ? 1 : 0);
       case 2 ->
-          log.getSchedule().getNextTickMillis() + objectId.length() + (log.hasOpenWork() ? 1 : 0);
-      default -> log.getScript().getStateBytes() + (log.hasChanges() ? 1L : 0L);
+          log.getSchedule().getNextTickMillis()
+              + objectId.length()
+              + (log.getExchanges().hasOpenWork() ? 1 : 0)
+              + log.getScript().prefetch(0);
+      case 3 -> log.getScript().prefetch(1) + (log.getExchanges().hasChanges() ? 1L : 0L);
+      case 4 -> (long) log.getScript().prefetch(2) + log.getExchanges().getCustody().getItemCount();
+      default -> log.getScript().prefetch(depth - 2);
     };
   }
 
