@@ -32,9 +32,13 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A release that is evaluated and frozen in its own realm. */
 final class GraalRelease implements LoadedRelease {
+  private static final Logger LOG = LoggerFactory.getLogger(GraalRelease.class);
+  private static final int MAX_LOGGED_FUNCTION_COUNT = 50;
   private static final Pattern TYPE_PATH = Pattern.compile("scripts/([^/]*)\\.js");
   private static final ScriptLimits VALIDATION_LIMITS =
       new ScriptLimits(Duration.ofSeconds(2), ScriptLimits.DEFAULT.allocatedBytes());
@@ -84,6 +88,7 @@ final class GraalRelease implements LoadedRelease {
       sharedData = loader.seal();
       if (loadWatchdog == null) {
         compiler.compileFunctions(sharedData.getFunctions());
+        logInterpretedFunctions();
       }
       sharedData.restore();
       promises.endStep();
@@ -127,6 +132,16 @@ final class GraalRelease implements LoadedRelease {
           .join();
     } catch (java.util.concurrent.CompletionException error) {
       throw error.getCause() instanceof InvalidReleaseException invalid ? invalid : error;
+    }
+  }
+
+  private void logInterpretedFunctions() {
+    List<String> functions = compiler.listInterpretedFunctions();
+    if (!functions.isEmpty()) {
+      LOG.atInfo()
+          .addKeyValue("release", release.number())
+          .addKeyValue("functions", functions.stream().limit(MAX_LOGGED_FUNCTION_COUNT).toList())
+          .log("{} functions are interpreted", functions.size());
     }
   }
 

@@ -88,6 +88,23 @@ class LanguageTest {
         .matches(Class::isHidden);
   }
 
+  @Test
+  void keepsPositionOfRedefinedStateKey() {
+    TestObject object =
+        new TestObject(
+            TestObject.compile(
+                """
+        export default defineObject({
+          init: () => ({ a: 1, b: 2, c: 3 }),
+          methods: { run({ state }) { Reflect.set(state, 'a', 4); Object.defineProperty(state, 'c', { value: 5 }); delete state.b; state.b = 6; } },
+        });
+        """),
+            ReloadMode.FROM_DELTAS);
+    object.call("run");
+
+    assertThat(object.getState()).isEqualTo("{'a':4,'c':5,'b':6}");
+  }
+
   private static Class<?> getCodeClass(LoadedRelease loaded, String method) {
     GraalRelease release = (GraalRelease) loaded;
     var invocation = new Invocation(HandlerKind.METHOD, method, new byte[0], null, null);

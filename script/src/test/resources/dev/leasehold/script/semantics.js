@@ -28,6 +28,10 @@ function countArguments() {
   return arguments.length;
 }
 
+function readInInterpreter() {
+  return arguments[0].counter;
+}
+
 function describe(value) {
   if (typeof value !== "object" || value === null)
     return `${typeof value} ${Object.is(value, -0) ? "-0" : String(value)}`;
@@ -96,6 +100,8 @@ const CASES = {
     for (const order of [createReceivers(), createReceivers().reverse()]) {
       for (const receiver of order) log([attempt(() => read(receiver)), attempt(() => write(receiver))]);
     }
+    const changing = { counter: "first" };
+    log([readInInterpreter(changing), (changing.counter = "second"), readInInterpreter(changing)]);
     const prototype = {};
     const child = Object.create(prototype);
     const readInherited = () => child.a;

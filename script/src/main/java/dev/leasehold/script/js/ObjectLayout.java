@@ -126,7 +126,11 @@ public final class ObjectLayout {
 
   void createTemplate() {
     Object[] markers = keys.stream().map(_ -> realm.createObject()).toArray();
-    DynamicObject template = defineProperties(index -> markers[index]);
+    DynamicObject template = defineProperties(_ -> realm.createObject());
+    // GraalJS caches a property's value until it has seen one write to that property of the shape.
+    for (int index = 0; index < markers.length; index++) {
+      JSObject.set((JSObject) template, Strings.constant(keys.get(index)), markers[index]);
+    }
     int length = (Object[]) EXTENSION.get(template) == null ? 0 : getExtension(template).length;
     if (length >= extensionLength
         && (int[]) PRIMITIVE_EXTENSION.get(template) == null

@@ -112,14 +112,21 @@ public final class RecordView extends NodeView {
       throw new InvalidValueException(
           "was frozen, sealed or given another prototype, which cannot be saved");
     }
+    int lastSlot = -1;
     for (Property property : getShape().getPropertyList()) {
       if (!(property.getKey() instanceof TruffleString key)
           || (property.getFlags() | JSProperty.PROXY) != FLAGS) {
         throw StateImporter.createPropertyError(property.getKey());
-      } else if (JSProperty.isProxy(property)) {
-        kept.add(Strings.toJavaString(key));
-      } else {
-        added.put(Strings.toJavaString(key), JSDynamicObject.getOrNull(this, key));
+      }
+      String name = Strings.toJavaString(key);
+      // A redefined key keeps its position; one that was deleted and added again is out of order.
+      int slot = object.getKeys().findSlot(name);
+      if (slot > lastSlot || JSProperty.isProxy(property)) {
+        kept.add(name);
+      }
+      lastSlot = slot > lastSlot ? slot : Integer.MAX_VALUE;
+      if (!JSProperty.isProxy(property)) {
+        added.put(name, JSDynamicObject.getOrNull(this, key));
       }
     }
     for (int slot = 0; slot < object.getKeys().getSlotCount(); slot++) {

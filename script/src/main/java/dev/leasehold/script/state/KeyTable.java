@@ -67,7 +67,7 @@ public final class KeyTable {
   }
 
   /** Returns the last slot with {@code key}, or -1. */
-  int findSlot(String key) {
+  public int findSlot(String key) {
     if (slotsByKey == null && slotCount > MAX_SHARED_KEYS) {
       Object2IntOpenHashMap<String> slots = new Object2IntOpenHashMap<>(slotCount);
       for (int slot = 0; slot < slotCount; slot++) {

@@ -104,6 +104,21 @@ export function SortedMap(entries) {
   return map;
 }
 
+// Looks up each successor, so the map may change during the iteration. A generator would not be compiled.
+function createMapIterator(map, select) {
+  let from = "";
+  let done = false;
+  const iterator = Object.create(Iterator.prototype);
+  iterator.next = () => {
+    const entry = done ? undefined : map.range({ from, limit: 1 })[0];
+    done = entry === undefined;
+    if (done) return { value: undefined, done };
+    from = `${entry[0]}\0`;
+    return { value: select(entry), done };
+  };
+  return iterator;
+}
+
 defineClass(SortedMap, natives.sortedMapPrototype, {
   get: natives.get,
   set: natives.set,
@@ -113,19 +128,14 @@ defineClass(SortedMap, natives.sortedMapPrototype, {
   clear() {
     for (const [key] of this.range()) this.delete(key);
   },
-  // Looks up each successor, so the map may change during the iteration.
-  *entries() {
-    for (let [entry] = this.range({ limit: 1 }); entry;) {
-      const from = `${entry[0]}\0`;
-      yield entry;
-      [entry] = this.range({ from, limit: 1 });
-    }
+  entries() {
+    return createMapIterator(this, (entry) => entry);
   },
-  *keys() {
-    for (const [key] of this.entries()) yield key;
+  keys() {
+    return createMapIterator(this, (entry) => entry[0]);
   },
-  *values() {
-    for (const [, value] of this.entries()) yield value;
+  values() {
+    return createMapIterator(this, (entry) => entry[1]);
   },
   [Symbol.iterator]() {
     return this.entries();
