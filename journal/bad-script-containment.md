@@ -15,8 +15,9 @@ it opens early, because a delayed tick catches up; for calls late, because a fai
 With any number of objects in an endless tick, overruns take 25% of the executor (unit test with a
 manual clock).
 
-Still open: calls that overrun on many objects, mixed with calls that complete, cost two CPU limits
-per object before they fail fast. `method disable` is the remedy.
+Any completed call reset both counts, so overruns mixed with correct calls could still take the whole
+executor. The breaker now also keeps a leaky bucket of stalled time, which nothing resets. In a unit
+test that alternates the two for 400 s, on one object or on many, overruns take at most 126 s.
 
 ## Self-multiplying messages
 
@@ -30,6 +31,33 @@ per object before they fail fast. `method disable` is the remedy.
 The last is used. It costs a 5-byte chain ID per request, and no map entry for chains shorter than 8
 hops whose turns send fewer than 4 messages, which is all usual traffic.
 
+## Objects that multiply through ticks and timers
+
+Each tick, timer or hook begins a new chain, so the chain count never sees this growth.
+
+| Option | Why not |
+|---|---|
+| Continue the creator's chain in the new object's ticks | A correct orc would use up its spawner's budget by living long enough |
+| Limit the generation | Each object that creates one child per tick still gives t^n/n! objects, and breeding animals reach any generation |
+| Limit the live objects that descend from their own type | An orc's tick kills an orc, whose spawner creates a new one. In time the whole correct population qualifies |
+| **Limit their net growth: creations minus destructions, in a leaky bucket** | A correct population that gains 20,000 such objects on one executor within minutes is stopped too |
+
+With finitely many types, exponential growth needs a type that is its own ancestor. A chain carries
+the ancestor types as up to three 21-bit hashes: 1 byte for a command and 3 for an ordinary tick.
+Growth that passes through state, such as a counter that a spawner's tick reads, has no such ancestry,
+so other ticking objects count a fifth. In `examples/bulwark` only shops create from ticks, and items
+neither tick nor descend from items, so the count stays 0 at any scale (by reading).
+
+Refusing creations is not enough: 20,000 objects would keep failing on every tick. So their ticks and
+timers pause too. The state belongs to the release, so a deployment heals it. On one real worker
+(2 vCPU, C1 only), objects that tripled every second stopped at 20,209; a correct object of the same
+type had run 43 of 43 ticks, the latest 1 s late.
+
+Two related defects were found by reading: timers ignored the shard's throttle for congested
+receivers, and an object could have any number of timers. The first limit on timers made a test hang.
+Doubling timers reached the memory budget before it, stayed there, and wrote a dead letter as fast as
+they could run. Either limit now pauses the object.
+
 ## An input that kills the process
 
 Counting deaths per object is not enough: all 15,000 objects of the worker have the same count, and
@@ -41,9 +69,39 @@ one unrelated kill during the serial probes would otherwise always convict some 
 the simulated test, 1 fatal object among 300 is quarantined after exactly 4 deaths, and the other 299
 lose no tick. The price is those 4 deaths, so workers need a supervisor that restarts them.
 
+A shard sees lease expiries, not deaths, so pauses and partitions could convict a correct object. Only
+the worker knows that it survived. It now reports that for an isolated probe, which resets the count
+and lifts this one kind of quarantine. The last probe and the quarantine each wait a random 5 to 7 s.
+A test cuts the worker off during six runs of one tick, and nothing is quarantined. A false
+conviction still results if unrelated workers are really lost during both isolated probes, each about
+two commits long. Retrying quarantined objects would repair that, at the price of killing workers
+again and again for a true conviction; it was not built.
+
 ## A turn that cannot be interrupted
 
-Java cannot stop a thread. Exiting would free the core, but a bad `tick` would then end every worker
-in turn. The worker instead quarantines the object, abandons the thread, stops renewing that
-executor's leases and starts a new executor. The second time the same function sticks, it is disabled
-in that process, so one defect leaks about two threads per worker.
+The first design quarantined the object, abandoned the thread and started a new executor. That leaked
+a core for good, and did nothing about a built-in that allocates without end.
+
+| Option | Why not |
+|---|---|
+| Exit the process | A bad `tick` ends every worker at once |
+| Lower the thread's priority | It still spends a container's CPU quota, and keeps its memory |
+| Check lengths in wrappers around built-ins | A cost on every array method, and never complete: `**` on a `BigInt` is an operator |
+| Add polls to GraalJS's bytecode | Needs an agent, and does not reach `BigInteger` |
+| **`StopThread` of the JVM Tool Interface** | See below |
+
+`Thread.stop` is gone from Java, but debuggers still have it. `ThreadStopper` calls the JNI and JVMTI
+function tables through the foreign function API, so there is no native library to build. It relies on
+one HotSpot detail: a JNI local reference stays valid between two downcalls if no `native` method runs
+between them. That code runs only for a stuck turn, where the design allows the loss of the worker.
+
+The error can strike inside a change to the state tree, so the step is not undone. The activation is
+discarded and the object quarantined. The script context is kept: it already has to survive a
+`StackOverflowError` at any call. Replacing executors and disabling functions could be deleted. Of the
+two cases that the engine comparison could not stop, recursion through `finally` ends at an inserted
+check, and `indexOf` over 2^40 holes ends by force, as does `7n ** 700000000n` (`BadScriptTest`).
+
+Rereading showed that a release would not heal a handler that stuck after an `await`: it would resume
+on its own, defective release. The quarantine now names that handler, and the next owner fails it.
+
+[Memory bombs](memory-bombs.md) continues this.

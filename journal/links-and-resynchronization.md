@@ -34,3 +34,11 @@ Races found on paper while writing this:
 
 A read needs a quorum's confirmation after it arrived. Under load the next log entry's commit is such a confirmation, so
 reads cost no round of their own. Renewals use a separate round, so that they never wait behind a large entry.
+
+## A worker that hears nothing
+
+When only the direction from store to worker failed, the worker ran nothing, but its renewals still arrived. It kept its
+objects until the connection timed out, about 10 s. The shard could have detected this from acknowledgements in the
+renewals, but would then have to stop confirming a lease before expiring it. The worker now simply sends no third renewal
+while two are unanswered: a link loses nothing, so more would not be answered sooner. To the shard it is a silent worker,
+at most 500 ms later. In the simulator, its objects have other owners within 2.8 s (`OneWayPartitionTest`).

@@ -20,8 +20,19 @@ live code path, with real writes. Its delta must equal the logged one byte for b
 otherwise the logged delta is applied and the handler fails. Ticks with `room.step` log 20 bytes per step, deltas included.
 
 A snapshot is of the moment when it began, and is complete only when the handlers from before that moment have finished.
-A handler that waits for minutes on a hot object therefore lets its log grow. Failing such a handler was rejected, because
-other callers' traffic would then break a correct script. There is no bound on that growth other than the step limit.
+A handler that waits for minutes on a hot object therefore lets its log grow. At first that growth had no bound, because
+failing the handler lets other callers' traffic break a correct script. But a callee can be quarantined for days, and a
+log that no worker can load loses the whole object.
+
+| Option (only the last was built; none is measured) | Drawback |
+|---|---|
+| Refuse new work on the object until the handler ends | One stuck buyer would close the auction house, and holding back calls between objects can deadlock |
+| Replace the deltas between two steps of the handler by one difference | The shard can only cut a prefix. A handler with many steps would still need a bound |
+| **Fail the handler once others have logged 128 MiB since it began** | At an assumed 1.5 MB/s on the auction house, an outage of a callee's shard of over 90 s fails the handlers that wait for it |
+
+The count comes from the positions of log entries, so it survives a failover. Writing this exposed a second defect: after
+a blocked snapshot, the threshold for the next one was twice the log that remained, retained deltas included. It is now
+twice the snapshot itself.
 
 ## Removed containers
 

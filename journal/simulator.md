@@ -23,7 +23,7 @@ replies of stale records.
 |---|---|---|---|
 | 35 | A timer never fired | It was set while the worker's clock had jumped ahead | Renewals carry the store's majority time, which workers follow |
 | 571, 718, 908, 1262, 1654 | A command sent after a deployment ran the old release | A deposed leader delivered it under old settings, and the worker resent the record to the new leader | Calls in a resent batch with old settings are rejected |
-| 108006 | A correct object was quarantined, and the world never became idle | Four unrelated lease expiries in a row each fell into one of its probes | The last probe waits for 5 s of stable lease. This makes the coincidence far less likely, not impossible |
+| 108006 | A correct object was quarantined, and the world never became idle | Four unrelated lease expiries in a row each fell into one of its probes | The last probe waits for 5 s of stable lease. Later, workers that survive an expiry [report it](bad-script-containment.md#an-input-that-kills-the-process) |
 | 302841 | One object stayed owned but never ran, and exchanges with it hung | An acquisition for an old link was proposed after the barrier of the new one, and committed after the leases were compared. The barrier alone was a wrong guess | An acquisition whose session has closed is revoked |
 | 660, 990, 1040 and others | An isolated worker did not answer `unavailable` | The check was wrong: the worker was also dead or paused | The checker's author exempted exactly that case, and the simulator's author reviewed the change |
 

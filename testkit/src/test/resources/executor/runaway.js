@@ -13,7 +13,7 @@ const ACTIONS = {
   setTwoTimers(ctx) {
     for (const name of [createId(), createId()]) ctx.setTimer(name, 100, "runOnce", { padding: "x".repeat(500_000) });
   },
-  growState: (ctx) => ctx.state.rows.push(Array.from({ length: 60_000 }, () => ({}))),
+  growState: (ctx) => ctx.state.rows.push(["x".repeat(2_500_000), ...Array.from({ length: 10_000 }, () => ({}))]),
   writeModuleData: () => sharedCount++,
   recurse: (ctx) => ACTIONS.recurse(ctx),
 

@@ -50,11 +50,24 @@ final class PhaseRunner {
   void runPhase(
       String name, double commandsPerSecond, Duration minDuration, FaultInjector.Plan plan)
       throws IOException, InterruptedException {
+    runPhase(name, commandsPerSecond, 1, minDuration, plan);
+  }
+
+  /**
+   * Adds extra commands for the length of the phase, which raise the rate by {@code burstFactor}.
+   */
+  void runPhase(
+      String name,
+      double commandsPerSecond,
+      int burstFactor,
+      Duration minDuration,
+      FaultInjector.Plan plan)
+      throws IOException, InterruptedException {
     var statistics = new CommandStatistics(plan.failedObjects());
     Sample start = sampler.takeSample();
     double startSecond = timeline.getElapsedSeconds();
     long endNanos = System.nanoTime() + minDuration.toNanos();
-    generator.setLoad(commandsPerSecond, statistics);
+    generator.setBurstLoad(commandsPerSecond, burstFactor, statistics);
     WorldReport.Recovery recovery = plan.action().run();
     Sample latest = start;
     do {

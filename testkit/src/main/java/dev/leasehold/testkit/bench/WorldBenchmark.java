@@ -145,10 +145,15 @@ public final class WorldBenchmark {
       Waiting.sleepFor(GAP_BEFORE_FAULT);
       runner.runPhase(
           fault.toString(),
-          fault == Fault.BURST ? BURST_FACTOR * rate : rate,
+          rate,
+          fault == Fault.BURST ? BURST_FACTOR : 1,
           options.faultDuration(),
           injector.planFault(fault));
-      runner.runPhase("after " + fault, rate, options.faultDuration(), injector.planRepair(fault));
+      runner.runPhase(
+          "after " + fault,
+          rate,
+          options.faultDuration().multipliedBy(fault == Fault.BURST ? 2 : 1),
+          injector.planRepair(fault));
     }
   }
 

@@ -65,6 +65,17 @@ public record WorldReport(
         .orElseThrow();
   }
 
+  /** Lists the command latencies of the whole seconds within {@code phase}. */
+  List<LatencySummary> listSeconds(Phase phase) {
+    return timeline.stream()
+        .filter(
+            point ->
+                point.second() >= phase.startSecond()
+                    && point.second() + 1 <= phase.startSecond() + phase.usage().seconds())
+        .map(TimelineRecorder.Point::commands)
+        .toList();
+  }
+
   List<Phase> listFaultPhases() {
     List<String> names = Stream.of(Fault.values()).map(Fault::toString).toList();
     return phases.stream().filter(phase -> names.contains(phase.name())).toList();

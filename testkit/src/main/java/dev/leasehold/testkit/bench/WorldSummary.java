@@ -3,6 +3,7 @@ package dev.leasehold.testkit.bench;
 import dev.leasehold.testkit.bench.load.LoadGenerator;
 import dev.leasehold.testkit.bench.measure.ClusterUsage;
 import java.util.Locale;
+import java.util.OptionalLong;
 
 /** Formats a {@link WorldReport} as text, with the main figures in the last 1,800 characters. */
 public final class WorldSummary {
@@ -46,7 +47,12 @@ public final class WorldSummary {
         report.tickingObjectCount(),
         report.connectionCount());
     appendCalmPhase(calm);
-    report.listFaultPhases().forEach(this::appendFaultPhase);
+    for (WorldReport.Phase phase : report.listFaultPhases()) {
+      appendFaultPhase(phase);
+      if (phase.name().equals(Fault.BURST.toString())) {
+        appendBurst(report, phase);
+      }
+    }
     appendLine(
         "Peak memory %.1f GiB. Load held: %s. Violations: %d.",
         report.timeline().stream()
@@ -113,6 +119,25 @@ public final class WorldSummary {
         phase.usage().ticksPerSecond(),
         phase.usage().tickLateness().p999Millis(),
         phase.usage().expiredRegistrationCount());
+  }
+
+  private void appendBurst(WorldReport report, WorldReport.Phase burst) {
+    WorldReport.Phase after = report.phases().get(report.phases().indexOf(burst) + 1);
+    double normalMillis =
+        BurstRecovery.computeNormalMillis(report.listSeconds(report.findCalmPhase()));
+    OptionalLong recoverySeconds =
+        BurstRecovery.findRecoverySeconds(report.listSeconds(after), normalMillis);
+    appendLine(
+        "burst: %.0f commands/s answered, %.0f turns/s; extra commands: %d overloaded, %d too late to send; p99 %s %.0f ms after %.1f s",
+        burst.commands().count() / burst.usage().seconds(),
+        burst.usage().turnsPerSecond(),
+        burst.sumOutcomes(LoadGenerator.DROPPED_OVERLOADED),
+        burst.sumOutcomes(LoadGenerator.DROPPED_LATE),
+        recoverySeconds.isPresent() ? "below" : "STILL ABOVE",
+        normalMillis,
+        recoverySeconds.isPresent()
+            ? Math.ceil(after.startSecond()) - after.startSecond() + recoverySeconds.getAsLong()
+            : after.usage().seconds());
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.

@@ -1,8 +1,12 @@
 package dev.leasehold.testkit.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.control.ScriptLogEntry;
+import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.script.js.AbandonedStepError;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import dev.leasehold.worker.executor.WorkerMetrics;
@@ -14,6 +18,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IsolationTest {
   private static final String SCRIPT =
@@ -48,6 +54,58 @@ class IsolationTest {
       assertThat(cluster.listObjects(ShardRequest.ObjectFilter.ALL))
           .filteredOn(object -> object.header().tickNumber() >= 20)
           .hasSize(299);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandonedStepLosesOnlyItselfAndIsHealedByARelease(boolean isResumed) {
+    String script =
+        """
+    import { defineObject } from "leasehold";
+    export default defineObject({
+      init: () => ({ count: 0 }),
+      methods: {
+        touch: (ctx) => ++ctx.state.count,
+        async run(ctx, isResumed) {
+          if (isResumed) await ctx.call("orc/other", "touch");
+          ctx.state.count += 10;
+          console.log("stuck");
+          return ctx.state.count;
+        },
+      },
+    });
+    """;
+    try (SimulatedWorld world =
+        new SimulatedWorld(
+            List.of(
+                Map.of("scripts/orc.js", script),
+                Map.of("scripts/orc.js", script.replace("console.log", "String"))))) {
+      SimulatedCluster cluster =
+          new SimulatedCluster(
+              1, world, new SimulatedCluster.Options(3, 1, 1, 500_000, ExecutorLimits.DEFAULT));
+      cluster.waitFor(cluster.submitCall("orc/7", "touch", "{}"));
+      cluster.waitFor(cluster.drainWorker("worker-0"));
+      startWorker(
+          cluster,
+          world,
+          _ -> {
+            throw new AbandonedStepError("Stopped by force");
+          });
+
+      assertThat(cluster.waitFor(cluster.submitCall("orc/7", "run", Boolean.toString(isResumed))))
+          .isInstanceOfSatisfying(
+              ObjectReply.Failure.class,
+              failure ->
+                  assertThat(failure.message())
+                      .contains("quarantined", "Stopped by force", "orc.js:"));
+
+      cluster.waitFor(cluster.deployNextRelease());
+      cluster.waitUntilIdle();
+      assertThat(cluster.waitFor(cluster.submitCall("orc/7", "run", "true")))
+          .isInstanceOfSatisfying(
+              ObjectReply.Success.class,
+              success -> assertThat(success.result()).asString(UTF_8).isEqualTo("11"));
     }
   }
 
@@ -110,6 +168,10 @@ class IsolationTest {
         world,
         ExecutorLimits.DEFAULT,
         new WorkerMetrics(new SimpleMeterRegistry()),
-        _ -> onConsoleOutput.accept(process));
+        entry -> {
+          if (!entry.level().equals(ScriptLogEntry.SCRIPT_ERROR)) {
+            onConsoleOutput.accept(process);
+          }
+        });
   }
 }

@@ -63,7 +63,9 @@ final class Activation {
   /** The time before which the mailbox's delay had another cause than load. */
   long runnableSinceNanos;
 
-  long overloadedUntilNanos;
+  /** Null until a client's call has been delayed. */
+  @Nullable OverloadDetector overload;
+
   Isolation.@Nullable Probe probe;
   boolean shouldRelease;
   boolean isDiscarded;
@@ -98,7 +100,6 @@ final class Activation {
     tickNotBeforeNanos = nowNanos;
     lastUseNanos = nowNanos;
     runnableSinceNanos = nowNanos;
-    overloadedUntilNanos = nowNanos;
   }
 
   boolean isLoaded() {

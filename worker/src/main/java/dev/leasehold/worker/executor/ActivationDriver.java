@@ -1,5 +1,7 @@
 package dev.leasehold.worker.executor;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.script.HandlerKind;
@@ -68,14 +70,17 @@ final class ActivationDriver implements Scheduler.Tasks {
       }
     } catch (RuntimeException error) {
       LOGGER.error("Internal error in a turn of {}", activation.objectId, error);
-      containFailure(activation, "Internal error: " + error);
+      containFailure(activation, "Internal error: " + error, 0);
     } catch (AbandonedStepError error) {
       clock.refresh();
       MethodBinding method = turn.getChargedMethod();
       if (method != null) {
         method.breaker.recordAbandonment(activation.objectId, clock.getNanoTime());
       }
-      containFailure(activation, String.valueOf(error.getMessage()));
+      containFailure(
+          activation,
+          String.valueOf(error.getMessage()),
+          method == null ? 0 : handlers.getCurrentHandlerId());
     }
   }
 
@@ -131,6 +136,15 @@ final class ActivationDriver implements Scheduler.Tasks {
     if (activation.getScript().getRetainedLogBytes() > context.limits().maxRetainedLogBytes()) {
       turn.begin(activation);
       handlers.expireOldestHandler();
+      turn.finish();
+      return true;
+    }
+    Quarantine quarantine = activation.quarantine;
+    if (quarantine != null
+        && activation.getScript().getAttachment(quarantine.handlerId()) != null) {
+      turn.begin(activation);
+      activation.mailbox.restoreHeld();
+      handlers.cancelHandler(quarantine.handlerId(), requireNonNull(activation.blockingFailure));
       turn.finish();
       return true;
     }
@@ -215,12 +229,13 @@ final class ActivationDriver implements Scheduler.Tasks {
    * memory may be ahead of its records, so it is discarded, and the quarantine keeps the failure
    * from repeating.
    */
-  private void containFailure(Activation activation, String reason) {
+  private void containFailure(Activation activation, String reason, long handlerId) {
     turn.discard();
     if (activation.quarantine == null) {
       services
           .isolation()
-          .quarantine(activation, new Quarantine(services.releases().getActiveNumber(), reason));
+          .quarantine(
+              activation, new Quarantine(services.releases().getActiveNumber(), reason, handlerId));
     } else {
       activation.registration.discardActivation(activation);
     }

@@ -5,10 +5,10 @@ import dev.leasehold.protocol.object.ObjectRequest;
 /**
  * Rejects clients' calls under overload. Messages between objects are never rejected.
  *
- * <p>A burst may queue for up to {@link ExecutorLimits#maxQueueDelayMillis}. Once a call has waited
- * longer, its object has a standing queue, and the limit drops to a twentieth until rejections
- * stop. If a call waits that long for an object that has not run meanwhile, the whole executor is
- * the bottleneck, and the lower limit applies to all its objects.
+ * <p>A burst may queue for up to {@link ExecutorLimits#maxQueueDelayMillis}. Once an object's
+ * {@link OverloadDetector} reports overload, the limit drops to a twentieth until rejections stop.
+ * If a call waits that long for an object that has not run meanwhile, the whole executor is the
+ * bottleneck, and the lower limit applies to all its objects.
  */
 final class AdmissionControl {
   private static final long MAX_QUEUED_CLIENT_BYTES = 64 << 20;
@@ -17,7 +17,6 @@ final class AdmissionControl {
   private static final int CALL_OVERHEAD_BYTES = 384;
 
   private static final int OVERLOAD_DELAY_DIVISOR = 20;
-  private static final long OVERLOAD_DURATION_NANOS = 2_000_000_000L;
 
   /** By this time the client of a held-back call has had its timeout. */
   private static final long MAX_HOLD_NANOS = 30_000_000_000L;
@@ -25,15 +24,17 @@ final class AdmissionControl {
   private final TurnClock clock;
   private final WorkerMetrics metrics;
   private final long maxDelayNanos;
+  private final long overloadDelayNanos;
+  private final OverloadDetector executorOverload;
   private long queuedClientBytes;
   private int queuedInputCount;
-  private long overloadedUntilNanos;
 
   AdmissionControl(ExecutorContext context, TurnClock clock) {
     this.clock = clock;
     metrics = context.metrics();
     maxDelayNanos = context.limits().maxQueueDelayMillis() * TurnClock.NANOS_PER_MILLI;
-    overloadedUntilNanos = clock.getNanoTime();
+    overloadDelayNanos = maxDelayNanos / OVERLOAD_DELAY_DIVISOR;
+    executorOverload = new OverloadDetector(maxDelayNanos, clock.getNanoTime());
   }
 
   int getQueuedInputCount() {
@@ -66,18 +67,23 @@ final class AdmissionControl {
     long nowNanos = clock.getNanoTime();
     long delayNanos =
         Math.min(nowNanos - call.arrivalNanos(), nowNanos - activation.runnableSinceNanos);
-    boolean isOverloaded =
-        nowNanos - activation.overloadedUntilNanos < 0 || nowNanos - overloadedUntilNanos < 0;
-    long limitNanos = isOverloaded ? maxDelayNanos / OVERLOAD_DELAY_DIVISOR : maxDelayNanos;
-    if (delayNanos <= limitNanos || !(call.request() instanceof ObjectRequest.Invoke)) {
+    if (delayNanos <= overloadDelayNanos || !(call.request() instanceof ObjectRequest.Invoke)) {
       return false;
     }
-    activation.overloadedUntilNanos = nowNanos + OVERLOAD_DURATION_NANOS;
-    if (nowNanos - activation.lastUseNanos > limitNanos) {
-      overloadedUntilNanos = activation.overloadedUntilNanos;
+    if (activation.overload == null) {
+      activation.overload = new OverloadDetector(maxDelayNanos, nowNanos);
     }
-    rejectCall(activation, call);
-    return true;
+    activation.overload.recordDelay(delayNanos, nowNanos);
+    long executorDelayNanos = Math.min(delayNanos, nowNanos - activation.lastUseNanos);
+    if (executorDelayNanos > overloadDelayNanos) {
+      executorOverload.recordDelay(executorDelayNanos, nowNanos);
+    }
+    boolean isOverloaded =
+        activation.overload.isOverloaded(nowNanos) || executorOverload.isOverloaded(nowNanos);
+    if (isOverloaded) {
+      rejectCall(activation, call);
+    }
+    return isOverloaded;
   }
 
   void expireHeldCalls(Activation activation) {

@@ -27,6 +27,7 @@ final class HandlerRunner {
   private final Turn turn;
   private final ExchangeBridge exchanges;
   private final ScriptBridge host;
+  private long currentHandlerId;
 
   HandlerRunner(ExecutorContext context, ExecutorServices services) {
     this.context = context;
@@ -34,6 +35,11 @@ final class HandlerRunner {
     this.turn = services.turn();
     exchanges = new ExchangeBridge(services, this);
     host = new ScriptBridge(context, services, exchanges);
+  }
+
+  /** Returns the ID of the handler whose step ran last, or 0 if that was its first step. */
+  long getCurrentHandlerId() {
+    return currentHandlerId;
   }
 
   ExchangeBridge getExchangeHost() {
@@ -70,6 +76,7 @@ final class HandlerRunner {
         new HandlerContext(
             replyAddress, method.name, type.release, chain, clock.getWallTimeMillis());
     host.beginStep(handler, method.kind == HandlerKind.TICK);
+    currentHandlerId = 0;
     turn.chargeTo(method);
     StepResult result;
     if (method.breaker.getOpenNanos(activation.objectId, clock.getNanoTime()) > 0) {
@@ -249,6 +256,7 @@ final class HandlerRunner {
     }
     HandlerContext handler = HandlerContext.CODEC.decode(attachment);
     host.beginStep(handler, false);
+    currentHandlerId = handlerId;
     turn.chargeTo(findMethod(handler));
     return handler;
   }

@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Commands are sent one at a time, so that the client can predict every reply. A command that
  * falls due meanwhile waits here, and its latency includes the wait.
+ *
+ * <p>A steady command is retried until it has a final answer. The extra commands of a burst are
+ * not, or the burst would continue in this queue long after its end: one is dropped when it is
+ * refused as overloaded, or has waited 1 s unsent.
  */
 final class ClientConnection {
   /** What the connections of one event loop share. */
@@ -29,12 +33,13 @@ final class ClientConnection {
       Violations violations) {}
 
   /** A command that has fallen due. The client chooses it only when it can be sent. */
-  private record Arrival(long dueNanos, CommandStatistics statistics) {}
+  private record Arrival(long dueNanos, boolean isExtra, CommandStatistics statistics) {}
 
   private record Call(Arrival arrival, Command command, long requestId, String request) {}
 
   private static final long PING_AFTER_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long MAX_EXTRA_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MIN_BACKOFF_MILLIS = 50;
   private static final int MAX_BACKOFF_MILLIS = 2000;
   private static final long PING_REQUEST_ID = 0;
@@ -61,6 +66,9 @@ final class ClientConnection {
   /** Whether the current connection owes a response to {@link #call}. */
   private boolean isAttemptPending;
 
+  /** After a second attempt, an earlier one may have been executed whatever the reply says. */
+  private int attemptCount;
+
   ClientConnection(Environment environment, int index, SimulatedClient client) {
     this.environment = environment;
     this.index = index;
@@ -82,8 +90,8 @@ final class ClientConnection {
         .connect(index, environment.gatewayUrls().get(gatewayIndex), client.getToken());
   }
 
-  void addArrival(long dueNanos, CommandStatistics statistics) {
-    arrivals.add(new Arrival(dueNanos, statistics));
+  void addArrival(long dueNanos, boolean isExtra, CommandStatistics statistics) {
+    arrivals.add(new Arrival(dueNanos, isExtra, statistics));
     if (call == null) {
       startNextCall();
     }
@@ -147,6 +155,12 @@ final class ClientConnection {
     }
     isAttemptPending = false;
     String errorCode = reply.path("error").path("code").asText();
+    if (errorCode.equals("overloaded") && call.arrival().isExtra() && attemptCount == 1) {
+      call.arrival().statistics().countOutcome(LoadGenerator.DROPPED_OVERLOADED);
+      call = null;
+      startNextCall();
+      return;
+    }
     switch (errorCode) {
       case "unavailable", "overloaded", "outcome_unknown" -> {
         call.arrival().statistics().countOutcome(LoadGenerator.RETRY_PREFIX + errorCode);
@@ -197,6 +211,12 @@ final class ClientConnection {
 
   private void startNextCall() {
     Arrival arrival = arrivals.poll();
+    while (arrival != null
+        && arrival.isExtra()
+        && System.nanoTime() - arrival.dueNanos() > MAX_EXTRA_WAIT_NANOS) {
+      arrival.statistics().countOutcome(LoadGenerator.DROPPED_LATE);
+      arrival = arrivals.poll();
+    }
     if (arrival == null) {
       return;
     }
@@ -215,6 +235,7 @@ final class ClientConnection {
             + callIdField
             + '}';
     call = new Call(arrival, command, requestId, request);
+    attemptCount = 0;
     sendAttempt();
   }
 
@@ -225,6 +246,7 @@ final class ClientConnection {
   private void sendAttempt() {
     if (call != null && isConnected && !isAttemptPending) {
       isAttemptPending = true;
+      attemptCount++;
       sendText(call.request());
     }
   }

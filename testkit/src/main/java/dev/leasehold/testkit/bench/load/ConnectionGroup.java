@@ -58,7 +58,7 @@ final class ConnectionGroup implements SocketPool.Listener {
         this::checkLiveness, 0, LIVENESS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  void setLoad(double commandsPerSecond, CommandStatistics statistics) {
+  void setLoad(double commandsPerSecond, int burstFactor, CommandStatistics statistics) {
     loop.execute(
         () -> {
           if (arrivalTimer == null) {
@@ -68,7 +68,7 @@ final class ConnectionGroup implements SocketPool.Listener {
             arrivalTimer = null;
           }
           if (commandsPerSecond > 0) {
-            generateArrivals(1e9 / commandsPerSecond, statistics);
+            generateArrivals(1e9 / commandsPerSecond / burstFactor, burstFactor, statistics);
           }
         });
   }
@@ -89,16 +89,18 @@ final class ConnectionGroup implements SocketPool.Listener {
     }
   }
 
-  private void generateArrivals(double meanIntervalNanos, CommandStatistics statistics) {
+  private void generateArrivals(
+      double meanIntervalNanos, int burstFactor, CommandStatistics statistics) {
     long nowNanos = System.nanoTime();
     while (nextDueNanos - nowNanos <= 0) {
-      connections.get(nextConnectionIndex).addArrival(nextDueNanos, statistics);
+      boolean isExtra = burstFactor > 1 && arrivalRandom.nextInt(burstFactor) > 0;
+      connections.get(nextConnectionIndex).addArrival(nextDueNanos, isExtra, statistics);
       nextConnectionIndex = (nextConnectionIndex + 1) % connections.size();
       nextDueNanos += (long) (arrivalRandom.nextExponential() * meanIntervalNanos);
     }
     arrivalTimer =
         loop.schedule(
-            () -> generateArrivals(meanIntervalNanos, statistics),
+            () -> generateArrivals(meanIntervalNanos, burstFactor, statistics),
             nextDueNanos - System.nanoTime(),
             TimeUnit.NANOSECONDS);
   }

@@ -28,6 +28,14 @@ public final class LoadGenerator implements AutoCloseable {
   /** Precedes the cause in the outcome of an attempt that was repeated. */
   public static final String RETRY_PREFIX = "retry:";
 
+  /** The outcome of a burst's extra command that the cluster refused. */
+  public static final String DROPPED_OVERLOADED = "dropped:overloaded";
+
+  /**
+   * The outcome of a burst's extra command that waited too long behind its client's earlier ones.
+   */
+  public static final String DROPPED_LATE = "dropped:late";
+
   private static final int MAX_CONNECTIONS_PER_THREAD = 10_000;
   private static final int RESERVED_DESCRIPTOR_COUNT = 2000;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(90);
@@ -83,7 +91,14 @@ public final class LoadGenerator implements AutoCloseable {
 
   /** Sets the rate, and where the commands that fall due from now on are recorded. */
   public void setLoad(double commandsPerSecond, CommandStatistics statistics) {
-    groups.forEach(group -> group.setLoad(commandsPerSecond / threadCount, statistics));
+    setBurstLoad(commandsPerSecond, 1, statistics);
+  }
+
+  /** Like {@link #setLoad}, with extra commands that raise the rate by {@code burstFactor}. */
+  public void setBurstLoad(
+      double commandsPerSecond, int burstFactor, CommandStatistics statistics) {
+    groups.forEach(
+        group -> group.setLoad(commandsPerSecond / threadCount, burstFactor, statistics));
   }
 
   /** Stops the load and waits for the final reply of every command that was sent. */

@@ -152,15 +152,19 @@ public final class SimulatedPlayer implements SimulatedClient {
   }
 
   private Command createWalk() {
-    x = random.nextInt(WorldLayout.GRID_SIZE);
-    y = random.nextInt(WorldLayout.GRID_SIZE);
-    stepCount++;
+    int targetX = random.nextInt(WorldLayout.GRID_SIZE);
+    int targetY = random.nextInt(WorldLayout.GRID_SIZE);
     return createAction(
         "walk",
-        "{\"x\":" + x + ",\"y\":" + y + "}",
+        "{\"x\":" + targetX + ",\"y\":" + targetY + "}",
         List.of(getRoomId()),
         Set.of(),
-        this::hasOwnPosition);
+        result -> {
+          x = targetX;
+          y = targetY;
+          stepCount++;
+          return hasOwnPosition(result);
+        });
   }
 
   private Command createSay() {
