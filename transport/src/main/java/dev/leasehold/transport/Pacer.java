@@ -2,8 +2,8 @@ package dev.leasehold.transport;
 
 /** A token bucket that allows a burst of events at once, and then one per interval. */
 public final class Pacer {
-  private final long intervalNanos;
   private final int burstCount;
+  private long intervalNanos;
   private long nextNanos;
 
   /** Creates a full bucket. */
@@ -11,6 +11,10 @@ public final class Pacer {
     this.intervalNanos = intervalNanos;
     this.burstCount = burstCount;
     refillBucket(nowNanos);
+  }
+
+  public void setIntervalNanos(long intervalNanos) {
+    this.intervalNanos = intervalNanos;
   }
 
   public void refillBucket(long nowNanos) {

@@ -44,7 +44,7 @@ import org.slf4j.LoggerFactory;
  * worker had died.
  */
 public final class WorkerNode implements AutoCloseable {
-  /** How often a busy loop of a worker is woken. See journal/wake-up-pacing.md. */
+  /** How often a busy loop is woken on a half-loaded machine. See journal/wake-up-pacing.md. */
   public static final Duration WAKE_UP_INTERVAL = Duration.ofMillis(2);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerNode.class);

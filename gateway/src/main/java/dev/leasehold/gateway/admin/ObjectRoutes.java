@@ -81,14 +81,14 @@ final class ObjectRoutes {
                   ErrorCode.INVALID_REQUEST,
                   "filter (" + filterName + ") must be all, active or quarantined");
         };
-    String worker = request.getQueryParameter("worker");
+
     ObjectNode listing = JSON.createObjectNode();
     ArrayNode rows = listing.putArray("objects");
     for (ObjectSummary object : readPage(request, filter, 10_000, listing)) {
       ObjectHeader header = object.header();
       Quarantine quarantine = header.quarantine();
       boolean isListed = (header.flags() & ObjectFlags.EXISTS) != 0 || quarantine != null;
-      if (isListed && (worker == null || worker.equals(object.workerName()))) {
+      if (isListed) {
         rows.addObject()
             .put("id", header.objectId())
             .put("epoch", header.epoch())
@@ -144,6 +144,7 @@ final class ObjectRoutes {
         listings.listObjects(
             filter,
             RequestChecks.readText(request, "prefix", ""),
+            request.getQueryParameter("worker"),
             RequestChecks.readText(request, "after", ""),
             limit);
     listing.put("next", page.size() < limit ? null : page.getLast().header().objectId());

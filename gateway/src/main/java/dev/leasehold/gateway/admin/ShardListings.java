@@ -30,7 +30,11 @@ final class ShardListings {
   }
 
   List<ObjectSummary> listObjects(
-      ShardRequest.ObjectFilter filter, String prefix, String afterObjectId, int limit) {
+      ShardRequest.ObjectFilter filter,
+      String prefix,
+      @Nullable String workerName,
+      String afterObjectId,
+      int limit) {
     PageReader<ObjectSummary> reader =
         (shardId, previous) ->
             cluster
@@ -39,6 +43,7 @@ final class ShardListings {
                     new ShardRequest.ListObjects(
                         filter,
                         prefix,
+                        workerName,
                         previous == null ? afterObjectId : previous.header().objectId(),
                         limit),
                     ShardResponse.ObjectPage.class)

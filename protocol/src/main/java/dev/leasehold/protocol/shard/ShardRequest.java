@@ -27,10 +27,21 @@ public sealed interface ShardRequest {
   @Tag(1)
   record SetSettings(WorldSettings settings) implements ShardRequest {}
 
-  /** Answered with {@link ShardResponse.ObjectPage}. */
+  /**
+   * Answered with {@link ShardResponse.ObjectPage}; only of {@code workerName}'s objects if set.
+   */
   @Tag(2)
-  record ListObjects(ObjectFilter filter, String prefix, String afterObjectId, int limit)
-      implements ShardRequest {}
+  record ListObjects(
+      ObjectFilter filter,
+      String prefix,
+      @Nullable String workerName,
+      String afterObjectId,
+      int limit)
+      implements ShardRequest {
+    public ListObjects(ObjectFilter filter, String prefix, String afterObjectId, int limit) {
+      this(filter, prefix, null, afterObjectId, limit);
+    }
+  }
 
   /** Answered with {@link ShardResponse.Done} once {@code workerName} owns the object. */
   @Tag(3)

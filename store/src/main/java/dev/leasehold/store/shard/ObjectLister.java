@@ -26,7 +26,7 @@ final class ObjectLister {
     List<StoredObject> selected = new ArrayList<>();
     List<StoredObject> excluded = new ArrayList<>();
     for (StoredObject object : term.state.objects.getCachedObjects()) {
-      (matchesFilter(object, request.filter()) ? selected : excluded).add(object);
+      (matchesFilter(object, request) ? selected : excluded).add(object);
     }
     term.readInBackground(
         term.state.objects.getView(),
@@ -60,9 +60,7 @@ final class ObjectLister {
           (key, value) -> {
             StoredObject object = new StoredObject(StoredObject.Row.CODEC.decode(value), null);
             boolean hasPrefix = object.id.startsWith(request.prefix());
-            if (hasPrefix
-                && matchesFilter(object, request.filter())
-                && !excludedIds.contains(object.id)) {
+            if (hasPrefix && matchesFilter(object, request) && !excludedIds.contains(object.id)) {
               page.put(key, object);
             }
             return hasPrefix && page.size() < limit;
@@ -99,8 +97,12 @@ final class ObjectLister {
         object.toHeader(), object.owner == null ? null : object.owner.workerName);
   }
 
-  private static boolean matchesFilter(StoredObject object, ShardRequest.ObjectFilter filter) {
-    return switch (filter) {
+  private static boolean matchesFilter(StoredObject object, ShardRequest.ListObjects request) {
+    if (request.workerName() != null
+        && (object.owner == null || !object.owner.workerName.equals(request.workerName()))) {
+      return false;
+    }
+    return switch (request.filter()) {
       case ALL -> object.hasAnyFlag(ObjectFlags.EXISTS);
       case ACTIVE -> object.hasAnyFlag(ObjectFlags.EXISTS) && object.owner != null;
       case OPEN_WORK -> object.hasAnyFlag(ObjectFlags.OPEN_WORK);

@@ -21,12 +21,16 @@ final class PacedIoLoop extends SingleThreadIoEventLoop {
   private static final double MAX_SEQUENTIAL_EVENT_COUNT = 2;
 
   private static final double AVERAGE_WEIGHT = 0.1;
+  private static final int WAKE_UPS_PER_ADJUSTMENT = 128;
 
+  private final long wakeUpIntervalNanos;
   private final Pacer pacer;
   private double meanEventCount;
+  private long wakeUpCount;
 
   PacedIoLoop(ThreadFactory threads, IoHandlerFactory ioHandlers, long wakeUpIntervalNanos) {
     super(null, threads, ioHandlers);
+    this.wakeUpIntervalNanos = wakeUpIntervalNanos;
     pacer = new Pacer(wakeUpIntervalNanos, BURST_WAKE_UP_COUNT, System.nanoTime());
   }
 
@@ -40,6 +44,7 @@ final class PacedIoLoop extends SingleThreadIoEventLoop {
     // The cap lets the average fall within a few sleeps after a busy period.
     double eventCount = Math.min(taskCount + readyCount, 2 * MAX_SEQUENTIAL_EVENT_COUNT);
     meanEventCount += (eventCount - meanEventCount) * AVERAGE_WEIGHT;
+
     if (meanEventCount <= MAX_SEQUENTIAL_EVENT_COUNT) {
       pacer.refillBucket(System.nanoTime());
     }
@@ -54,6 +59,10 @@ final class PacedIoLoop extends SingleThreadIoEventLoop {
     if (timerDelayNanos >= 0 && timerDelayNanos < delayNanos) {
       LockSupport.parkNanos(timerDelayNanos);
       return false;
+    }
+    if (++wakeUpCount % WAKE_UPS_PER_ADJUSTMENT == 0) {
+      pacer.setIntervalNanos(
+          (long) (wakeUpIntervalNanos * MachineLoad.getIntervalFactor(nowNanos)));
     }
     pacer.countEvent(nowNanos);
     LockSupport.parkNanos(delayNanos);
