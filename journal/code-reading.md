@@ -1,7 +1,8 @@
 # Reading the code against the promises and the libraries
 
 A model that wrote none of the product read the shard, router, transport, replication, log, storage, executor, exchange,
-gateway forwarding and script-step code before the first cluster ran.
+gateway forwarding and script-step code before the first cluster ran. A [third reading](library-assumptions.md) used the
+exact library versions, and supersedes the library rows here.
 
 ## Findings
 
@@ -23,7 +24,7 @@ order. `ExchangeInterleavingTest` found it minutes later. It also missed a call 
 | Library | Assumption | Checked against |
 |---|---|---|
 | SOFAJRaft | Term and vote are stored before a vote request or a grant is sent | Source: `electSelf`, `handleRequestVoteRequest` |
-| | An append is acknowledged only after the log storage has returned, and never after an error | Source: `AppendBatcher.flush` |
+| | An append is acknowledged only after the log storage has returned, and never after an error | Source: `AppendBatcher.flush`. **Wrong** for a resent entry, as the third reading found |
 | | A task with another expected term is refused. A full disk queue drops a task and accepts later ones, so the caller must bound its proposals | Source: `executeApplyingTasks` |
 | | A read index needs a heartbeat majority and a commit in the current term | Source: `readLeader` |
 | RocksDB | A flush syncs its table file | Source: `BuildTable` |
@@ -44,7 +45,7 @@ below was reproduced. It found no way to lose stored data.
 | Defect | Cause | Result |
 |---|---|---|
 | A WebSocket subscriber can miss an event without a `gap` when direct memory is exhausted | Netty's frame encoder allocates a buffer. If that fails, only the write's future reports it, and `WebSocketConnection.sendFrame` ignores the future. Later frames are sent, and neither client checks that event IDs are consecutive | Open. Closing the connection after a failed write in `ClientConnection.write` would fix it |
-| Suspected: `FramedConnection` can send frames after one that Netty refused | The void promise reaches `exceptionCaught`, but `close` only schedules the closing, and `writeQueuedFrames` continues. The omitted frames are whole, so checksums pass | Open. The only trigger found is heap exhaustion, at which the launcher's options end the process |
+| Suspected: `FramedConnection` can send frames after one that Netty refused | The void promise reaches `exceptionCaught`, but `close` only schedules the closing, and `writeQueuedFrames` continues. The omitted frames are whole, so checksums pass | Reproduced and fixed in the third reading |
 | `Map.prototype.set.call(map, key, value)` changes a module-level map. The change is neither saved nor undone, and other objects see it | `SharedData.disableMutators` shadows the methods on the instance only, and `JSMapSetNode` does not check for freezing. Sets and dates are protected in the same way | Open. `map.set(key, value)` is refused, so a mistake is unlikely to cause it |
 
 ### The benchmark's wait for respawns

@@ -1,34 +1,51 @@
 # Fuzzing the decoders
 
-`bin/fuzz TARGET [SECONDS]` runs one target under Jazzer 0.30. The targets are plain classes, so `FuzzRegressionTest` runs
-them without Jazzer's agent, on earlier findings and 1,000 seeded mutations each. Every input must allocate under 256 MiB.
+`bin/fuzz` runs [16 targets](../docs/testing.md#fuzzing) under Jazzer 0.30. The targets are plain classes, so
+`FuzzRegressionTest` runs them without Jazzer's agent, on earlier findings and seeded mutations.
 
-The runs so far were short: 15 to 25 s each, three or four at a time on 2 vCPU AMD EPYC.
+Random bytes never pass a checksum. The input of a disk target is therefore a list of edits to valid files: flip, zero,
+shift, truncate or delete. The `backup` target instead computes a matching SHA-256 for its input.
 
-| Target | Property | Inputs | Result |
-|---|---|---|---|
-| `codec` | Every static `Codec` refuses or round-trips | 950,000 | Nothing. This was the method handle implementation |
-| `frames` | Only checksummed frames of the input are delivered | 11,000 | Nothing |
-| `http` | No handler throws; no call or subscription is left over | 29,000 | Nothing |
-| `websocket` | Each message gets one response that is valid JSON | 19,000 | Nothing |
-| `state-json` | Accepted state survives saving and exporting | 168,000 | Nothing |
-| `object-log` | A log loads or throws `DecodingException` | 354,000 | See below |
+## Runs on 2 vCPU AMD EPYC
 
-The three network targets build a pipeline per input and reach only about 1,000 inputs a second, so their evidence is weak.
-The Raft log's segment files, the transport preamble and backup files have no target.
+Two at a time. These runs are short, so they show only that no shallow defect is left.
 
-## Findings in the object log
+| Target | Seconds | Inputs | Target | Seconds | Inputs |
+|---|---|---|---|---|---|
+| `http` | 13 | 41,000 | `entries` | 16 | 3,237,000 |
+| `websocket` | 13 | 26,000 | `object-log` | 21 | 1,058,000 |
+| `token` | 11 | 377,000 | `state-json` | 13 | 477,000 |
+| `handshake` | 11 | 270,000 | `import` | 11 | 145,000 |
+| `frames` | 13 | 105,000 | `segments` | 16 | 3,000 |
+| `shard` | 26 | 191,000 | `snapshot` | 21 | 1,800 |
+| `codec` | 6, interrupted | 399,000 | `metadata` | 11 | 118,000 |
+| `peer-frames` | 11 | 1,192,000 | `backup` | 11 | 66,000 |
 
-- Unchecked casts of a reused node ID, and unchecked key table and slot indexes, threw other exceptions. Loading state now
-  reports them as `DecodingException`.
-- A log that used the root's ID as a value gave the root a parent, and `Linker.updateAncestors` looped forever while it
-  allocated. The regression test found this by hanging. The decoder now refuses that ID, and the test has a timeout.
-- **Open:** a change to an exchange that does not exist is refused, but by `IllegalStateException` or
-  `NoSuchElementException` from `ExchangeState.applyChange`. A saved NaN loads, and fails only when it is exported.
-  `bin/fuzz object-log` still reports both. Neither can come from a log that a worker wrote.
+Each row is the target's last run, after the fixes below, and found nothing. `segments` and `snapshot` are slow because
+every input opens files. Control requests are fuzzed only as far as their codec. `cluster.json` and histories have no
+target; Jackson decodes them.
+
+## Findings
+
+| Found by | Defect | Fix |
+|---|---|---|
+| `shard`, seeded mutations | A well-framed message of the wrong type threw on the group's loop, which ends the store's process. So would a malformed request body or an unknown source shard | `GroupHost` closes the connection |
+| `shard`, Jazzer | An envelope without targets did the same | `ChannelReceiver` refuses it |
+| `backup` | An invalid page, or a manifest that looks like UTF-32, gave an error that named no file | Both name the file |
+| `object-log` | Unchecked casts of a reused node ID, and unchecked key table and slot indexes, threw other exceptions | `DecodingException` |
+| `object-log`, by hanging the regression test | The root's ID as a value gave the root a parent, and `Linker.updateAncestors` looped forever while it allocated | The decoder refuses that ID |
+| `object-log` | A change to an exchange that does not exist threw other exceptions. A saved NaN loaded, and failed only on export | Both are refused when decoded |
+| Reading, before writing targets | An authenticated frame's header allocated up to 160 MiB, and a compressed entry's up to 2 GiB | The frame's buffer grows as it arrives. LZ4's maximum ratio bounds the entry |
+
+The `codec` target had accepted the messages that ended the store: they are valid records. Only passing them to a leader
+showed the defect. The frame allocation was hidden by a limit of 256 MiB per input, which is now 32 MiB.
+
+`bin/fuzz` could not have worked as first written: its class path lacked AssertJ and ArchUnit.
+
+On real processes, `ContractClusterTest` sends 500,000 nested arrays, a number of a million digits, false lengths and
+malformed frames. It also passed with heaps of 128 MiB on the workers and 96 MiB on the store.
 
 ## False alarms
 
-The first input of a run seemed to allocate 1 GB. Jazzer instruments classes on the thread that first loads them, and the
-report went away once the seeds ran before the measurement. `object-log` still reports about 820 MB once per run, for a
-10-byte custody section. Its seeds load no custody class, so the cause is probably the same; that is not confirmed.
+Some inputs seemed to allocate about 1 GB. Jazzer instruments a class on the thread that first loads it. An input that
+exceeds the limit is now measured again, and the report has not returned.

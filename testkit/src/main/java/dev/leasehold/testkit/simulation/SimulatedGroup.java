@@ -64,6 +64,10 @@ final class SimulatedGroup {
             random));
   }
 
+  @Nullable String findLeaderName() {
+    return current == null ? null : current.leader.process.name;
+  }
+
   /** Ends the current term. Its leader learns of that within {@code maxNoticeNanos}. */
   void deposeLeader(long maxNoticeNanos) {
     Term term = current;

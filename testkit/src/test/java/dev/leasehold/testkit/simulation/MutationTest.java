@@ -119,6 +119,14 @@ class MutationTest {
         Map.of("custody.adjustBalance(transfer.currency(), transfer.amount());", ""));
   }
 
+  @Test
+  void detectsEventsSkippedWithoutGap() throws Exception {
+    assertDetected(
+        Check.EVENTS,
+        GATEWAY + "forwarding/Subscription.java",
+        Map.of("position == FROM_NOW ? eventCount : position", "eventCount"));
+  }
+
   @SuppressWarnings("unchecked")
   private void assertDetected(Check check, String sourcePath, Map<String, String> replacements)
       throws Exception {

@@ -1,0 +1,86 @@
+package dev.leasehold.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.testkit.history.TestWorld;
+import dev.leasehold.worker.executor.ExecutorLimits;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A change of a shard's leader must not cost workers their objects. */
+class StoreElectionTest {
+  private static final SimulatedWorld WORLD = new SimulatedWorld(List.of(TestWorld.getSources(1)));
+
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          1, WORLD, new SimulatedCluster.Options(3, 1, 3, 500_000, ExecutorLimits.DEFAULT));
+  private int callCount;
+
+  @AfterAll
+  static void closeWorld() {
+    WORLD.close();
+  }
+
+  @BeforeEach
+  void activateObjects() {
+    awaitSuccesses(submitCalls());
+  }
+
+  @Test
+  void electionsCauseNoRejectedWriteAndNoReload() {
+    for (int delayMicros = 0; delayMicros < 5_000; delayMicros += 500) {
+      List<CompletableFuture<ObjectReply>> replies = submitCalls();
+      cluster.runFor(Duration.ofNanos(delayMicros * 1_000L));
+      cluster.shards.getFirst().deposeLeader(50 * Scheduler.MILLISECOND);
+      awaitSuccesses(replies);
+      cluster.runFor(Duration.ofMillis(500));
+    }
+    assertLeasesUnchanged();
+  }
+
+  @Test
+  void leaderThatHearsNoWorkerHandsOverInsteadOfExpiringThem() {
+    String leaderName = cluster.shards.getFirst().findLeaderName();
+    cluster.network.block(
+        cluster.workers.keySet().stream()
+            .map(name -> new SimulatedNetwork.Direction(name, leaderName))
+            .toList());
+    cluster.runFor(Duration.ofSeconds(4));
+
+    assertThat(cluster.shards.getFirst().findLeaderName()).isNotNull().isNotEqualTo(leaderName);
+    awaitSuccesses(submitCalls());
+    assertLeasesUnchanged();
+  }
+
+  private List<CompletableFuture<ObjectReply>> submitCalls() {
+    return IntStream.range(0, 6)
+        .mapToObj(
+            index ->
+                cluster.submitCall(
+                    "counter/" + index, "append", "{\"token\":\"" + callCount++ + "\"}"))
+        .toList();
+  }
+
+  private void awaitSuccesses(List<CompletableFuture<ObjectReply>> replies) {
+    replies.forEach(
+        reply -> assertThat(cluster.waitFor(reply)).isInstanceOf(ObjectReply.Success.class));
+  }
+
+  private void assertLeasesUnchanged() {
+    ShardResponse.Status status =
+        (ShardResponse.Status) cluster.sendRequest(0, new ShardRequest.GetStatus());
+    assertThat(status.rejectedRecordCount()).isZero();
+    assertThat(status.expiredRegistrationCount()).isZero();
+    assertThat(cluster.listObjects(ShardRequest.ObjectFilter.ALL))
+        .hasSize(6)
+        .allMatch(object -> object.header().epoch() == 1);
+  }
+}
