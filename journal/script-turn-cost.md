@@ -55,3 +55,6 @@ A step cost about three times as much inside a worker as in this loop. The profi
 touches of an object's data, which points to cache misses; hardware counters were not read. `TreeMap.getEntry` was the
 largest, at 5%, so maps of 32 entries or more now also have a hash index. Its own gain is not measured.
 The cost of a hot swap in the interpreter was not optimized; `ScriptBenchmark` has a swap phase for it, not yet measured.
+
+`script-compiler.md` and `script-memory-traffic.md` continue from here. The nodes for async calls and destructuring were
+removed with the former.

@@ -100,6 +100,7 @@ const CASES = {
     for (const order of [createReceivers(), createReceivers().reverse()]) {
       for (const receiver of order) log([attempt(() => read(receiver)), attempt(() => write(receiver))]);
     }
+    log(new new Proxy(function () {}, { get: () => ({ double: "the proxy is new.target" }) })(1).double);
     const changing = { counter: "first" };
     log([readInInterpreter(changing), (changing.counter = "second"), readInInterpreter(changing)]);
     const prototype = {};

@@ -1,8 +1,11 @@
 package dev.leasehold.script.runtime;
 
 import com.oracle.truffle.js.runtime.GraalJSException;
+import com.oracle.truffle.js.runtime.JSArguments;
 import com.oracle.truffle.js.runtime.JSRuntime;
 import com.oracle.truffle.js.runtime.builtins.JSErrorObject;
+import com.oracle.truffle.js.runtime.builtins.JSFunction;
+import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
 import dev.leasehold.script.js.Execution;
 import dev.leasehold.script.js.FunctionCode;
 import dev.leasehold.script.js.Realm;
@@ -54,7 +57,12 @@ public abstract class CompiledCode extends FunctionCode {
     if (!JSRuntime.isConstructor(constructor)) {
       throw Values.createTypeError(text + " is not a constructor");
     }
-    Object result = JSRuntime.construct(constructor, arguments);
+    // For a proxy, JSRuntime.construct would pass the target as new.target.
+    Object result =
+        constructor instanceof JSFunctionObject
+            ? JSRuntime.construct(constructor, arguments)
+            : operators.proxyConstruction.executeCall(
+                JSArguments.create(JSFunction.CONSTRUCT, constructor, arguments));
     if (result instanceof JSErrorObject error) {
       addStackFrame(error.getException(), lineOffset);
     }

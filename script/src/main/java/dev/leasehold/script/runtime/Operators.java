@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.nodes.NodeFactory.BinaryOperation;
 import com.oracle.truffle.js.nodes.NodeFactory.UnaryOperation;
+import com.oracle.truffle.js.nodes.function.JSFunctionCallNode;
 import com.oracle.truffle.js.runtime.BigInt;
 import com.oracle.truffle.js.runtime.Errors;
 import com.oracle.truffle.js.runtime.GraalJSException;
@@ -41,6 +42,7 @@ public final class Operators {
   private final InterpretedOperation numericConversion;
   private final InterpretedOperation enumeration;
   final Iteration.Protocol iterationProtocol;
+  final JSFunctionCallNode proxyConstruction;
 
   public Operators(Realm realm, Promises promises) {
     this.realm = realm;
@@ -66,6 +68,7 @@ public final class Operators {
         new InterpretedOperation(
             realm, (factory, operand, _) -> factory.createEnumerate(realm.context, operand, false));
     iterationProtocol = new Iteration.Protocol(realm);
+    proxyConstruction = realm.adoptNode(JSFunctionCallNode.createNew());
   }
 
   public Object applyBinary(BinaryOperation operation, Object left, Object right) {

@@ -14,18 +14,21 @@ import dev.leasehold.script.js.RecordView;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The inline cache of one {@code receiver.key = value} expression. It holds the first shape that
- * allows a direct write.
+ * The inline cache of one {@code receiver.key = value} expression. It is the first entry of a list
+ * of shapes.
  */
 @SuppressWarnings("ReferenceEquality") // Shapes have identity.
 public final class PropertyWriter {
-  private static final int MAX_ANALYSIS_COUNT = 8;
+  private static final int MAX_ENTRY_COUNT = 8;
 
   private final Realm realm;
   private final TruffleString key;
   private @Nullable Shape shape;
+
+  /** The slot of a view or the index in a layout; -1 if {@link #shape} allows no direct write. */
   private int index;
-  private int analysisCount;
+
+  private @Nullable PropertyWriter nextEntry;
   private @Nullable PropertySetNode genericNode;
 
   public PropertyWriter(Realm realm, String key) {
@@ -34,31 +37,45 @@ public final class PropertyWriter {
   }
 
   public void write(Object receiver, Object value) {
-    if (!(receiver instanceof JSObject object
-        && (object.getShape() == shape || cacheShape(object.getShape())))) {
+    int directIndex =
+        receiver instanceof JSObject object
+            ? (object.getShape() == shape ? index : findIndex(object.getShape()))
+            : -1;
+    if (directIndex < 0) {
       writeGenerically(receiver, value);
-    } else if (object instanceof RecordView view) {
-      view.writeSlot(index, value);
+    } else if (receiver instanceof RecordView view) {
+      view.writeSlot(directIndex, value);
     } else {
-      ObjectLayout.setValue(object, index, value);
+      ObjectLayout.setValue(receiver, directIndex, value);
     }
   }
 
-  private boolean cacheShape(Shape candidate) {
-    if (shape != null || analysisCount == MAX_ANALYSIS_COUNT) {
-      return false;
+  private int findIndex(Shape candidate) {
+    PropertyWriter entry = this;
+    for (int count = 1; entry.shape != candidate; count++) {
+      if (entry.shape == null) {
+        entry.index = computeIndex(candidate);
+        entry.shape = candidate;
+      } else if (count == MAX_ENTRY_COUNT) {
+        return -1;
+      } else {
+        if (entry.nextEntry == null) {
+          entry.nextEntry = new PropertyWriter(realm, key.toString());
+        }
+        entry = entry.nextEntry;
+      }
     }
-    analysisCount++;
+    return entry.index;
+  }
+
+  private int computeIndex(Shape candidate) {
     Property property = candidate.getProperty(key);
     if (property == null || !JSProperty.isWritable(property)) {
-      return false;
+      return -1;
     }
-    index =
-        Math.max(
-            RecordView.findSlot(property),
-            realm.plainObjects.findValueIndex(candidate, key.toString()));
-    shape = index >= 0 ? candidate : null;
-    return index >= 0;
+    return Math.max(
+        RecordView.findSlot(property),
+        realm.plainObjects.findValueIndex(candidate, key.toString()));
   }
 
   private void writeGenerically(Object receiver, Object value) {
