@@ -17,20 +17,24 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "export",
     description = "Write every object of one consistent cut to a JSON Lines file.",
     footer =
-        "%nThe file has no messages or suspended handlers. For an exact copy, run 'ticks pause' and 'wait-idle' first, or use 'backup'.")
+        "%nThe file cannot hold messages or suspended handlers, so in a running world new calls and ticks are delayed until those have finished.")
 public final class ExportCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "FILE",
       description = "The file to create. It appears only when it is complete.")
   private Path file = Path.of("");
 
-  @Mixin private final ClusterOptions cluster = new ClusterOptions();
+  @Option(names = "--omit-open-work", description = "Delay nothing, and leave open messages and handlers out. Items and balances still add up.")
+private boolean omitsOpenWork;
+
+@Mixin private final ClusterOptions cluster = new ClusterOptions();
   @Mixin private final OutputOptions output = new OutputOptions();
 
   @Override
@@ -40,10 +44,7 @@ public final class ExportCommand implements Callable<Integer> {
       throw new FileAlreadyExistsException(file.toString());
     }
     PrintWriter errors = output.getErrorWriter();
-    if (!client.get("/v1/admin/idle").path("idle").asBoolean()) {
-      errors.println(
-          "warning: the world is not idle. Items and balances will be consistent, but open messages and handlers are not exported.");
-    }
+    
     AuditReport report = CutRetries.runWithRetries(output, () -> writeFile(client));
     if (!report.ok()) {
       errors.println(
@@ -65,7 +66,7 @@ public final class ExportCommand implements Callable<Integer> {
             ".partial");
     try (FileOutputStream stream = new FileOutputStream(partial.toFile())) {
       OutputStream buffered = new BufferedOutputStream(stream, 1 << 20);
-      AuditReport report = Exporter.exportWorld(client, buffered, output.getErrorWriter()::println);
+      AuditReport report = Exporter.exportWorld(client, omitsOpenWork, buffered, output.getErrorWriter()::println);
       buffered.flush();
       stream.getFD().sync();
       Files.move(partial, file);

@@ -32,8 +32,7 @@ final class ShardRequests {
     return sendRequests(Map.of(shardId, request), DEFAULT_TIMEOUT).getFirst();
   }
 
-  void sendToAllShards(ShardRequest request, Duration timeout) {
-    sendRequests(
+  List<ShardResponse> sendToAllShards(ShardRequest request, Duration timeout) { return sendRequests(
         IntStream.range(0, cluster.getShardCount())
             .boxed()
             .collect(Collectors.toMap(shardId -> shardId, _ -> request)),

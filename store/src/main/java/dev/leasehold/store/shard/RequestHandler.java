@@ -20,9 +20,10 @@ final class RequestHandler {
   private final ShardState state;
   private final Placement placement;
   private final WorkerSessions sessions;
-  private final CutService cuts;
+  private final CallDispatcher calls;
+private final CutService cuts;
 
-  RequestHandler(LeaderTerm term, Placement placement, WorkerSessions sessions, CutService cuts) {
+  RequestHandler(LeaderTerm term, Placement placement, WorkerSessions sessions, CallDispatcher calls, CutService cuts) { this.calls = calls;
     this.term = term;
     this.state = term.state;
     this.placement = placement;
@@ -63,7 +64,8 @@ final class RequestHandler {
               new Command.ReserveIds(reserve.objectIds(), reserve.isReserved()),
               callback);
       case ShardRequest.MoveObject move -> moveObject(move, MOVE_POLL_COUNT, callback);
-      case ShardRequest.HoldChannels hold -> callback.accept(cuts.holdChannels(hold.cutId()));
+      case ShardRequest.DelayNewWork delay -> callback.accept(delayNewWork(delay.delayMillis()));
+case ShardRequest.HoldChannels hold -> callback.accept(cuts.holdChannels(hold.cutId()));
       case ShardRequest.CaptureCut capture -> callback.accept(cuts.captureCut(capture.cutId()));
       case ShardRequest.ResumeChannels resume -> {
         ShardResponse response = cuts.resumeChannels(resume.cutId());
@@ -105,7 +107,16 @@ final class RequestHandler {
         state.getExpiredRegistrationCount());
   }
 
-  private void proposeForObjects(
+  private ShardResponse delayNewWork(int delayMillis) {
+  calls.delayNewCalls(delayMillis);
+  for (WorkerSession session : placement.getSessions()) {
+    List<String> tickingIds = session.registration.objects.stream().filter(object -> object.hasAnyFlag(ObjectFlags.TICKING)).map(object -> object.id).toList();
+    session.send(new WorkerMessage.Throttle(tickingIds, delayMillis));
+  }
+  return new ShardResponse.Done();
+}
+
+private void proposeForObjects(
       List<String> objectIds, Command command, Consumer<ShardResponse> callback) {
     for (String objectId : objectIds) {
       if (!ObjectIds.isValid(objectId)

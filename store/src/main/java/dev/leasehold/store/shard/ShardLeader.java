@@ -51,7 +51,7 @@ final class ShardLeader implements Leader, ShardObserver {
     receiver = new ChannelReceiver(term, placement);
     events = new EventPublisher(state);
     cuts = new CutService(term, receiver);
-    requests = new RequestHandler(term, placement, sessions, cuts);
+    requests = new RequestHandler(term, placement, sessions, calls, cuts);
     metrics = new LeaderMetrics(term, placement);
     new Rebalancer(term, placement).start();
     router = context.routerFactory().get();

@@ -86,7 +86,8 @@ public final class BackupWriter {
       throw new IOException(directory + " exists and is not a directory");
     }
     try (Stream<Path> children = Files.list(directory)) {
-      if (children.findAny().isPresent()) {
+      // A new file system has this directory.
+if (children.anyMatch(child -> !child.endsWith("lost+found"))) {
         throw new IOException(directory + " is not empty; existing data is never overwritten");
       }
     }

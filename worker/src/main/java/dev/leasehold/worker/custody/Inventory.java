@@ -1,5 +1,6 @@
 package dev.leasehold.worker.custody;
 
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ObjectIds;
@@ -18,13 +19,31 @@ import org.jspecify.annotations.Nullable;
  * need it.
  */
 final class Inventory {
-  private static final Comparator<PutItem> BY_ARRIVAL = Comparator.comparingLong(PutItem::sequence);
+  private static final int MAX_PAGE_END_COUNT = 256;
+private static final Comparator<PutItem> BY_ARRIVAL = Comparator.comparingLong(PutItem::sequence);
 
   private final Map<String, PutItem> entries = new HashMap<>(2);
   private @Nullable NavigableSet<PutItem> arrivalIndex;
   private @Nullable Map<String, NavigableSet<PutItem>> typeIndex;
 
-  int size() {
+  /** The sequences of the items that ended recent pages, oldest first. They are not stored. */
+private @Nullable LinkedHashMap<String, Long> pageEnds;
+
+/** Keeps the position of {@code entry} for {@link #findCursorSequence}, in case the item leaves. */
+void rememberPageEnd(PutItem entry) {
+  if (pageEnds == null) { pageEnds = new LinkedHashMap<>(2); }
+  pageEnds.putLast(entry.item(), entry.sequence());
+  if (pageEnds.size() > Math.min(entries.size(), MAX_PAGE_END_COUNT)) { pageEnds.pollFirstEntry(); }
+}
+
+/** Returns the sequence of an item that is held or ended a recent page, and otherwise 0. */
+long findCursorSequence(String item) {
+  PutItem entry = entries.get(item);
+  if (entry != null) { return entry.sequence(); }
+  return pageEnds == null ? 0 : pageEnds.getOrDefault(item, 0L);
+}
+
+int size() {
     return entries.size();
   }
 

@@ -1,0 +1,117 @@
+# Run with `promtool test rules`. Each series is healthy for 10 minutes and then shows the symptom.
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+tests:
+  - interval: 30s
+    input_series:
+      - series: up{job="leasehold", instance="a"}
+        values: 1x20 0x60
+    alert_rule_test:
+      - { alertname: LeaseholdNodeDown, eval_time: 10m }
+      - alertname: LeaseholdNodeDown
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { job: leasehold, instance: a }
+            exp_annotations: { summary: "a does not answer." }
+  - interval: 30s
+    input_series:
+      - series: leasehold_replication_leader{group="shard-0", instance="a"}
+        values: 1x20 0x60
+      - series: leasehold_replication_leader{group="shard-0", instance="b"}
+        values: 0x81
+    alert_rule_test:
+      - { alertname: LeaseholdGroupWithoutLeader, eval_time: 10m }
+      - alertname: LeaseholdGroupWithoutLeader
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { group: shard-0 }
+            exp_annotations: { summary: "shard-0 has no leader and commits nothing." }
+  - interval: 30s
+    input_series:
+      - series: leasehold_replication_current{group="shard-0", instance="a"}
+        values: 1x20 0x60
+      - series: leasehold_replication_current{group="shard-0", instance="b"}
+        values: 1x81
+      - series: leasehold_replication_current{group="shard-0", instance="c"}
+        values: 1x81
+    alert_rule_test:
+      - { alertname: LeaseholdGroupUnderReplicated, eval_time: 10m }
+      - alertname: LeaseholdGroupUnderReplicated
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { group: shard-0 }
+            exp_annotations: { summary: "shard-0 has only 2 up-to-date replicas." }
+  - interval: 30s
+    input_series:
+      - series: leasehold_replication_lag_entries{group="shard-0", instance="a"}
+        values: 10x20 6000x60
+    alert_rule_test:
+      - { alertname: LeaseholdReplicationLag, eval_time: 10m }
+      - alertname: LeaseholdReplicationLag
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { group: shard-0, instance: a }
+            exp_annotations: { summary: "a is 6000 entries behind in shard-0." }
+  - interval: 30s
+    input_series:
+      - series: leasehold_gateway_call_latency_seconds_bucket{le="0.1"}
+        values: 0+100x20 2000x60
+      - series: leasehold_gateway_call_latency_seconds_bucket{le="0.2"}
+        values: 0+100x81
+      - series: leasehold_gateway_call_latency_seconds_bucket{le="+Inf"}
+        values: 0+100x81
+    alert_rule_test:
+      - { alertname: LeaseholdSlowCalls, eval_time: 10m }
+      - alertname: LeaseholdSlowCalls
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {}
+            exp_annotations: { summary: "The p99 call latency is 199ms." }
+  - interval: 30s
+    input_series:
+      - series: leasehold_tick_lateness_seconds_bucket{le="0.5"}
+        values: 0+100x20 2000x60
+      - series: leasehold_tick_lateness_seconds_bucket{le="1.0"}
+        values: 0+100x81
+      - series: leasehold_tick_lateness_seconds_bucket{le="+Inf"}
+        values: 0+100x81
+    alert_rule_test:
+      - { alertname: LeaseholdLateTicks, eval_time: 10m }
+      - alertname: LeaseholdLateTicks
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {}
+            exp_annotations: { summary: "The p99 tick lateness is 995ms. See 'leasehold top'." }
+  - interval: 30s
+    input_series:
+      - series: leasehold_registrations_expired_total
+        values: 0x5 1x14 2+1x60
+    alert_rule_test:
+      - { alertname: LeaseholdLeasesKeepExpiring, eval_time: 10m }
+      - alertname: LeaseholdLeasesKeepExpiring
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {}
+            exp_annotations: { summary: "Live workers keep losing their leases. Look for pauses or packet loss." }
+  - interval: 30s
+    input_series:
+      - series: leasehold_shard_queued_inputs{instance="a"}
+        values: 100x20 60000x60
+    alert_rule_test:
+      - { alertname: LeaseholdInputBacklog, eval_time: 10m }
+      - alertname: LeaseholdInputBacklog
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { instance: a }
+            exp_annotations: { summary: "60000 calls and messages wait on a." }
+  - interval: 30s
+    input_series:
+      - series: leasehold_script_errors_total{release="7"}
+        values: 0+1x20 80+60x60
+    alert_rule_test:
+      - { alertname: LeaseholdScriptErrors, eval_time: 10m }
+      - alertname: LeaseholdScriptErrors
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { release: "7" }
+            exp_annotations: { summary: "Handlers of release 7 are failing. See 'leasehold logs --errors'." }
