@@ -12,7 +12,7 @@ checkout=$(cd "$(dirname "$0")/.." && pwd)
 source "$checkout/deploy/rehearsal/hosts.sh"
 directory=$(mktemp -d)
 cd "$directory"
-trap 'kill -KILL "${pids[@]}" || true; echo "Logs and data are in $directory"' EXIT
+trap 'kill -KILL "${pids[@]}" 2>/dev/null || true; echo "Logs and data are in $directory"' EXIT
 
 # Deploys a shop whose restock method has the body $1.
 deploy_shop() {

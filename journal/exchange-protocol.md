@@ -62,8 +62,5 @@ between steps; seeds 0 to 138 passed. Comparing move counts would have kept the 
 `onReceived` before `onGiven`. The holder now defers a settlement that returns an item until the departure
 has settled. `itemThatReturnsBeforeItsDepartureSettlesIsKept` replays the interleaving.
 
-## Known limit
-
-`canReceive` sees the settled inventory. Two concurrent exchanges can both pass a check such as "fewer than
-ten items". Making receivers exclusive would serialize every hot receiver. A strict capacity belongs in the
-plan of an exchange that the receiver initiates.
+**Concurrent exchanges all passed one `canReceive` check.** We first documented this as a limit. See
+[hook-serialization.md](hook-serialization.md) for the fix.

@@ -32,6 +32,8 @@ tick would create its room through `init`, and the room's line would be skipped.
 An overdue timer has the same effect. Our first remedy was to write objects with timers last, which left the
 race between two such objects. Workers now hold a newly imported object's timers while ticks are paused.
 
+That still left client calls; [import-reservations.md](import-reservations.md) replaced the pause.
+
 Of 45 generated variants of a sample file (line ends, byte order marks, encodings, number spellings), none
 was misread by the line reader and converter. Ten were refused with the cause, such as `NaN` or CR alone.
 
@@ -47,6 +49,17 @@ each other. That is how the lost item in `exchange-protocol.md` was found.
 
 Everything that needs the whole world runs in the command's process. Workers relay one page at a time, so an
 audit adds nothing lasting to a serving worker's heap.
+
+## Exporting a running world
+
+`export` first printed a warning and left open messages and handlers out, so a sent payment could vanish from the copy. Its
+idle check also preceded the cut, so the warning could be missed. Refusing every world that is not idle would have made the
+command useless under load. Shards now delay new calls and ticks while open work drains, and the cut counts only if no shard
+had open work before it or sent a message until after it. An endless chain of messages never drains; then the command fails,
+and `--omit-open-work` is the explicit choice. The time to drain at full load is not measured.
+
+The file still omits destroyed IDs and call IDs. Lines without `state` would break the format's readers, and `backup` is the
+exact copy.
 
 ## Restore
 

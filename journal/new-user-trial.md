@@ -30,3 +30,11 @@ I did not try a cluster, failover, WebSocket, the client libraries, the console 
 | The script reference omitted the ID syntax, that amounts are integers, and that `setTimer` replaces a timer of the same name | [Scripts](../docs/scripts.md) |
 
 `inspect` also named a timer's due time `dueTimeMillis`, while `export` named it `dueTimeMs`.
+
+## Fixed in code
+
+Documenting an obstacle leaves it in the way. `not_found` now says why the call did not create the object, `call` has
+`--caller`, `/guest-token` takes its type from the release, and `inspect` says `dueTimeMs`. A failed migration sets a flag in
+the object's header, so `quarantine list` shows it. A real quarantine would have needed no flag, but `object edit` would
+then not have repaired the object by itself. Completion in an interactive bash worked for commands, options and paths, but
+offered roles only in upper case; it now offers the documented names.

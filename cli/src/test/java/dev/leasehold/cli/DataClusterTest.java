@@ -176,8 +176,13 @@ final class DataClusterTest {
               assertThat(audit.at("/balances/gems").asInt()).isEqualTo(TRADER_COUNT);
               openExchangeCount += audit.path("openExchangeCount").asInt();
             }
-            assertThat(openExchangeCount).isPositive(); }); stopTraders();
-load.runFault("export", "all", () -> runCommand("export", directory.resolve("live.jsonl")).requireSuccess());
+            assertThat(openExchangeCount).isPositive();
+          });
+      stopTraders();
+      load.runFault(
+          "export",
+          "all",
+          () -> runCommand("export", directory.resolve("live.jsonl")).requireSuccess());
       CheckReport report = CheckReport.check(load.finish());
       report.requirePassed();
       assertThat(report.errorCounts()).doesNotContainKeys("unavailable", "outcome_unknown");
@@ -224,10 +229,10 @@ load.runFault("export", "all", () -> runCommand("export", directory.resolve("liv
     client = cluster.createAdminClient();
 
     runCommand("audit").requireSuccess();
-Path unsettled = directory.resolve("unsettled.jsonl");
-assertThat(runCommand("export", unsettled).requireFailure()).contains("would lose them");
-runCommand("export", unsettled, "--omit-open-work").requireSuccess();
-stopTraders();
+    Path unsettled = directory.resolve("unsettled.jsonl");
+    assertThat(runCommand("export", unsettled).requireFailure()).contains("would lose them");
+    runCommand("export", unsettled, "--omit-open-work").requireSuccess();
+    stopTraders();
     client.setTicksPaused(true);
     client.waitUntilIdle(TIMEOUT);
 

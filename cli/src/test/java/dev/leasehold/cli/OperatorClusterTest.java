@@ -157,32 +157,48 @@ class OperatorClusterTest {
         .isEqualTo("player/zoë+1");
   }
 
-  @Test void tellsPlayerWhyAnObjectIsAbsentButNotWhyAScriptFailed() throws Exception {
-Path token = directory.resolve("player.token");
-runCommand("token", "create", "--role=player", "--subject=probe/player", "--output", token).requireSuccess();
+  @Test
+  void tellsPlayerWhyAnObjectIsAbsentButNotWhyAScriptFailed() throws Exception {
+    Path token = directory.resolve("player.token");
+    runCommand("token", "create", "--role=player", "--subject=probe/player", "--output", token)
+        .requireSuccess();
 
-assertThat(runCommand("call", "probe/absent", "receive", "--token-file", token).requireFailure()).contains("a player token creates only its own object");
-assertThat(runCommand("call", "probe/player", "receive", "--token-file", token).requireFailure()).contains("script_error").doesNotContain("receiver is closed", "probe.js");
-}
+    assertThat(
+            runCommand("call", "probe/absent", "receive", "--token-file", token).requireFailure())
+        .contains("a player token creates only its own object");
+    assertThat(
+            runCommand("call", "probe/player", "receive", "--token-file", token).requireFailure())
+        .contains("script_error")
+        .doesNotContain("receiver is closed", "probe.js");
+  }
 
-@Test void importsAndBacksUpUnderLoad() throws Exception {
-Path file = Files.writeString(directory.resolve("one.jsonl"), "{\"id\":\"probe/imported\",\"state\":{\"count\":8}}");
+  @Test
+  void importsAndBacksUpUnderLoad() throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("one.jsonl"), "{\"id\":\"probe/imported\",\"state\":{\"count\":8}}");
 
-runCommand("import", file).requireSuccess();
+    runCommand("import", file).requireSuccess();
 
-assertThat(callForInteger("probe/imported", "add")).isEqualTo(9);
-assertThat(readJson("backup", directory.resolve("backup")).path("byteCount").asLong()).isPositive();
-}
+    assertThat(callForInteger("probe/imported", "add")).isEqualTo(9);
+    assertThat(readJson("backup", directory.resolve("backup")).path("byteCount").asLong())
+        .isPositive();
+  }
 
-@Test void firesEachAlertOnItsSymptom() throws Exception {
-Path tests = Installation.getHomeDirectory().resolve("deploy/prometheus/alerts.test.yml");
-Process promtool = new ProcessBuilder("promtool", "test", "rules", tests.toString()).redirectErrorStream(true).start();
-String output = new String(promtool.getInputStream().readAllBytes(), UTF_8);
+  @Test
+  void firesEachAlertOnItsSymptom() throws Exception {
+    Path tests = Installation.getHomeDirectory().resolve("deploy/prometheus/alerts.test.yml");
+    Process promtool =
+        new ProcessBuilder("promtool", "test", "rules", tests.toString())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(promtool.getInputStream().readAllBytes(), UTF_8);
 
-assertThat(promtool.waitFor()).as(output).isZero();
-}
+    assertThat(promtool.waitFor()).as(output).isZero();
+  }
 
-@Test void movesObjectToEachWorker() throws Exception {
+  @Test
+  void movesObjectToEachWorker() throws Exception {
     callForInteger("probe/move", "add");
     for (LocalNode worker : cluster.getWorkers()) {
       runCommand("object", "move", "probe/move", worker.name()).requireSuccess();

@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,10 +26,18 @@ import picocli.CommandLine.Parameters;
 public final class TokenCommand {
   private static final String KEYS_PATH = "/v1/admin/token-keys";
 
+  static final class RoleNames implements Iterable<String> {
+    @Override
+    public Iterator<String> iterator() {
+      return Stream.of(Role.values()).map(Role::getExternalName).iterator();
+    }
+  }
+
   @Command(name = "create", description = "Print a new token, or write it to a private file.")
   static final class Create extends AdminCommand {
     @Option(
         names = "--role",
+        completionCandidates = RoleNames.class,
         required = true,
         paramLabel = "ROLE",
         description = "admin, service or player.")
@@ -105,6 +115,7 @@ public final class TokenCommand {
   static final class AddKey extends AdminCommand {
     @Option(
         names = "--max-role",
+        completionCandidates = RoleNames.class,
         required = true,
         paramLabel = "ROLE",
         description = "The highest role that the key can grant; player for a login server.")

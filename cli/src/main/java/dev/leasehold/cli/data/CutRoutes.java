@@ -1,7 +1,5 @@
 package dev.leasehold.cli.data;
 
-import java.util.List;
-import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.gateway.ApiException;
@@ -17,8 +15,10 @@ import dev.leasehold.testkit.data.DataRoute;
 import dev.leasehold.transport.control.ControlClient;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Coordinates a consistent cut over all shards and relays its pages. The shards keep the cut, so
@@ -33,11 +33,11 @@ final class CutRoutes {
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
 
   /** The delay of new work in each attempt at a settled cut. */
-private static final List<Integer> SETTLING_DELAYS_MILLIS = List.of(0, 500, 1_000, 2_000, 4_000);
+  private static final List<Integer> SETTLING_DELAYS_MILLIS = List.of(0, 500, 1_000, 2_000, 4_000);
 
-private static final Duration SETTLING_POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration SETTLING_POLL_INTERVAL = Duration.ofMillis(10);
 
-private final ClusterAccess cluster;
+  private final ClusterAccess cluster;
   private final ShardRequests shards;
   private final SecureRandom random = new SecureRandom();
 
@@ -48,7 +48,7 @@ private final ClusterAccess cluster;
 
   void register(Routes routes) {
     DataRoutes.addBinaryRoute(routes, DataRoute.TAKE_CUT, _ -> takeCut());
-DataRoutes.addBinaryRoute(routes, DataRoute.TAKE_SETTLED_CUT, _ -> takeSettledCut());
+    DataRoutes.addBinaryRoute(routes, DataRoute.TAKE_SETTLED_CUT, _ -> takeSettledCut());
     DataRoutes.addBinaryRoute(routes, DataRoute.RELEASE_CUT, cut -> releaseCut(cut.id()));
     DataRoutes.addBinaryRoute(
         routes,
@@ -62,37 +62,49 @@ DataRoutes.addBinaryRoute(routes, DataRoute.TAKE_SETTLED_CUT, _ -> takeSettledCu
     DataRoutes.addBinaryRoute(routes, DataRoute.READ_ENTRIES, this::readEntries);
   }
 
-  /** Takes a cut without messages, handlers or exchanges: each shard had none before it, and sent no message until after it. */
-private DataRoute.Cut takeSettledCut() {
-  for (int delayMillis : SETTLING_DELAYS_MILLIS) {
-    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
-    if (delayMillis > 0) { shards.sendToAllShards(new ShardRequest.DelayNewWork(delayMillis), LEADER_TIMEOUT); }
-    OptionalLong messageCount = countMessagesIfSettled();
-    while (messageCount.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
-      LockSupport.parkNanos(SETTLING_POLL_INTERVAL.toNanos());
-      messageCount = countMessagesIfSettled();
+  /**
+   * Takes a cut without messages, handlers or exchanges: each shard had none before it, and sent no
+   * message until after it.
+   */
+  private DataRoute.Cut takeSettledCut() {
+    for (int delayMillis : SETTLING_DELAYS_MILLIS) {
+      long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
+      if (delayMillis > 0) {
+        shards.sendToAllShards(new ShardRequest.DelayNewWork(delayMillis), LEADER_TIMEOUT);
+      }
+      OptionalLong messageCount = countMessagesIfSettled();
+      while (messageCount.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+        LockSupport.parkNanos(SETTLING_POLL_INTERVAL.toNanos());
+        messageCount = countMessagesIfSettled();
+      }
+      if (messageCount.isPresent()) {
+        DataRoute.Cut cut = takeCut();
+        if (countMessagesIfSettled().equals(messageCount)) {
+          return cut;
+        }
+        releaseCut(cut.id());
+      }
     }
-    if (messageCount.isPresent()) {
-      DataRoute.Cut cut = takeCut();
-      if (countMessagesIfSettled().equals(messageCount)) { return cut; }
-      releaseCut(cut.id());
+    throw new ApiException(
+        ErrorCode.REFUSED,
+        "messages, handlers or exchanges stayed open although new calls and ticks were delayed, and an export would lose them. See 'leasehold handlers list', use 'leasehold backup', or add --omit-open-work");
+  }
+
+  /** Returns the number of messages ever sent, or nothing if any shard has open work. */
+  private OptionalLong countMessagesIfSettled() {
+    long messageCount = 0;
+    for (ShardResponse response :
+        shards.sendToAllShards(new ShardRequest.GetStatus(), LEADER_TIMEOUT)) {
+      ShardResponse.Status status = (ShardResponse.Status) response;
+      if (status.openWorkCount() > 0 || status.outboxMessageCount() > 0) {
+        return OptionalLong.empty();
+      }
+      messageCount += status.sentMessageCount();
     }
+    return OptionalLong.of(messageCount);
   }
-  throw new ApiException(ErrorCode.REFUSED, "messages, handlers or exchanges stayed open although new calls and ticks were delayed, and an export would lose them. See 'leasehold handlers list', use 'leasehold backup', or add --omit-open-work");
-}
 
-/** Returns the number of messages ever sent, or nothing if any shard has open work. */
-private OptionalLong countMessagesIfSettled() {
-  long messageCount = 0;
-  for (ShardResponse response : shards.sendToAllShards(new ShardRequest.GetStatus(), LEADER_TIMEOUT)) {
-    ShardResponse.Status status = (ShardResponse.Status) response;
-    if (status.openWorkCount() > 0 || status.outboxMessageCount() > 0) { return OptionalLong.empty(); }
-    messageCount += status.sentMessageCount();
-  }
-  return OptionalLong.of(messageCount);
-}
-
-private DataRoute.Cut takeCut() {
+  private DataRoute.Cut takeCut() {
     for (int attempt = 1; ; attempt++) {
       // No channel is held until every shard has a leader.
       shards.sendToAllShards(new ShardRequest.GetStatus(), LEADER_TIMEOUT);

@@ -31,10 +31,13 @@ public final class ExportCommand implements Callable<Integer> {
       description = "The file to create. It appears only when it is complete.")
   private Path file = Path.of("");
 
-  @Option(names = "--omit-open-work", description = "Delay nothing, and leave open messages and handlers out. Items and balances still add up.")
-private boolean omitsOpenWork;
+  @Option(
+      names = "--omit-open-work",
+      description =
+          "Delay nothing, and leave open messages and handlers out. Items and balances still add up.")
+  private boolean omitsOpenWork;
 
-@Mixin private final ClusterOptions cluster = new ClusterOptions();
+  @Mixin private final ClusterOptions cluster = new ClusterOptions();
   @Mixin private final OutputOptions output = new OutputOptions();
 
   @Override
@@ -44,7 +47,7 @@ private boolean omitsOpenWork;
       throw new FileAlreadyExistsException(file.toString());
     }
     PrintWriter errors = output.getErrorWriter();
-    
+
     AuditReport report = CutRetries.runWithRetries(output, () -> writeFile(client));
     if (!report.ok()) {
       errors.println(
@@ -66,7 +69,8 @@ private boolean omitsOpenWork;
             ".partial");
     try (FileOutputStream stream = new FileOutputStream(partial.toFile())) {
       OutputStream buffered = new BufferedOutputStream(stream, 1 << 20);
-      AuditReport report = Exporter.exportWorld(client, omitsOpenWork, buffered, output.getErrorWriter()::println);
+      AuditReport report =
+          Exporter.exportWorld(client, omitsOpenWork, buffered, output.getErrorWriter()::println);
       buffered.flush();
       stream.getFD().sync();
       Files.move(partial, file);

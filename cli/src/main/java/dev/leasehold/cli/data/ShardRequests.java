@@ -32,7 +32,8 @@ final class ShardRequests {
     return sendRequests(Map.of(shardId, request), DEFAULT_TIMEOUT).getFirst();
   }
 
-  List<ShardResponse> sendToAllShards(ShardRequest request, Duration timeout) { return sendRequests(
+  List<ShardResponse> sendToAllShards(ShardRequest request, Duration timeout) {
+    return sendRequests(
         IntStream.range(0, cluster.getShardCount())
             .boxed()
             .collect(Collectors.toMap(shardId -> shardId, _ -> request)),

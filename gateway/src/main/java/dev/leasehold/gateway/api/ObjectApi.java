@@ -93,13 +93,21 @@ public final class ObjectApi {
         reply -> {
           metrics.countReply(reply);
           metrics.recordLatency(loop.getNanoTime() - startNanos);
-          replyConsumer.accept(principal.role() == Role.PLAYER ? hideScriptError(reply, callId) : reply); }); }
+          replyConsumer.accept(
+              principal.role() == Role.PLAYER ? hideScriptError(reply, callId) : reply);
+        });
+  }
 
-/** A script error's message can quote state, source paths and an operator's quarantine reason. */
-private static ObjectReply hideScriptError(ObjectReply reply, String callId) {
-  return reply instanceof ObjectReply.Failure failure && failure.code() == ErrorCode.SCRIPT_ERROR
-    ? new ObjectReply.Failure(ErrorCode.SCRIPT_ERROR, "the script failed in call " + callId + "; a player token does not get the cause. See 'leasehold logs --errors'") : reply;
-}
+  /** A script error's message can quote state, source paths and an operator's quarantine reason. */
+  private static ObjectReply hideScriptError(ObjectReply reply, String callId) {
+    return reply instanceof ObjectReply.Failure failure && failure.code() == ErrorCode.SCRIPT_ERROR
+        ? new ObjectReply.Failure(
+            ErrorCode.SCRIPT_ERROR,
+            "the script failed in call "
+                + callId
+                + "; a player token does not get the cause. See 'leasehold logs --errors'")
+        : reply;
+  }
 
   /**
    * Returns a subscription that counts against the principal's quotas, for {@link

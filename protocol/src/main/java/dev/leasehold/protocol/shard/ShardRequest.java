@@ -133,6 +133,10 @@ public sealed interface ShardRequest {
   @Tag(21)
   record ReserveIds(List<String> objectIds, boolean isReserved) implements ShardRequest {}
 
-/** Delays ticks and clients' new calls, so that open work can finish. Answered with {@link ShardResponse.Done}. */
-@Tag(22) record DelayNewWork(int delayMillis) implements ShardRequest {}
+  /**
+   * Delays ticks and clients' new calls, so that open work can finish. Answered with {@link
+   * ShardResponse.Done}.
+   */
+  @Tag(22)
+  record DelayNewWork(int delayMillis) implements ShardRequest {}
 }

@@ -43,11 +43,14 @@ final class CallDispatcher {
 
   private final List<PendingCall> answeredCalls = new ArrayList<>();
 
-  /** Requests that name settings which this shard has not applied yet, or wait for the end of {@link #delayNewCalls}. */
+  /**
+   * Requests that name settings which this shard has not applied yet, or wait for the end of {@link
+   * #delayNewCalls}.
+   */
   private final List<DeferredRequest> deferredRequests = new ArrayList<>();
 
   private long deferredBytes;
-private int activeDelayCount;
+  private int activeDelayCount;
   private long lastDeliveryId;
 
   private record DeferredRequest(CallRequest request, Attempt attempt) {}
@@ -78,11 +81,16 @@ private int activeDelayCount;
   }
 
   void delayNewCalls(int delayMillis) {
-  activeDelayCount++;
-  term.schedule(delayMillis * 1_000_000L, () -> { activeDelayCount--; admitDeferredRequests(); });
-}
+    activeDelayCount++;
+    term.schedule(
+        delayMillis * 1_000_000L,
+        () -> {
+          activeDelayCount--;
+          admitDeferredRequests();
+        });
+  }
 
-void admitDeferredRequests() {
+  void admitDeferredRequests() {
     List<DeferredRequest> requests = List.copyOf(deferredRequests);
     deferredRequests.clear();
     deferredBytes = 0;
@@ -146,8 +154,11 @@ void admitDeferredRequests() {
     if (request.mode() != CallMode.READ && answerRetry(request, identity, attempt)) {
       return;
     }
-    if (activeDelayCount > 0) { deferRequest(request, attempt, now); return; }
-StoredObject object = state.objects.load(request.objectId());
+    if (activeDelayCount > 0) {
+      deferRequest(request, attempt, now);
+      return;
+    }
+    StoredObject object = state.objects.load(request.objectId());
     int queueSize = object.queue == null ? 0 : object.queue.size;
     boolean mayExist =
         object.hasAnyFlag(ObjectFlags.EXISTS | ObjectFlags.OPEN_WORK)

@@ -21,9 +21,15 @@ final class RequestHandler {
   private final Placement placement;
   private final WorkerSessions sessions;
   private final CallDispatcher calls;
-private final CutService cuts;
+  private final CutService cuts;
 
-  RequestHandler(LeaderTerm term, Placement placement, WorkerSessions sessions, CallDispatcher calls, CutService cuts) { this.calls = calls;
+  RequestHandler(
+      LeaderTerm term,
+      Placement placement,
+      WorkerSessions sessions,
+      CallDispatcher calls,
+      CutService cuts) {
+    this.calls = calls;
     this.term = term;
     this.state = term.state;
     this.placement = placement;
@@ -65,7 +71,7 @@ private final CutService cuts;
               callback);
       case ShardRequest.MoveObject move -> moveObject(move, MOVE_POLL_COUNT, callback);
       case ShardRequest.DelayNewWork delay -> callback.accept(delayNewWork(delay.delayMillis()));
-case ShardRequest.HoldChannels hold -> callback.accept(cuts.holdChannels(hold.cutId()));
+      case ShardRequest.HoldChannels hold -> callback.accept(cuts.holdChannels(hold.cutId()));
       case ShardRequest.CaptureCut capture -> callback.accept(cuts.captureCut(capture.cutId()));
       case ShardRequest.ResumeChannels resume -> {
         ShardResponse response = cuts.resumeChannels(resume.cutId());
@@ -108,15 +114,19 @@ case ShardRequest.HoldChannels hold -> callback.accept(cuts.holdChannels(hold.cu
   }
 
   private ShardResponse delayNewWork(int delayMillis) {
-  calls.delayNewCalls(delayMillis);
-  for (WorkerSession session : placement.getSessions()) {
-    List<String> tickingIds = session.registration.objects.stream().filter(object -> object.hasAnyFlag(ObjectFlags.TICKING)).map(object -> object.id).toList();
-    session.send(new WorkerMessage.Throttle(tickingIds, delayMillis));
+    calls.delayNewCalls(delayMillis);
+    for (WorkerSession session : placement.getSessions()) {
+      List<String> tickingIds =
+          session.registration.objects.stream()
+              .filter(object -> object.hasAnyFlag(ObjectFlags.TICKING))
+              .map(object -> object.id)
+              .toList();
+      session.send(new WorkerMessage.Throttle(tickingIds, delayMillis));
+    }
+    return new ShardResponse.Done();
   }
-  return new ShardResponse.Done();
-}
 
-private void proposeForObjects(
+  private void proposeForObjects(
       List<String> objectIds, Command command, Consumer<ShardResponse> callback) {
     for (String objectId : objectIds) {
       if (!ObjectIds.isValid(objectId)

@@ -87,7 +87,7 @@ public final class BackupWriter {
     }
     try (Stream<Path> children = Files.list(directory)) {
       // A new file system has this directory.
-if (children.anyMatch(child -> !child.endsWith("lost+found"))) {
+      if (children.anyMatch(child -> !child.endsWith("lost+found"))) {
         throw new IOException(directory + " is not empty; existing data is never overwritten");
       }
     }

@@ -30,8 +30,9 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
       defineRoute("set-import-phase", ShardRequest.SetImportPhase.class, ShardResponse.Done.class);
   public static final DataRoute<ShardResponse.Done, Cut> TAKE_CUT =
       defineRoute("take-cut", ShardResponse.Done.class, Cut.class);
-  public static final DataRoute<ShardResponse.Done, Cut> TAKE_SETTLED_CUT = defineRoute("take-settled-cut", ShardResponse.Done.class, Cut.class);
-public static final DataRoute<Cut, ShardResponse.Done> RELEASE_CUT =
+  public static final DataRoute<ShardResponse.Done, Cut> TAKE_SETTLED_CUT =
+      defineRoute("take-settled-cut", ShardResponse.Done.class, Cut.class);
+  public static final DataRoute<Cut, ShardResponse.Done> RELEASE_CUT =
       defineRoute("release-cut", Cut.class, ShardResponse.Done.class);
   public static final DataRoute<PageRequest, ShardResponse.ImagePage> READ_OBJECTS =
       defineRoute("read-objects", PageRequest.class, ShardResponse.ImagePage.class);

@@ -48,7 +48,10 @@ public final class Exporter {
 
   /** Returns the audit of what it wrote. */
   public static AuditReport exportWorld(
-      AdminClient client, boolean allowsOpenWork, OutputStream output, Consumer<String> progressListener)
+      AdminClient client,
+      boolean allowsOpenWork,
+      OutputStream output,
+      Consumer<String> progressListener)
       throws IOException, InterruptedException {
     try (Spool spool = new Spool();
         WorldCut cut = new WorldCut(client, allowsOpenWork)) {

@@ -66,11 +66,17 @@ final class WorldCut implements AutoCloseable {
   private final DataClient client;
   private final DataRoute.Cut cut;
 
-  WorldCut(AdminClient adminClient) throws IOException, InterruptedException { this(adminClient, /* allowsOpenWork= */ true); }
+  WorldCut(AdminClient adminClient) throws IOException, InterruptedException {
+    this(adminClient, /* allowsOpenWork= */ true);
+  }
 
-WorldCut(AdminClient adminClient, boolean allowsOpenWork) throws IOException, InterruptedException {
+  WorldCut(AdminClient adminClient, boolean allowsOpenWork)
+      throws IOException, InterruptedException {
     client = new DataClient(adminClient);
-    cut = client.sendRequest(allowsOpenWork ? DataRoute.TAKE_CUT : DataRoute.TAKE_SETTLED_CUT, new ShardResponse.Done());
+    cut =
+        client.sendRequest(
+            allowsOpenWork ? DataRoute.TAKE_CUT : DataRoute.TAKE_SETTLED_CUT,
+            new ShardResponse.Done());
   }
 
   int getShardCount() {

@@ -14,7 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** What shards do with inputs that arrive before their object's line is imported. */
+/** How shards delay work for an import or an export. */
 class ImportTest extends ExecutorTestBase {
   private static final String LATE_ID = "actor/late";
   private static final int LATE_SHARD_ID = ObjectIds.getShardId(LATE_ID, SHARD_COUNT);
@@ -90,6 +90,21 @@ class ImportTest extends ExecutorTestBase {
     cluster.runFor(Duration.ofSeconds(5));
 
     assertThat(inspect(LATE_ID).path("tickNumber").asInt()).isPositive();
+  }
+
+  @Test
+  void delayOfNewWorkHoldsCallsAndTicksWithoutLosingThem() {
+    call("actor/a", "startTicks", "{'tickTarget':'actor/b'}");
+    cluster.sendToAllShards(new ShardRequest.DelayNewWork(8_000), ShardResponse.Done.class);
+    var clientCall = submitCall("actor/c", "append", "{'entry':'call'}");
+    cluster.runFor(Duration.ofSeconds(7));
+
+    assertThat(clientCall).isNotDone();
+    assertThat(cluster.sendToAllShards(new ShardRequest.GetStatus(), ShardResponse.Status.class))
+        .allMatch(status -> status.sentMessageCount() == 0);
+    awaitResult(clientCall);
+    cluster.runFor(Duration.ofSeconds(13));
+    assertThat(getEntries("actor/b")).hasSizeGreaterThanOrEqualTo(10);
   }
 
   private void restartStores() {

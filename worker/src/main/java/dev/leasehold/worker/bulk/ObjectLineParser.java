@@ -52,8 +52,10 @@ public final class ObjectLineParser {
     } catch (JsonProcessingException error) {
       String location =
           error.getLocation() == null ? "" : " at byte " + error.getLocation().getByteOffset();
-      throw new IllegalArgumentException(
-          "invalid JSON" + location + ": " + error.getOriginalMessage(), error);
+      // Jackson suggests parser features, which a user of the command cannot enable.
+      String cause =
+          error.getOriginalMessage().replaceFirst(": enable `.*| \\(not recognized as one .*", "");
+      throw new IllegalArgumentException("invalid JSON" + location + ": " + cause, error);
     } catch (IOException error) {
       throw new IllegalArgumentException("invalid JSON: " + error.getMessage(), error);
     }

@@ -140,20 +140,27 @@ public final class Custody implements CustodyView {
   /**
    * Lists items that are not reserved, oldest first.
    *
-   * @param after the last item of the previous page. If it is neither held nor the end of a page that this activation listed recently, the list starts at
-   *     the oldest item, so paging never skips an item.
+   * @param after the last item of the previous page. If it is neither held nor the end of a page
+   *     that this activation listed recently, the list starts at the oldest item, so paging never
+   *     skips an item.
    */
   @Override
   public List<String> listItems(@Nullable String type, @Nullable String after, int limit) {
     List<String> items = new ArrayList<>();
     if (inventory != null) {
-      long sequence = after == null ? 0 : inventory.findCursorSequence(after); for (PutItem entry : inventory.getEntriesAfter(sequence, type)) {
+      long sequence = after == null ? 0 : inventory.findCursorSequence(after);
+      for (PutItem entry : inventory.getEntriesAfter(sequence, type)) {
         if (items.size() >= limit) {
           break;
         }
         if (!isReserved(entry.item())) {
-          items.add(entry.item()); } }
-if (limit > 0 && items.size() == limit) { inventory.rememberPageEnd(getEntry(items.getLast())); } }
+          items.add(entry.item());
+        }
+      }
+      if (limit > 0 && items.size() == limit) {
+        inventory.rememberPageEnd(getEntry(items.getLast()));
+      }
+    }
     return items;
   }
 

@@ -25,14 +25,17 @@ final class CustodyTest {
     assertThat(custody.listItems("sword", "sword/9", 9)).containsExactly("sword/1", "sword/4");
   }
 
-  @Test void continuesAfterAPageWhoseLastItemHasLeft() {
-List.of("ring/1", "ring/2", "ring/3").forEach(item -> custody.addItem(item, 0));
-String lastItem = custody.listItems(null, null, 2).getLast();
-custody.removeItem(lastItem);
+  @Test
+  void continuesAfterAPageWhoseLastItemHasLeft() {
+    List.of("ring/1", "ring/2", "ring/3").forEach(item -> custody.addItem(item, 0));
+    String lastItem = custody.listItems(null, null, 2).getLast();
+    custody.removeItem(lastItem);
 
-assertThat(custody.listItems(null, lastItem, 2)).containsExactly("ring/3"); }
+    assertThat(custody.listItems(null, lastItem, 2)).containsExactly("ring/3");
+  }
 
-@Test void largeInventoryHasSmallDeltasAndSnapshotChunks() {
+  @Test
+  void largeInventoryHasSmallDeltasAndSnapshotChunks() {
     for (int index = 0; index < 200_000; index++) {
       custody.addItem("sword/" + index, 0);
     }
