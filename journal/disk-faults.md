@@ -28,3 +28,7 @@ cannot show that the log's write precedes its sync: the positional writes produc
 `experiments/skipped-fsync` builds jars without the log's sync, as a control for the power-loss run. Removing the sync
 alone could leave gaps between segments, which replicas report as corruption before any checker runs. The mutant
 therefore still syncs each full segment.
+
+On a 32-core virtual machine, one power loss hit a mutant cluster and an unchanged one. The unchanged cluster passed with
+8,421 operations. The mutant failed, but not with the predicted violations of P2: the control group had lost its
+acknowledged release, so a worker exited with "release 1 does not exist" before the history was checked.

@@ -8,7 +8,7 @@ shift, truncate or delete. The `backup` target instead computes a matching SHA-2
 
 ## Runs on 2 vCPU AMD EPYC
 
-Two at a time. These runs are short, so they show only that no shallow defect is left.
+Two at a time. These runs are short, and the longer run below found two more defects.
 
 | Target | Seconds | Inputs | Target | Seconds | Inputs |
 |---|---|---|---|---|---|
@@ -21,9 +21,16 @@ Two at a time. These runs are short, so they show only that no shallow defect is
 | `codec` | 6, interrupted | 399,000 | `metadata` | 11 | 118,000 |
 | `peer-frames` | 11 | 1,192,000 | `backup` | 11 | 66,000 |
 
-Each row is the target's last run, after the fixes below, and found nothing. `segments` and `snapshot` are slow because
+Each row is the target's last run on this machine, and found nothing. `segments` and `snapshot` are slow because
 every input opens files. Control requests are fuzzed only as far as their codec. `cluster.json` and histories have no
 target; Jackson decodes them.
+
+## Run on 32 cores
+
+All targets ran for up to 200 s, at idle priority on a busy machine. `object-log` failed after 506,000 inputs and `shard`
+after 544,000; neither was fuzzed again after its fix. `snapshot` hit the 20 s timeout in `RocksDB.open`, on a
+seed. That was probably CPU starvation, since 48 young collections took 20 s; it was not run again.
+The other 13 found nothing, in 213,000 (`segments`) to over 16 million inputs each.
 
 ## Findings
 
@@ -35,6 +42,8 @@ target; Jackson decodes them.
 | `object-log` | Unchecked casts of a reused node ID, and unchecked key table and slot indexes, threw other exceptions | `DecodingException` |
 | `object-log`, by hanging the regression test | The root's ID as a value gave the root a parent, and `Linker.updateAncestors` looped forever while it allocated | The decoder refuses that ID |
 | `object-log` | A change to an exchange that does not exist threw other exceptions. A saved NaN loaded, and failed only on export | Both are refused when decoded |
+| `object-log`, 32 cores | Committing a loaded delta threw `NegativeArraySizeException`, outside the block that reports invalid logs | The block includes the commit |
+| `shard`, 32 cores | One record with a false message number allocated 35 MB in `ConsumedSet`, as it would on every replica | The permitted gap is 2^22 instead of 2^28. Several such records still add up; only a faulty worker can send one |
 | Reading, before writing targets | An authenticated frame's header allocated up to 160 MiB, and a compressed entry's up to 2 GiB | The frame's buffer grows as it arrives. LZ4's maximum ratio bounds the entry |
 
 The `codec` target had accepted the messages that ended the store: they are valid records. Only passing them to a leader

@@ -83,13 +83,13 @@ public final class StateTree {
       // This links the nodes. The new ones have IDs from nextNodeId up, so they are not encoded
       // again.
       transaction.prepare(UnaryOperator.identity());
+      transaction.commit();
     } catch (DecodingException error) {
       throw error;
     } catch (RuntimeException error) {
       throw new DecodingException(
           "The object log does not describe a valid state: " + error, error);
     }
-    transaction.commit();
   }
 
   public void endLoad() {

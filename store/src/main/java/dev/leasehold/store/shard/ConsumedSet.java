@@ -10,8 +10,8 @@ import java.util.List;
  * below the highest consumed one.
  */
 final class ConsumedSet {
-  /** Far more messages than an outbox can hold. */
-  private static final long MAX_GAP = 1L << 28;
+  /** Over twice the messages at which an outbox throttles. It bounds what one record allocates. */
+  private static final long MAX_GAP = 1L << 22;
 
   private final Long2LongOpenHashMap missingWords = new Long2LongOpenHashMap();
   private long end;
