@@ -27,7 +27,7 @@ target; Jackson decodes them.
 
 ## Run on 32 cores
 
-All targets ran for up to 200 s, at idle priority on a busy machine. `object-log` failed after 506,000 inputs and `shard`
+All targets ran for about 200 s, at idle priority on a busy machine. `object-log` failed after 506,000 inputs and `shard`
 after 544,000; neither was fuzzed again after its fix. `snapshot` hit the 20 s timeout in `RocksDB.open`, on a
 seed. That was probably CPU starvation, since 48 young collections took 20 s; it was not run again.
 The other 13 found nothing, in 213,000 (`segments`) to over 16 million inputs each.
