@@ -44,11 +44,14 @@ attempt was rejected, and the slowest call took 5.9 s of its 10 s. The two were 
 - **A closed-loop warm-up of 720 operations before the test's load.** It cost 20 s. The slowest call still took 5.0 s,
   because it coincides with the start of the added store node, which is cold either way.
 - **The serial collector with a 48 MB young generation.** `hot-swap` still had 14 timeouts.
+- **Huge pages.** In one cluster whose store nodes ran G1, the serial collector, and that with huge pages, the three
+  used about the same CPU time.
 - **Looking for a hot spot.** The profiles are flat. After 10 s of load, a worker spent 23% of its time compiling and 24%
   in the interpreter. The compilers of seven JVMs need about 20 s of load to fall below 7% of the machine.
 
 `hot-swap` had run directly after `full-restart`, so it measured that restart too. The scenarios now have a fixed order,
-in which those that restart no process come first. Their loads, seeds and conditions are unchanged.
+in which those that restart no process come first. Their loads, seeds and conditions are unchanged. In the old
+order it now passed too, with a slowest call of 1.3 s instead of 10.2 s. It was not repeated as the first load of new JVMs.
 
 ## Bugs found in the same logs
 
@@ -59,3 +62,16 @@ leading as proof of a handover. It now checks its own replica too, and the hando
 **A drain ignored a peer that was still recovering** (found by reading). A restarted replica needs reports from both other
 nodes, so stopping the next node early left the shard without a quorum until that node returned. A drain now waits, within
 its 10 s, until the running peers are up to date. `StoreNodeTest` covers this one.
+
+**A leader handed over to any voter,** which then handed over to the preferred one, so the shard stopped twice. The
+preferred node is now tried first.
+
+**The game's test could open the page of a worker that was restarting** (found by reading). It waits for the demo's prompt.
+
+## The duration of `bin/test`
+
+The failed run took 1,187 s of the 1,200 s allowed. It compiled everything twice and built one module at a time. It now
+compiles once, builds modules and runs their unit tests in parallel, and then runs the cluster tests alone. The second Maven
+run must also be `package`: with `test`, each dependency changes from a jar to a directory and is compiled again.
+`ExampleWorldClusterTest` went from 92 to 74 s, and `full-restart` from 74 to 40 s. The gains of the other steps were not
+measured separately.

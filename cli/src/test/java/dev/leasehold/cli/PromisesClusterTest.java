@@ -114,6 +114,12 @@ class PromisesClusterTest {
 
   @Test
   @Order(13)
+  void spreadsObjectsAfterColdStart() throws Exception {
+    runScenario(Scenario.COLD_START);
+  }
+
+  @Test
+  @Order(14)
   void finishesSlowCallsWhileWorkerIsAdded() throws Exception {
     runScenario(Scenario.SCALE_OUT);
   }

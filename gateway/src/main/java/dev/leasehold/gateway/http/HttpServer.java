@@ -41,6 +41,7 @@ public final class HttpServer implements AutoCloseable {
   private final List<Reactor> reactors;
   private final @Nullable SslContext sslContext;
   private final Channel listener;
+  private volatile Runnable closeOwnLoop = () -> {};
 
   /**
    * Starts listening. The loops stay the caller's.
@@ -82,7 +83,7 @@ public final class HttpServer implements AutoCloseable {
         new Reactor(loop.getNettyLoop(), new ClientConnections(loop, 256, 16 << 20), endpoint);
     try {
       HttpServer server = new HttpServer(address, sslContext, List.of(reactor));
-      server.listener.closeFuture().addListener(_ -> loop.close());
+      server.closeOwnLoop = loop::close;
       return server;
     } catch (IOException e) {
       loop.close();
@@ -101,6 +102,7 @@ public final class HttpServer implements AutoCloseable {
     for (Reactor reactor : reactors) {
       reactor.loop().submit(reactor.connections()::closeAll).awaitUninterruptibly();
     }
+    closeOwnLoop.run();
   }
 
   private final class Acceptor extends ChannelInboundHandlerAdapter {

@@ -28,7 +28,13 @@ public final class ObjectExecutor implements AutoCloseable {
   private static final long STATUS_INTERVAL_NANOS = 100_000_000L;
   private static final long CLEANUP_INTERVAL_NANOS = 30_000_000_000L;
   private static final long DRAIN_INTERVAL_NANOS = 20_000_000L;
-  private static final int DRAIN_OBJECTS_PER_INTERVAL = 256;
+
+  /**
+   * A drain spreads its releases over at most 8 s, so that the shards see which executors become
+   * busy before most objects are placed. In a rolling restart, one of the receivers is a cold JVM.
+   */
+  private static final int DRAIN_ROUND_COUNT = 400;
+
   private static final int DRAIN_EMPTY_ROUND_COUNT = 8;
 
   /** The load is an exponential average with this time constant. */
@@ -110,7 +116,7 @@ public final class ObjectExecutor implements AutoCloseable {
         () -> {
           if (!isDraining) {
             isDraining = true;
-            continueDrain(0);
+            continueDrain(DRAIN_ROUND_COUNT, 0);
           }
         });
     return drained.copy();
@@ -166,19 +172,20 @@ public final class ObjectExecutor implements AutoCloseable {
   }
 
   /** Keeps running after the drain is complete, because a grant may have been in flight. */
-  private void continueDrain(int emptyRoundCount) {
+  private void continueDrain(int remainingRoundCount, int emptyRoundCount) {
     boolean isEmpty = true;
     for (Registration registration : registrations) {
       registration.beginDrain();
       registration.releaseActivations(
-          Math.ceilDiv(DRAIN_OBJECTS_PER_INTERVAL, registrations.size()), _ -> true);
+          Math.ceilDiv(registration.getActivations().size(), remainingRoundCount), _ -> true);
       isEmpty &= registration.isDrained();
     }
     int nextCount = isEmpty ? Math.min(emptyRoundCount + 1, DRAIN_EMPTY_ROUND_COUNT) : 0;
     if (nextCount == DRAIN_EMPTY_ROUND_COUNT) {
       drained.complete(true);
     }
-    scheduleUnlessClosed(DRAIN_INTERVAL_NANOS, () -> continueDrain(nextCount));
+    scheduleUnlessClosed(
+        DRAIN_INTERVAL_NANOS, () -> continueDrain(Math.max(1, remainingRoundCount - 1), nextCount));
   }
 
   private void publishStatus(long previousNanos, long previousBusyNanos) {
