@@ -134,11 +134,12 @@ final class Proposer extends LeaderTerm.BufferedOutput {
           delayNanos,
           () -> {
             isWaiting = false;
+            rounds.recordWait(pending.size() + confirmations.size(), term.loop.getNanoTime());
             flush();
           });
       return false;
     }
-    rounds.countEvent(now);
+    rounds.countBatch(now);
     return true;
   }
 

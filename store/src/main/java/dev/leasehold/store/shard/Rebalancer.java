@@ -38,6 +38,14 @@ final class Rebalancer {
   private void rebalance() {
     List<WorkerSession> available =
         placement.getSessions().stream().filter(WorkerSession::isAvailable).toList();
+    balanceLoads(available);
+    term.requestFlush(placement);
+    if (placement.getUnownedCount() < MAX_OBJECTS_PER_ROUND) {
+      balanceCounts(available.stream().filter(session -> !session.isBusy).toList());
+    }
+  }
+
+  static void balanceLoads(List<WorkerSession> available) {
     double meanLoad =
         available.stream().mapToInt(session -> session.loadPermille).average().orElse(0);
     for (WorkerSession session : available) {
@@ -46,10 +54,6 @@ final class Rebalancer {
       if (excessPermille > OVERLOADED_EXCESS_PERMILLE) {
         shedObjects(session, session.getObjectCount() / 10);
       }
-    }
-    term.requestFlush(placement);
-    if (placement.getUnownedCount() < MAX_OBJECTS_PER_ROUND) {
-      balanceCounts(available.stream().filter(session -> !session.isBusy).toList());
     }
   }
 

@@ -17,15 +17,10 @@ final class PacedIoLoop extends SingleThreadIoEventLoop {
   /** A loop that was idle can be woken this often at once, so a lone chain of calls never waits. */
   private static final int BURST_WAKE_UP_COUNT = 256;
 
-  /** If a sleep collects no more events than this, their senders are waiting for each reply. */
-  private static final double MAX_SEQUENTIAL_EVENT_COUNT = 2;
-
-  private static final double AVERAGE_WEIGHT = 0.1;
   private static final int WAKE_UPS_PER_ADJUSTMENT = 128;
 
   private final long wakeUpIntervalNanos;
   private final Pacer pacer;
-  private double meanEventCount;
   private long wakeUpCount;
 
   PacedIoLoop(ThreadFactory threads, IoHandlerFactory ioHandlers, long wakeUpIntervalNanos) {
@@ -41,13 +36,7 @@ final class PacedIoLoop extends SingleThreadIoEventLoop {
     }
     int taskCount = pendingTasks();
     int readyCount = super.runIo();
-    // The cap lets the average fall within a few sleeps after a busy period.
-    double eventCount = Math.min(taskCount + readyCount, 2 * MAX_SEQUENTIAL_EVENT_COUNT);
-    meanEventCount += (eventCount - meanEventCount) * AVERAGE_WEIGHT;
-
-    if (meanEventCount <= MAX_SEQUENTIAL_EVENT_COUNT) {
-      pacer.refillBucket(System.nanoTime());
-    }
+    pacer.recordWait(taskCount + readyCount, System.nanoTime());
     return readyCount;
   }
 
@@ -64,7 +53,7 @@ final class PacedIoLoop extends SingleThreadIoEventLoop {
       pacer.setIntervalNanos(
           (long) (wakeUpIntervalNanos * MachineLoad.getIntervalFactor(nowNanos)));
     }
-    pacer.countEvent(nowNanos);
+    pacer.countBatch(nowNanos);
     LockSupport.parkNanos(delayNanos);
     return delayNanos > 0;
   }
