@@ -60,7 +60,8 @@ a large one, pauses are 37 to 123 ms every 2.5 s in workers and 57 to 109 ms eve
 several processes, so it usually meets one. These pauses are the next bottleneck.
 
 The last row is a regression that was not explained. baseline.md shows one too, at half scale, for a commit with the newer
-executor scheduling (`0bff33a`) and log compression; the best half-scale rows above have neither. Bisect those two first.
+executor scheduling (`0bff33a`) and log compression; the best half-scale rows above have neither. They were not bisected.
+[cpu-affinity.md](cpu-affinity.md) and [cache-misses.md](cache-misses.md) continue from here.
 
 ## A false violation
 

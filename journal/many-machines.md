@@ -8,3 +8,44 @@
 
 The smallest cluster for the first is 11 machines of 8 cores and 32 GiB for the workers, 3 for store nodes and 1 for the
 load. The second uses machines of 2 cores: 3 + 3 and 6 + 6.
+
+All figures are single runs of `af4f5a0` on AMD EPYC virtual machines, without TLS. Their network was a tunnel with a 2 ms
+round trip that used the machines' own cores.
+
+## Twice the nodes
+
+`bench --url ... --stored-objects 1 --load-factor 0.05`, at a scale that saturates the cluster. Both runs verified.
+
+| Stores + workers, shards | Scale | Ticks/s | Turns/s |
+|---|---|---|---|
+| 3 + 3, 3 | 0.75 | 94,834 | 259,273 |
+| 6 + 6, 6 | 1.5 | 188,355 | 514,945 |
+
+Throughput rose by 1.99. The store machines were the saturated ones.
+
+## 1,000 workers
+
+Each worker had a 192 MB heap, the C1 compiler only, and on average 0.09 cores. There were 6 shards. Idle, a worker used 96 MB
+before a release and about 160 MB after, and each store node used 0.4 to 0.7 cores for its 4,000 connections.
+
+| Load | Result |
+|---|---|
+| None, about 15 s after the last start | No store logged more expiries than those of a worker that had been stopped |
+| The first `deploy` | About 55 s, with 91 JVMs loading the engine on 8 cores. About 1,300 to 1,500 of 6,000 registrations expired, most of them then |
+| Scale 0.25 | Worker machines saturated, a store retransmitted 0.8% of its segments, and connections were silent for over 8 s. 4,000 more expiries in 200 s. Stopped |
+| Scale 0.1 | Full rates at p50 143 ms and p99 590 ms, with worker machines 94% busy. In 2 calm minutes, one burst of 26 false expiries |
+| The same, 1 worker killed | Its objects ran again after 1.09 s |
+| Then 100 workers killed | 1.69 s |
+
+**The target of 10 minutes without a false failover was missed,** and neither run reached its final check. The wrong guess
+was that memory decides the size of the cluster. A JVM that runs 60 turns a second stays cold and is woken for nearly each
+one, so a turn cost 780 µs instead of 14. The next attempt needs about three times the cores for workers. The cause of
+the burst was not traced.
+
+## What would limit ten times the load
+
+These are extrapolations.
+
+- A shard's thread saturates at about 140,000 turns/s, so 6,000,000 need nearly all of the 64 shards.
+- Batching ends when a worker sends each store node less than one record per interval. The store then pays a packet per turn.
+- One object runs on one thread. The auction house takes 0.35 cores at 5,000 calls/s, so it would have to be split.
