@@ -2,7 +2,7 @@ package dev.leasehold.cli.node;
 
 import dev.leasehold.cli.logging.LogConfigurator;
 import dev.leasehold.store.StoreNodeConfig;
-import dev.leasehold.transport.CpuAffinity;
+import dev.leasehold.transport.machine.CpuAffinity;
 import dev.leasehold.transport.netty.NettyNetwork;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package dev.leasehold.cli.node;
 import dev.leasehold.cli.logging.LogConfigurator;
 import dev.leasehold.cli.logging.OutOfMemoryExit;
 import dev.leasehold.protocol.control.ScriptLogEntry;
-import dev.leasehold.transport.CpuAffinity;
+import dev.leasehold.transport.machine.CpuAffinity;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;

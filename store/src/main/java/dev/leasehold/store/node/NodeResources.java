@@ -1,7 +1,7 @@
 package dev.leasehold.store.node;
 
 import dev.leasehold.store.storage.DatabaseOptions;
-import dev.leasehold.transport.CpuAffinity;
+import dev.leasehold.transport.machine.CpuAffinity;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import java.io.UncheckedIOException;
 import java.time.Duration;

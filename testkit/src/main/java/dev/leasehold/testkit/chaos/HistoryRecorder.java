@@ -4,21 +4,26 @@ import dev.leasehold.testkit.history.HistoryEvent;
 import dev.leasehold.testkit.history.HistoryFile;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Collects events from any thread, in memory and in a file, and supplies their times. */
+/**
+ * Collects events from any thread, in memory and in a file, and supplies their times. It takes no
+ * lock: thousands of virtual threads would queue at one, and delay the attempts that they have
+ * timed.
+ */
 final class HistoryRecorder implements AutoCloseable {
   private final long originNanos = System.nanoTime();
   private final long originMicros = System.currentTimeMillis() * 1000;
-  private final List<HistoryEvent> events;
+  private final Queue<HistoryEvent> events;
   private final HistoryFile file;
   private final AtomicLong lastAttemptId;
 
   /** Continues the history in {@code path}, whose current content is {@code earlierEvents}. */
   HistoryRecorder(Path path, List<HistoryEvent> earlierEvents) throws IOException {
-    events = new ArrayList<>(earlierEvents);
+    events = new ConcurrentLinkedQueue<>(earlierEvents);
     lastAttemptId = new AtomicLong(earlierEvents.size());
     file = new HistoryFile(path);
   }
@@ -32,17 +37,17 @@ final class HistoryRecorder implements AutoCloseable {
     return lastAttemptId.incrementAndGet();
   }
 
-  synchronized void record(HistoryEvent event) {
+  void record(HistoryEvent event) {
     events.add(event);
     file.append(event);
   }
 
-  synchronized List<HistoryEvent> copyEvents() {
+  List<HistoryEvent> copyEvents() {
     return List.copyOf(events);
   }
 
   @Override
-  public synchronized void close() throws IOException {
+  public void close() throws IOException {
     file.close();
   }
 }

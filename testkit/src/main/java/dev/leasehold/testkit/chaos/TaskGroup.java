@@ -15,8 +15,7 @@ final class TaskGroup implements AutoCloseable {
   /**
    * How long a healthy cluster may take to finish anything before a liveness failure is reported.
    */
-  static final Duration LIVENESS_TIMEOUT =
-      Duration.ofSeconds(Long.getLong("leasehold.livenessTimeoutSeconds", 60));
+  static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(60);
 
   /** A blocking action on one element of a list. */
   @FunctionalInterface

@@ -2,7 +2,7 @@ package dev.leasehold.testkit.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.leasehold.protocol.control.NodeRole;
-import dev.leasehold.transport.CpuAffinity;
+import dev.leasehold.transport.machine.CpuAffinity;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;

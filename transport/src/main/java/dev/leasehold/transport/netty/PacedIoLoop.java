@@ -1,6 +1,7 @@
 package dev.leasehold.transport.netty;
 
 import dev.leasehold.transport.Pacer;
+import dev.leasehold.transport.machine.MachineLoad;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.concurrent.ThreadFactory;

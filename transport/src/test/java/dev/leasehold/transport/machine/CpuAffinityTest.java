@@ -1,4 +1,4 @@
-package dev.leasehold.transport;
+package dev.leasehold.transport.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

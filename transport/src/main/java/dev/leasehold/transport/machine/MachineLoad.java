@@ -1,4 +1,4 @@
-package dev.leasehold.transport.netty;
+package dev.leasehold.transport.machine;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
@@ -6,7 +6,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Tells loops how much latency to trade for CPU: the busier the machine, the more. Thread-safe. */
-final class MachineLoad {
+public final class MachineLoad {
   private static final long SAMPLE_INTERVAL_NANOS = 500_000_000L;
   private static final double REFERENCE_LOAD = 0.55;
   private static final double LOAD_PER_DOUBLING = 0.2;
@@ -19,7 +19,7 @@ final class MachineLoad {
   private MachineLoad() {}
 
   /** Returns the multiplier of wake-up intervals, and has it updated if it is old. */
-  static double getIntervalFactor(long nowNanos) {
+  public static double getIntervalFactor(long nowNanos) {
     long sampleNanos = NEXT_SAMPLE_NANOS.get();
     if (nowNanos - sampleNanos >= 0
         && NEXT_SAMPLE_NANOS.compareAndSet(sampleNanos, nowNanos + SAMPLE_INTERVAL_NANOS)) {

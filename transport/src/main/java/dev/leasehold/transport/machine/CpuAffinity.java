@@ -1,4 +1,4 @@
-package dev.leasehold.transport;
+package dev.leasehold.transport.machine;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
