@@ -82,3 +82,37 @@ key of `a[key] ??= b` twice. One failed only when compiled. `LanguageTest` compa
 
 Profiles attribute 7 to 10% to `ArrayLengthProxyProperty.get`, which few handlers reach. Other methods that box a number
 stand out in the same way, so this is probably a misattribution.
+
+## Second reading
+
+A model that wrote none of this code read the compiler, its runtime and the changes of `script-memory-traffic.md`. It then
+ran three sets of cases as handlers, in unmodified GraalJS and in Node.js 20. The generators were not kept.
+
+| Cases | Outcome |
+|---|---|
+| 93 written from suspicions: outer scopes, caches, keys, closures, thrown values, optional chains | The first four bugs below |
+| 2,300 random programs with shadowing, closures, labels, `switch`, `finally`, patterns and `await`; about 70 were too long to compile | None differed from GraalJS |
+| 800 random sequences of array operations | Eight differed from Node.js. The five that were examined involve holes, see below |
+
+| Bug | Cause | Fix |
+|---|---|---|
+| A closure that top-level code created inside `(function g() {...})` read an outer `g`, or none | The interpreter reads that name from the call's arguments. It has no frame slot, so the search went on outward | Such a closure stays interpreted |
+| `function g(a = g) { var g; }` as an expression read an outer `g` | The parser declares no symbol for the function's name if the body has one | The same |
+| Compiled code called the old function after another function had assigned a function declaration of a shared scope | The declaration counted as a constant, "because a step that changes one fails". It does not fail if it restores the value | Only `const` is a constant |
+| `[f] = [g]` replaced such a declaration for all objects of the release, without an error | A regular expression chose the declarations to compare after a step, and missed patterns. Older than the compiler | All are compared |
+| Replay of a handler that used `Math.pow` diverged | GraalJS's node remembers the exponents it has seen. After 0.5, the cube of a negative number uses Java's `pow`, until any handler cubes a positive one; then it is `a * a * a`. Older than the compiler; found by reading the node | `Math.pow` uses `**`, which has no such state |
+
+Each has a case in `LanguageTest`. The other `Math` nodes that rewrite themselves, `abs` and `round`, only widen the result to a double.
+`AsyncCall.suspend` allocated its promise after registering the resumption, so a stack overflow there could have run the
+rest of the function twice. A test did not reproduce that; the order was changed anyway. Nothing was found in the inline
+caches, class reuse, unboxed numbers, delta buffer, handler ring or `SortedMap` cache.
+
+A wrong assumption came out of the third bug: the parser marks a module's own function declarations as `let`, so they
+never were constants. Compiled code reads them from the frame at each call. The gain from changing that is not measured.
+
+These differences from Node.js are also in unmodified GraalJS 25.0.3, and remain:
+
+- `reduceRight` can visit a trailing hole, and `splice` can turn a hole into `undefined`. Saved arrays have no holes.
+- `delete array[2 ** 32]` leaves the property.
+- The key in `{ 9007199254740993: 1 }` is not rounded.
+- One random program missed a `ReferenceError`, probably for `let [a, b = b]` in a `switch`. It was not reduced.

@@ -23,6 +23,57 @@ class LanguageTest {
   }
 
   @Test
+  void resolvesOuterVariablesLikeUnmodifiedEngine() throws IOException {
+    assertThat(compareWithUnmodifiedEngine("outer-scopes.js", "traceOuterScopes"))
+        .containsOnly(
+            "a generator",
+            "a class constructor",
+            "an assignment to a module-level variable",
+            "the name of an enclosing function expression",
+            "a function name that the body redeclares");
+  }
+
+  @Test
+  void undoesDestructuringAssignmentToSharedFunctionDeclaration() {
+    LoadedRelease release =
+        TestObject.compile(
+            """
+        function createMethods() {
+          function getPrice() { return 1; }
+          return { read: () => getPrice(), replace() { [getPrice] = [() => 2]; } };
+        }
+        export default defineObject({ methods: createMethods() });
+        """);
+
+    assertThat(new TestObject(release, ReloadMode.NEVER).callExpectingFailure("replace"))
+        .contains("getPrice is a module-level variable");
+    assertThat(new TestObject(release, ReloadMode.NEVER).call("read")).isEqualTo("1");
+  }
+
+  @Test
+  void replaysMathPowAfterCallsWithOtherArguments() {
+    LoadedRelease release =
+        TestObject.compile(
+            """
+        export default defineObject({ methods: {
+          async computeCubes(ctx) {
+            ctx.state.root = Math.pow(2, 0.5);
+            ctx.state.cubes = Array.from({ length: 50 }, (_, index) => Math.pow(-index / 10, 3));
+            await ctx.call('echo/1', 'echo');
+            return [Math.pow('2', [10]), Math.pow.name, Math.pow.length];
+          },
+          computePositiveCube: () => Math.pow(1.5, 3),
+        } });
+        """);
+    TestObject object = new TestObject(release, ReloadMode.FROM_DELTAS);
+    object.start("computeCubes");
+
+    assertThat(new TestObject(release, ReloadMode.NEVER).call("computePositiveCube"))
+        .isEqualTo("3.375");
+    assertThat(TestObject.getResult(object.completeOperation(0))).isEqualTo("[1024,'pow',2]");
+  }
+
+  @Test
   void listsCompiledAndInterpretedFramesInCallOrder() {
     LoadedRelease release =
         TestObject.compile(
@@ -103,6 +154,76 @@ class LanguageTest {
     object.call("run");
 
     assertThat(object.getState()).isEqualTo("{'a':4,'c':5,'b':6}");
+  }
+
+  @Test
+  void ordersStateKeysLikePlainObjectAfterAnyThreeOperations() {
+    LoadedRelease release =
+        TestObject.compile(
+            """
+        const OPERATIONS = ['a', 'b', 'c', 'added'].flatMap((key) => [
+          (object, value) => (object[key] = value),
+          (object) => delete object[key],
+          (object, value) => Reflect.set(object, key, value),
+          (object, value) => key in object && Object.defineProperty(object, key, { value }),
+          (object, value) => Object.defineProperty(object, key, { value, writable: true, enumerable: true, configurable: true }),
+        ]);
+        const createObjects = () => Array.from({ length: OPERATIONS.length ** 3 }, () => ({ a: -1, b: -2, c: -3 }));
+        function applyOperations(objects) {
+          return objects.map((object, index) => {
+            for (let position = 0; position < 3; position++) {
+              OPERATIONS[Math.floor(index / OPERATIONS.length ** position) % OPERATIONS.length](object, position);
+            }
+            return object;
+          });
+        }
+        function findDifference(objects) {
+          const expected = applyOperations(createObjects());
+          const index = objects.findIndex((object, index) => JSON.stringify(object) !== JSON.stringify(expected[index]));
+          return index < 0 ? null : [index, objects[index], expected[index]];
+        }
+        export default defineObject({
+          init: () => ({ objects: createObjects() }),
+          methods: {
+            change: ({ state }) => findDifference(applyOperations(state.objects)),
+            compare: ({ state }) => findDifference(state.objects),
+          },
+        });
+        """);
+    TestObject object = new TestObject(release, ReloadMode.FROM_DELTAS);
+
+    assertThat(object.call("change")).isEqualTo("null");
+    assertThat(object.call("compare")).isEqualTo("null");
+  }
+
+  @Test
+  void undoesAndReplaysChangesToUnboxedNumbers() {
+    LoadedRelease release =
+        TestObject.compile(
+            """
+        export default defineObject({
+          init: () => ({ zero: 0, large: 2 ** 31 - 1, half: 1 }),
+          methods: {
+            async change(ctx) {
+              const { state } = ctx;
+              [state.zero, state.large, state.half] = [-state.zero, state.large + 1, state.half / 2];
+              await ctx.call('echo/1', 'echo');
+              state.large++;
+            },
+            fail({ state }) { state.zero = 0; delete state.large; state.half = 'text'; state.added = 1; refuse('undo'); },
+            storeNaN({ state }) { state.zero = 1; state.half = NaN; },
+            read: ({ state }) => [Object.is(state.zero, -0), state],
+          },
+        });
+        """);
+    for (ReloadMode mode : ReloadMode.values()) {
+      TestObject object = new TestObject(release, mode);
+      object.call("change");
+
+      assertThat(object.callExpectingFailure("fail")).isEqualTo("undo");
+      assertThat(object.callExpectingFailure("storeNaN")).contains("state.half is NaN");
+      assertThat(object.call("read")).isEqualTo("[true,{'zero':0,'large':2147483649,'half':0.5}]");
+    }
   }
 
   private static Class<?> getCodeClass(LoadedRelease loaded, String method) {

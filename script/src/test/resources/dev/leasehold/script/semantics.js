@@ -61,7 +61,7 @@ const CASES = {
       (a, b) => a <= b, (a, b) => a > b, (a, b) => a >= b, (a, b) => a == b, (a, b) => a !== b, (a, b) => a ?? b,
       (a, b) => (a &&= b), (a, b) => !(a || !b), (a, b) => `${a}:${b}`, (a, b) => Math.min(a, b), (a, b) => Math.max(a, b),
       (a, b) => [`${a}`.slice(b), `${a}`.slice(1, b), `${a}`.startsWith(b), `${a}`.endsWith(b), `${a}`.includes(b)],
-      (a, b) => [`${a}`.indexOf(b), `${a}`.lastIndexOf(b), `${a}`.indexOf(b, 1)],
+      (a, b) => [`${a}`.indexOf(b), `${a}`.lastIndexOf(b), `${a}`.indexOf(b, 1)], (a, b) => a ** b, (a) => +a,
       (a) => [a++, a, --a, -a, ~a, typeof a], (a) => [Math.floor(a), Math.ceil(a), Math.trunc(a), Math.abs(a), Math.sqrt(a)],
     ];
     for (const a of OPERANDS)

@@ -215,16 +215,13 @@ final class ExpressionCompiler {
       case NEW -> calls.compileConstruction((CallNode) operand);
       case DELETE -> calls.compileDeletion(operand);
       case SUB -> emitter.invoke(Operators.class, "negate", OPERATORS, evaluate(operand));
-      case ADD, BIT_NOT ->
+      case ADD -> emitter.invoke(Operators.class, "toNumber", OPERATORS, evaluate(operand));
+      case BIT_NOT ->
           emitter.invoke(
               Operators.class,
               "applyUnary",
               OPERATORS,
-              emitter.addConstant(
-                  UnaryOperation.class,
-                  node.isTokenType(TokenType.ADD)
-                      ? UnaryOperation.PLUS
-                      : UnaryOperation.BITWISE_COMPLEMENT),
+              emitter.addConstant(UnaryOperation.class, UnaryOperation.BITWISE_COMPLEMENT),
               evaluate(operand));
       case VOID -> {
         evaluate(operand);
@@ -318,7 +315,7 @@ final class ExpressionCompiler {
           dispatched.accept("applyBitwise", BinaryOperation.BITWISE_RIGHT_SHIFT);
       case SHR, ASSIGN_SHR ->
           dispatched.accept("applyBitwise", BinaryOperation.BITWISE_UNSIGNED_RIGHT_SHIFT);
-      case EXP, ASSIGN_EXP -> dispatched.accept("applyBinary", BinaryOperation.EXPONENTIATE);
+      case EXP, ASSIGN_EXP -> direct.accept("computePower");
       case INSTANCEOF -> dispatched.accept("applyBinary", BinaryOperation.INSTANCEOF);
       case IN -> dispatched.accept("applyBinary", BinaryOperation.IN);
       default -> throw new UnsupportedSyntaxException(node.tokenType().name());

@@ -181,6 +181,10 @@ final class Scopes {
         return variable;
       }
     }
+    // The parser declares no symbol for this name, although parameter defaults can refer to it.
+    UnsupportedSyntaxException.throwIf(
+        function.isNamedFunctionExpression() && function.getName().equals(name),
+        "a function name that the body redeclares");
     return outer == null ? null : outer.findVariable(name);
   }
 }

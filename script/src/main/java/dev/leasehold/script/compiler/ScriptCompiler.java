@@ -1,6 +1,7 @@
 package dev.leasehold.script.compiler;
 
 import com.oracle.js.parser.ir.FunctionNode;
+import com.oracle.js.parser.ir.IdentNode;
 import com.oracle.js.parser.ir.LexicalContext;
 import com.oracle.truffle.api.source.Source;
 import com.oracle.truffle.api.source.SourceSection;
@@ -12,7 +13,10 @@ import dev.leasehold.script.js.Realm;
 import dev.leasehold.script.js.ScriptErrors;
 import dev.leasehold.script.runtime.Intrinsics;
 import dev.leasehold.script.runtime.Operators;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,6 +56,13 @@ public final class ScriptCompiler {
     final Map<Range, FunctionNode> syntaxTrees = new HashMap<>();
     final Map<Range, FunctionTemplate> templates = new HashMap<>();
 
+    /**
+     * The functions that mention the name of an enclosing function expression. The interpreter has
+     * no frame slot for that name, so they can be compiled only as part of that expression.
+     */
+    final Set<FunctionNode> calleeDependentFunctions =
+        Collections.newSetFromMap(new IdentityHashMap<>());
+
     ModuleTemplates(ModuleText key, FunctionNode module) {
       this.key = key;
       module
@@ -67,6 +78,21 @@ public final class ScriptCompiler {
                       function);
                   return true;
                 }
+
+                @Override
+                public boolean enterIdentNode(IdentNode identifier) {
+                  List<FunctionNode> nestedFunctions = new ArrayList<>();
+                  lc.getFunctions()
+                      .forEachRemaining(
+                          function -> {
+                            if (function.isNamedFunctionExpression()
+                                && function.getName().equals(identifier.getName())) {
+                              calleeDependentFunctions.addAll(nestedFunctions);
+                            }
+                            nestedFunctions.add(function);
+                          });
+                  return true;
+                }
               });
     }
 
@@ -78,6 +104,9 @@ public final class ScriptCompiler {
             if (function == null) {
               throw new UnsupportedSyntaxException("an implicit function of " + key.path);
             }
+            UnsupportedSyntaxException.throwIf(
+                calleeDependentFunctions.contains(function),
+                "the name of an enclosing function expression");
             return new FunctionCompiler(section.getSource(), function, null).compile();
           });
     }

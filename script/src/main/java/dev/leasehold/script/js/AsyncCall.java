@@ -37,10 +37,13 @@ public final class AsyncCall {
    * Waits for {@code value}. Like {@link #complete} and {@link #fail}, returns the call's promise.
    */
   public Object suspend(Object value, int index, Object[] savedLocals) {
+    // No call may follow awaitValue: after a stack overflow there, the function would both run its
+    // catch block and be resumed.
+    JSPromiseObject result = getPromise();
     promises.awaitValue(value, this);
     awaitIndex = index;
     locals = savedLocals;
-    return getPromise();
+    return result;
   }
 
   public Object complete(Object result) {

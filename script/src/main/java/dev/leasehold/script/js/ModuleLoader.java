@@ -116,7 +116,7 @@ public final class ModuleLoader {
   /** Ends loading, and freezes the built-ins and everything that the modules can reach. */
   public SharedData seal() {
 
-    SharedData data = new SharedData(realm, sources.values());
+    SharedData data = new SharedData(realm);
     var importMetaFactory = realm.adoptNode(CreateImportMetaNode.create());
     modules.values().forEach(module -> data.excludeScope(module.getEnvironment()));
     modules.forEach(

@@ -35,10 +35,7 @@ import com.oracle.truffle.js.runtime.objects.Undefined;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -52,11 +49,8 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
 public final class SharedData {
   private static final Pattern MUTATOR = Pattern.compile("set.*|add|delete|clear|getOrInsert.*");
-  private static final Pattern ASSIGNMENT =
-      Pattern.compile("(?<![\\w$])([\\w$]++)\\s*(?:[-+*/%&|^?<>]*=(?![=>])|\\+\\+|--)");
 
   private final Realm realm;
-  private final Set<String> assignedNames = new HashSet<>();
   private final List<JSFunctionObject> functions = new ArrayList<>();
   private final ArrayDeque<Object> queue = new ArrayDeque<>();
   private final List<Variable> variables = new ArrayList<>();
@@ -83,11 +77,8 @@ public final class SharedData {
     }
   }
 
-  SharedData(Realm realm, Collection<String> sources) {
+  SharedData(Realm realm) {
     this.realm = realm;
-    for (String source : sources) {
-      ASSIGNMENT.matcher(source).results().forEach(match -> assignedNames.add(match.group(1)));
-    }
     enqueueValue(realm.jsRealm.getGlobalObject());
   }
 
@@ -164,13 +155,10 @@ public final class SharedData {
         || name.equals("*default*")) {
       enqueueValue(value);
     }
-    // Function declarations are many and almost never assigned, so only those that look assigned
-    // are compared.
     boolean isAssignable =
         !isInternal
             && !JSFrameUtil.isConst(descriptor, slot)
-            && !JSFrameUtil.isImportBinding(descriptor, slot)
-            && (!JSFrameUtil.isHoistable(descriptor, slot) || assignedNames.contains(name));
+            && !JSFrameUtil.isImportBinding(descriptor, slot);
     if (watchVariable && isAssignable && value != null) {
       variables.add(
           new Variable(

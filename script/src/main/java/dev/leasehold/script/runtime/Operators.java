@@ -123,6 +123,12 @@ public final class Operators {
         : applyBinary(BinaryOperation.MODULO, left, right);
   }
 
+  public Object computePower(Object left, Object right) {
+    return (left instanceof Number a && right instanceof Number b)
+        ? Values.fromDouble(Math.pow(a.doubleValue(), b.doubleValue()))
+        : applyBinary(BinaryOperation.EXPONENTIATE, left, right);
+  }
+
   /** Applies a bitwise or shift {@code operation}. */
   public Object applyBitwise(BinaryOperation operation, Object left, Object right) {
     if (!(left instanceof Integer a && right instanceof Integer b)) {
@@ -142,6 +148,10 @@ public final class Operators {
     return operand instanceof Number number
         ? Values.fromDouble(-number.doubleValue())
         : applyUnary(UnaryOperation.MINUS, operand);
+  }
+
+  public Object toNumber(Object operand) {
+    return operand instanceof Number ? operand : applyUnary(UnaryOperation.PLUS, operand);
   }
 
   public Object toNumeric(Object operand) {

@@ -97,10 +97,8 @@ public final class OuterVariable {
           : requireNonNull(
               findBinding(export.getModule().getEnvironment(), export.getBindingName()));
     }
-    FrameDescriptor descriptor = scope.getFrameDescriptor();
-    // A function declaration counts as a constant, because a step that changes one fails.
-    return (value != null
-            && (JSFrameUtil.isConst(descriptor, slot) || JSFrameUtil.isHoistable(descriptor, slot)))
+    // An interpreted function may assign any other variable, and restore it before the step ends.
+    return (value != null && JSFrameUtil.isConst(scope.getFrameDescriptor(), slot))
         ? value
         : new OuterVariable(name, () -> readSlot(scope, slot));
   }

@@ -29,6 +29,10 @@ defineBuiltIn(Date, "UTC", NativeDate.UTC);
 defineBuiltIn(globalThis, "Date", Date);
 defineBuiltIn(Math, "random", natives.random);
 
+// The rounding of GraalJS's Math.pow depends on the arguments of earlier calls, so replay would diverge.
+const pow = (base, exponent) => (+base) ** +exponent;
+defineBuiltIn(Math, "pow", pow);
+
 // GraalJS's unshift moves the elements one by one, which would put all of them into the delta.
 const { splice } = Array.prototype;
 defineBuiltIn(Array.prototype, "unshift", function unshift(...elements) {
