@@ -20,7 +20,7 @@ a model that wrote none of the product read the versions in `pom.xml`: the sourc
 | | Pausing reads is the only limit on pipelining | `HttpServerCodec` throws at 128 unanswered requests | The connection closed without a response. Derived; the old test sent 100 | The limit is lifted. `HttpApiTest` sends 1,000 |
 | GraalJS | Freezing what a module's scope reaches freezes all shared data | `JSModuleRecord.getImportMeta` creates an object on first use | `import.meta.n = 1` was visible to other objects, and was neither saved nor undone. Reproduced | It is frozen. `BadScriptTest` |
 | | A frozen regular expression is constant | `JSRegExpCompileNode` replaces the pattern before it writes `lastIndex` | The same leak. Reproduced | `compile` is removed. `BadScriptTest` |
-| | Only a deletion removes a forwarding property | Observed, not traced in the source: redefining a key replaces the property | `Object.defineProperty` on an existing key of state saved the value, but moved the key to the end. Fixed in `RecordView.flush`; `LanguageTest` compares 8,000 sequences of key operations with a plain object | Open |
+| | Only a deletion removes a forwarding property | Observed, not traced in the source: redefining a key replaces the property | `Object.defineProperty` on an existing key of state saved the value, but moved the key to the end | Fixed in `RecordView.flush`; `LanguageTest` compares 8,000 sequences of key operations with a plain object |
 
 ## Confirmed
 
