@@ -1,0 +1,136 @@
+/* global fetch */
+// The faults and operator actions of a run. Each ends with all six nodes running.
+import { rm, writeFile } from "node:fs/promises";
+import { setTimeout as sleep } from "node:timers/promises";
+import { getTimeMs } from "./client.js";
+import { killNodes, pauseNodes } from "./cluster.js";
+import { LEDGERS } from "./record.js";
+import { createRandom } from "./workload.js";
+
+/** @import { Cluster, ClusterNode } from "./cluster.js" */
+/** @import { RunRecord } from "./record.js" */
+/** @import { Workload } from "./workload.js" */
+
+/** @param {string} name @param {() => Promise<unknown>} action */
+export async function measureInterval(name, action) {
+  const startMs = getTimeMs();
+  await action();
+  const endMs = getTimeMs();
+  console.log(`${name}: ${((endMs - startMs) / 1000).toFixed(1)} s`);
+  return { name, startMs, endMs };
+}
+
+/**
+ * Injects every fault once, in an order that the seed selects.
+ * @param {Cluster} cluster @param {Workload} workload @param {string} worldDirectory @param {RunRecord} record
+ */
+export async function injectFaults(cluster, workload, worldDirectory, record) {
+  const drawInteger = createRandom(`faults/${record.seed}`);
+  const restartNodes = () => cluster.runCommand("cluster", "up");
+  const findTargets = () => selectTargets(cluster, workload, drawInteger);
+
+  async function deployRelease() {
+    const release = record.deployments.length + 2;
+    await writeFile(`${worldDirectory}/scripts/lib/release.js`, `export const RELEASE = ${release};\n`);
+    const interval = await measureInterval("deploy", () => cluster.runCommand("deploy", worldDirectory));
+    record.deployments.push({ ...interval, release });
+  }
+
+  /** @type {Record<string, () => Promise<unknown>>} */
+  const faults = {
+    // The leader dies before, during or after the worker's failover. One restart of both saves time.
+    async "worker-and-leader-kill"() {
+      const { owner, leader } = await findTargets();
+      await killNodes([owner]);
+      await sleep(drawInteger(2000));
+      await killNodes([leader]);
+      await restartNodes();
+    },
+    // The worker resumes with outdated epochs and an outdated release.
+    async "worker-pause"() {
+      const { owner } = await findTargets();
+      await Promise.all([pauseNodes([owner], () => sleep(10_000)), sleep(drawInteger(2000)).then(deployRelease)]);
+    },
+    async "store-wipe"() {
+      const { leader } = await findTargets();
+      await killNodes([leader]);
+      await rm(leader.dataDirectory, { recursive: true });
+      await restartNodes();
+    },
+    async "lease-loss"() {
+      const { nodes } = await findTargets();
+      await pauseNodes(
+        nodes.filter((node) => node.role === "store"),
+        async () => {
+          record.leaseProbes = await Promise.all(workload.client.urls.map((url) => probeWorker(workload, url)));
+        },
+      );
+    },
+    "hot-swap": deployRelease,
+    async backup() {
+      record.backup = await measureInterval("backup command", () =>
+        cluster.runCommand("backup", getBackupDirectory(cluster)),
+      );
+    },
+    async "kill-all"() {
+      const { nodes } = await findTargets();
+      await killNodes(nodes);
+      await restartNodes();
+    },
+  };
+
+  /** @type {string[]} */
+  const order = [];
+  for (const name of Object.keys(faults)) {
+    // kill-all is among the first three, so that ticks catch up during the other faults.
+    order.splice(drawInteger(name === "kill-all" ? 3 : order.length + 1), 0, name);
+  }
+  for (const name of order) {
+    record.faults.push(await measureInterval(name, faults[name]));
+  }
+}
+
+/** @param {Cluster} cluster */
+export const getBackupDirectory = (cluster) => `${cluster.dataDirectory}-backup`;
+
+/**
+ * Returns the owner of the busiest ledger and the leader of a random shard.
+ * @param {Cluster} cluster @param {Workload} workload @param {(bound: number) => number} drawInteger
+ */
+async function selectTargets(cluster, workload, drawInteger) {
+  for (const deadlineMs = getTimeMs() + 30_000; getTimeMs() < deadlineMs;) {
+    const { nodes, shards } = await cluster.getStatus();
+    const { worker } = await workload.client.inspectObject(LEDGERS[0]);
+    const shard = shards[drawInteger(shards.length)];
+    const owner = nodes.find((node) => node.name === worker);
+    const leader = nodes.find((node) => node.name === shard.leader);
+    const exited = nodes.find((node) => !node.pid);
+    if (exited) throw new Error(`${exited.name} exited without being killed`);
+    if (owner && leader) return { nodes, owner, leader };
+  }
+  throw new Error(`no shard leader or no owner of ${LEDGERS[0]} after 30 s`);
+}
+
+/**
+ * Observes a worker from the moment when all store nodes were stopped. Its lease lasts 1 s, and its gateway waits 3 s
+ * for an election.
+ * @param {Workload} workload @param {string} url
+ */
+async function probeWorker(workload, url) {
+  await sleep(2000);
+  const firstTurnCount = await readTurnCount(url);
+  await sleep(3000);
+  const operations = ["append", "readLast"].map((method) => workload.addOperation(LEDGERS[0], method));
+  for (const operation of operations) operation.singleAttempt = true;
+  const attempts = await Promise.all(operations.map((operation) => workload.client.sendAttempt(operation, url)));
+  const readyStatus = (await fetch(`${url}/readyz`)).status;
+  return { attempts, readyStatus, turnCounts: [firstTurnCount, await readTurnCount(url)] };
+}
+
+/** @param {string} url */
+async function readTurnCount(url) {
+  const metrics = await (await fetch(`${url}/metrics`)).text();
+  const samples = [...metrics.matchAll(/^leasehold_turns_total\b.* (\S+)$/gm)];
+  if (samples.length === 0) throw new Error(`${url}/metrics has no leasehold_turns_total`);
+  return samples.reduce((sum, sample) => sum + Number(sample[1]), 0);
+}

@@ -1,0 +1,75 @@
+// The objects of the world, and the types of the record that a run writes and the checker reads.
+
+/**
+ * @typedef {object} Attempt One HTTP request. Times are monotonic milliseconds since the Unix epoch.
+ * @property {string} url
+ * @property {number} startMs
+ * @property {number} endMs
+ * @property {string} code "ok", "no_response" or the problem document's code
+ * @property {any} body
+ *
+ * @typedef {object} Operation All requests with one call ID.
+ * @property {string} object
+ * @property {string} method
+ * @property {any} args
+ * @property {string} callId
+ * @property {Attempt[]} attempts
+ * @property {boolean} [singleAttempt] true if the client does not retry, so the outcome may stay unknown
+ *
+ * @typedef {object} Snapshot The objects of an idle world, by ID.
+ * @property {Record<string, {release: number, entries: string[], migrations: number[]}>} ledgers
+ * @property {Record<string, any>} objects inspection documents of the other types
+ * @property {any} audit the output of `leasehold audit --json`
+ *
+ * @typedef {{name: string, startMs: number, endMs: number}} Interval
+ * @typedef {{id: number, name?: string, data?: any}} StreamEvent
+ *
+ * @typedef {object} RunRecord
+ * @property {number} seed
+ * @property {Operation[]} operations
+ * @property {Interval[]} faults
+ * @property {(Interval & {release: number})[]} deployments
+ * @property {Interval} backup
+ * @property {StreamEvent[]} events of the first ledger
+ * @property {{attempts: Attempt[], readyStatus: number, turnCounts: number[]}[]} leaseProbes one per worker
+ * @property {{expectedCode: string, attempt: Attempt}[]} callIdProbes
+ * @property {Snapshot} final
+ * @property {Snapshot} restored
+ * @property {Operation[]} restoredRetries calls from before the backup, repeated on the restored cluster
+ */
+
+/** @param {string} type @param {number} count */
+const createIds = (type, count) => Array.from({ length: count }, (_, index) => `${type}/${index}`);
+
+export const LEDGERS = createIds("ledger", 8);
+export const MIRRORS = createIds("mirror", LEDGERS.length);
+export const CLOCKS = createIds("clock", 9);
+export const TRADERS = createIds("trader", 5);
+export const ITEMS = createIds("item", 15);
+export const INITIAL_GOLD = 100;
+export const TICK_INTERVAL_MS = 1000;
+
+/** @param {string} item */
+export const getInitialHolder = (item) => TRADERS[ITEMS.indexOf(item) % TRADERS.length];
+
+/** @param {Attempt} attempt */
+export const isNotExecuted = (attempt) => ["unavailable", "overloaded"].includes(attempt.code);
+
+/** @param {Attempt} attempt */
+export const isFinal = (attempt) =>
+  !isNotExecuted(attempt) && !["outcome_unknown", "no_response"].includes(attempt.code);
+
+/**
+ * Returns the time of tick 0 that the least delayed of `ticks` implies. A lost tick raises it by one interval, and an
+ * extra tick lowers it.
+ * @param {number[][]} ticks pairs of tick number and time
+ */
+export const getScheduleOrigin = (ticks) =>
+  Math.min(...ticks.map(([number, timeMs]) => timeMs - number * TICK_INTERVAL_MS));
+
+/**
+ * Returns the delay of the last tick against the schedule of the ticks before `firstFaultMs`.
+ * @param {number[][]} ticks @param {number} firstFaultMs
+ */
+export const getFinalTickDelay = (ticks, firstFaultMs) =>
+  getScheduleOrigin(ticks.slice(-1)) - getScheduleOrigin(ticks.filter(([, timeMs]) => timeMs < firstFaultMs));
