@@ -68,3 +68,63 @@ The shard's author started these, so they use the independent world, client and 
 | a9ea6f3 | `random` seeds 401 to 430; 10,000 simulator seeds from 400001 | All passed; the simulator ran 7,697,297 operations and 377,907 faults |
 
 Two of four batches of 10,000 seeds each found one new defect, so one clean batch does not show that none is left.
+
+## Second check: a black-box program
+
+The world, client and checkers above became `testkit`, which the product's authors have changed since. Another model that
+wrote no product code therefore wrote `experiments/independent-check`, in Node.js, against the command line and the
+public HTTP API. Each ledger object appends unique tokens, so its final list is the order of its writes, and
+linearizability needs no search.
+
+Every run had 3 workers, 3 store nodes and 3 shards on 2 vCPUs (AMD EPYC, 24 GiB), at about 35 operations/s. Each had a
+worker kill, a store leader kill, a 10 s worker pause with a deployment inside it, a wiped leader disk, a 5 s pause of
+all store nodes, a kill of all nodes, a second hot swap with a migration, and a backup that was then restored.
+
+| Commit | Seed | Operations | Attempts with no response; `unavailable` | Acknowledged chains; trades | Ticks | Violations | Corrupted records rejected |
+|---|---|---|---|---|---|---|---|
+| 1b3dc64 | 1 | 3,377 | | | | No verdict | |
+| 764e4d0 | 1 | 2,835 | 849; 951 | 476; 397 | 958 | 0 | 23 of 23 |
+| c1a991e | 2 | 2,778 | 754; 997 | 434; 370 | 928 | 0 | 23 of 23 |
+| 8d1d702 | 3 | 2,120 | 705; 993 | 317; 278 | 645 | 0 | 23 of 23 |
+
+A limit of 140 s per run ended the first one before its final reads. It ended the next two during the restore, which was
+then repeated from the same backup. The start-up cache was expected to make room and did not: a kill and restart under load
+still took 9 to 14 s. The worker kill and the leader kill now share one restart, and the last run took 111 s.
+
+| Promise | Check | Evidence required | Result |
+|---|---|---|---|
+| P1: no outdated write is visible. P2: a reply survives any crash | `durability` | Every write and read that a client saw is in the final ledger at that index. About 95 requests per run waited out the worker's pause | Held |
+| P2: a call ID takes effect at most once; `unavailable` means not executed; a throw undoes its turn | `atMostOnce` | No token occurs twice or from a refused call. About 30 writes per run got only `unavailable` and are absent | Held |
+| A retry gets the saved result or error; call IDs conflict and expire | `savedReplies` | Equal replies to concurrent duplicates, and to about 100 retries after all faults | Held |
+| P3: one order per object, and no stale read | `realTimeOrder` | An operation sees all that was returned before it began | Held |
+| P3: ticks are consecutive, and neither lost nor doubled | `tickNumbers`, `tickSchedule` | Each clock returns to within half an interval of its first schedule, and is never that far ahead | Held |
+| P4: one holder per item | `custody` | Inventories, `holder`, the sequence of `moveCount` and `audit` agree | Held |
+| P5: a worker without a lease runs nothing and answers `unavailable` | `leaseLoss` | With all store nodes paused, calls and `/readyz` give 503, and the worker's own turn counter is constant | Held |
+| P6: A → B → A finishes; a timer fires once | `completion` | A chain or timer that began is complete, also if its client never retried | Held |
+| P6: trades are atomic; gold is conserved; hooks run once per leg | `tradeAtomicity` | Every balance and hook call follows from the committed trades | Held |
+| Sends are exactly-once and FIFO | `sends` | Each mirror equals its ledger | Held |
+| A call sent after `deploy` runs the new release; migrations run once, in order | `releases`, `migrations` | The release in every ledger reply, and each ledger's list of migrations | Held |
+| Every event number is covered once, by an event or a gap | `events` | One subscriber that resumes across all faults | Held; no gap occurred |
+| A backup is one consistent cut, with its call IDs | `restore` | The restored world has all that was acknowledged before the backup and nothing sent after it, passes the state checks above, and returns the saved replies | Held |
+
+Not covered: network partitions, power loss, rolled-back or corrupt disks, WebSocket, TLS, player tokens, nested items, import and
+script limits. No attempt returned `overloaded` or `outcome_unknown`. The record does not show whether the paused worker
+sent an outdated write, or whether the backup's cut contained an open trade. The corruptions change the record; no
+defect was planted in the product. The checks assume that kill and restart of all nodes take under 60 s.
+
+## Review of changes to existing tests
+
+The same model read the changes from 1b97cb5 to 8d1d702 that alter or remove lines of existing tests and checkers,
+and ran none of them. These are less strict than before:
+
+| Change | What is lost |
+|---|---|
+| After `hot-swap` failed in CI, `PromisesClusterTest` got a fixed order, and test JVMs and their nodes use only C1 (9ad5b91) | This changes the timing of a failed fault test: CI no longer swaps on freshly restarted nodes. The same commit fixed the system, and the old order then passed once. No Maven test runs compiled scripts under C2 |
+| `BadScriptTest.reportsTurnThatCannotBeInterrupted` was replaced by a test of ending the turn by force | No test shows that `Watchdog` calls `onUnstoppable`, which still halts the worker when force fails |
+| `Fuzzer` runs an input again if it exceeds the allocation limit, and counts only the second run | An allocation of any size passes if it happens once, such as the growth of a retained buffer. The limit itself fell from 256 to 32 MiB |
+| The benchmark's `burst` drops extra commands that get `overloaded` or wait 1 s | They are counted but have no latency, so burst latencies cannot be compared with earlier ones |
+| `stored-format/version-1.zip` was regenerated | Nothing checks that data written by 1b97cb5 can be read. That version was not released |
+
+`EventChecker` implies the check that it replaced in `OrderChecker`, and adds completeness and content. Without its lock,
+`HistoryRecorder` keeps each thread's order and appends each event with one write. The new exemption in
+`requireNoFailedAttempt` cannot apply to `hot-swap`, whose fault names no worker. `PacerTest` was rewritten for a new policy.
