@@ -21,8 +21,10 @@ Latencies are medians of per-second percentiles. CPU stayed between 22.2 and 23.
 | The same, with collector threads pinned too | 47 / 164 and 38 / 121 |
 
 A later pair of windows showed no gain from priorities (50 / 171 against 50 / 158), and a starved compaction would stall
-checkpoints, so they were left alone. The shipped form gave 85 / 422 ms over a whole calm phase. It differs in that JRaft's
-threads are unrestricted, and the JIT was still compiling; which of these matters was not isolated.
+checkpoints, so they were left alone. The first implementation gave 85 / 422 ms over a whole calm phase, because JRaft's
+threads were left unrestricted. In alternating windows of a later run, the mean latency in the gateways was 76 to 106 ms
+without restricting them and 69 to 71 ms with it, so they now stay on the store's CPUs. Low priority for checkpoints gave 58
+to 67 ms on top of that.
 
 ## Collectors
 

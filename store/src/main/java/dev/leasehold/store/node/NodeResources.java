@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
@@ -65,6 +66,7 @@ public final class NodeResources implements AutoCloseable {
             new SynchronousQueue<>(),
             CpuAffinity.createUnrestrictedFactory("store-blocking-"),
             new ThreadPoolExecutor.DiscardPolicy());
+    CompletableFuture.runAsync(DatabaseOptions::startBackgroundThreads, blockingExecutor).join();
     int readerCount = Math.clamp(processorCount / 2, 2, 8);
     readExecutor =
         new ThreadPoolExecutor(

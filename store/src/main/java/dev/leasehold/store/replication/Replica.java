@@ -12,6 +12,7 @@ import dev.leasehold.store.peer.PeerMessage;
 import dev.leasehold.store.peer.PeerTransport;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.storage.CorruptDataException;
+import dev.leasehold.transport.machine.CpuAffinity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -133,7 +134,8 @@ public final class Replica implements AutoCloseable {
   }
 
   private synchronized void startUnlessStopped(RecoveryReport merged) {
-    runUnlessStopped(() -> startRaft(merged));
+    // Every commit passes through the threads that JRaft starts here.
+    CpuAffinity.runOnShare(() -> runUnlessStopped(() -> startRaft(merged)));
   }
 
   private void startRaft(RecoveryReport merged) {

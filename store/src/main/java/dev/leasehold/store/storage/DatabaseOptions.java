@@ -7,15 +7,20 @@ import java.nio.file.Path;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 
 /** The RocksDB settings and the block cache that all databases of a node share. */
 public final class DatabaseOptions implements AutoCloseable {
   private static final long BLOCK_CACHE_BYTES = 256L << 20;
+
+  private static final int BACKGROUND_JOB_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
 
   private final LRUCache cache;
   private final BloomFilter filter;
@@ -40,18 +45,30 @@ public final class DatabaseOptions implements AutoCloseable {
     filter = new BloomFilter(10);
   }
 
+  /**
+   * Starts the flush and compaction threads, which inherit the caller's CPU affinity. The counts
+   * are those that RocksDB derives when it opens a database.
+   */
+  public static void startBackgroundThreads() {
+    int flushCount = Math.max(1, BACKGROUND_JOB_COUNT / 4);
+    Env.getDefault()
+        .incBackgroundThreadsIfNeeded(flushCount, Priority.HIGH)
+        .incBackgroundThreadsIfNeeded(BACKGROUND_JOB_COUNT - flushCount, Priority.LOW);
+  }
+
+  BlockBasedTableConfig table =
+      new BlockBasedTableConfig()
+          .setBlockCache(cache)
+          .setFilterPolicy(filter)
+          .setBlockSize(8 << 10)
+          .setCacheIndexAndFilterBlocks(true)
+          .setPinL0FilterAndIndexBlocksInCache(true);
+
   Options createOptions() {
-    BlockBasedTableConfig table =
-        new BlockBasedTableConfig()
-            .setBlockCache(cache)
-            .setFilterPolicy(filter)
-            .setBlockSize(8 << 10)
-            .setCacheIndexAndFilterBlocks(true)
-            .setPinL0FilterAndIndexBlocksInCache(true);
     return new Options()
         .setTableFormatConfig(table)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
-        .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8))
+        .setMaxBackgroundJobs(BACKGROUND_JOB_COUNT)
         .setMaxOpenFiles(512)
         // A checkpoint touches the whole key range, so each level-0 compaction rewrites the base
         // level.

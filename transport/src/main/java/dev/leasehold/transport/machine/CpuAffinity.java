@@ -28,6 +28,8 @@ public final class CpuAffinity {
   /** The CPUs of the process before {@link #restrictToShare}; null without a share. */
   private static volatile @Nullable BitSet allCpus;
 
+  private static volatile @Nullable BitSet share;
+
   private CpuAffinity() {}
 
   /**
@@ -38,8 +40,25 @@ public final class CpuAffinity {
     String range = System.getProperty(PROPERTY, "");
     if (!range.isEmpty()) {
       BitSet available = callNative("sched_getaffinity", new BitSet());
-      callNative("sched_setaffinity", selectCpus(available, range));
+      share = selectCpus(available, range);
       allCpus = available;
+      setAffinity(share);
+    }
+  }
+
+  /** Restricts an unrestricted thread while it runs {@code task}, and all that the task starts. */
+  public static void runOnShare(Runnable task) {
+    setAffinity(share);
+    try {
+      task.run();
+    } finally {
+      setAffinity(allCpus);
+    }
+  }
+
+  private static void setAffinity(@Nullable BitSet cpus) {
+    if (cpus != null) {
+      callNative("sched_setaffinity", cpus);
     }
   }
 
@@ -49,10 +68,7 @@ public final class CpuAffinity {
     return task ->
         threads.newThread(
             () -> {
-              BitSet cpus = allCpus;
-              if (cpus != null) {
-                callNative("sched_setaffinity", cpus);
-              }
+              setAffinity(allCpus);
               task.run();
             });
   }
