@@ -18,8 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Scenario} throws an {@link AssertionError} if its history violates a promise or its own
  * condition.
  *
- * <p>The scenarios that restart no process come first. Compiling the code of restarted JVMs
- * saturates two cores for about 15 s, which the next scenario would attribute to its own fault.
+ * <p>The hot swap directly follows the restart of every process, so it runs on cold JVMs.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class PromisesClusterTest {
@@ -72,44 +71,44 @@ class PromisesClusterTest {
 
   @Test
   @Order(6)
-  void failsNoCallAndKeepsTickRateAcrossMigration() throws Exception {
-    runScenario(Scenario.HOT_SWAP);
-  }
-
-  @Test
-  @Order(7)
   void keepsAcknowledgedCallsWhenStoreLeaderIsKilled() throws Exception {
     runScenario(Scenario.STORE_LEADER_KILL);
   }
 
   @Test
-  @Order(8)
+  @Order(7)
   void losesNothingToMajorityOfRolledBackAndLaggingReplica() throws Exception {
     runScenario(Scenario.STALE_MAJORITY);
   }
 
   @Test
-  @Order(9)
+  @Order(8)
   void resumesObjectsOfKilledWorkerUnderHigherEpochs() throws Exception {
     runScenario(Scenario.WORKER_KILL);
   }
 
   @Test
-  @Order(10)
+  @Order(9)
   void finishesCrossingChainsAcrossKill() throws Exception {
     runScenario(Scenario.CROSSING_CHAINS);
   }
 
   @Test
-  @Order(11)
+  @Order(10)
   void keepsOneHolderAndConservesGoldWhenAuctionWorkerIsKilled() throws Exception {
     runScenario(Scenario.AUCTION_KILL);
   }
 
   @Test
-  @Order(12)
+  @Order(11)
   void keepsAcknowledgedCallsWhenEveryProcessIsKilled() throws Exception {
     runScenario(Scenario.FULL_RESTART);
+  }
+
+  @Test
+  @Order(12)
+  void failsNoCallAndKeepsTickRateAcrossMigration() throws Exception {
+    runScenario(Scenario.HOT_SWAP);
   }
 
   @Test

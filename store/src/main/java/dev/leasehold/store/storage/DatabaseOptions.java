@@ -56,15 +56,15 @@ public final class DatabaseOptions implements AutoCloseable {
         .incBackgroundThreadsIfNeeded(BACKGROUND_JOB_COUNT - flushCount, Priority.LOW);
   }
 
-  BlockBasedTableConfig table =
-      new BlockBasedTableConfig()
-          .setBlockCache(cache)
-          .setFilterPolicy(filter)
-          .setBlockSize(8 << 10)
-          .setCacheIndexAndFilterBlocks(true)
-          .setPinL0FilterAndIndexBlocksInCache(true);
-
   Options createOptions() {
+    BlockBasedTableConfig table =
+        new BlockBasedTableConfig()
+            .setBlockCache(cache)
+            .setFilterPolicy(filter)
+            .setBlockSize(8 << 10)
+            .setCacheIndexAndFilterBlocks(true)
+            .setPinL0FilterAndIndexBlocksInCache(true);
+
     return new Options()
         .setTableFormatConfig(table)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)

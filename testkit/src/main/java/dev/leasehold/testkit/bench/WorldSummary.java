@@ -67,7 +67,7 @@ public final class WorldSummary {
     ClusterUsage usage = calm.usage();
     appendLine(
         "Commands %.0f/s: %s, %d retries",
-        calm.commands().count() / usage.seconds(),
+        (calm.commands().count() - calm.sumOutcomes(LoadGenerator.UNSENT)) / usage.seconds(),
         calm.commands().formatPercentiles(),
         calm.sumOutcomes(LoadGenerator.RETRY_PREFIX));
     appendLine(
