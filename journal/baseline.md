@@ -56,3 +56,27 @@ The first pair was disturbed by other tenants of the host. The cause of the regr
 differ in heap sizes among much else, and the auction house's median latency, several times that of all commands,
 suggests that its executor was saturated. Commit `a26dadd` changed the collector's settings afterwards; this comparison
 does not include it.
+
+## Against commit `afca1aa`, on the same kind of machine
+
+The same command with `--warm-up 75`, and seeds 31, 32 and 33. All runs held their load, without a violation or an expired
+registration. Failed workers had 18,700 to 19,800 objects in the baseline, and 20,400 to 21,900 in the later commit.
+
+| Figure | Baseline | `afca1aa` |
+|---|---|---|
+| Commands p50, ms | 57.1, 43.3, 44.5 | 27.5, 27.3, 27.3 |
+| Commands p99, ms | 227, 244, 188 | 82.9, 82.9, 84.0 |
+| Commands p99.9, ms | 317, 594, 438 | 109, 115, 113 |
+| Tick lateness p99.9, ms | 50, 50, 50 | 15, 15, 15 |
+| Worker cores | 15.74, 15.70, 15.84 | 9.64, 9.45, 9.60 |
+| Store cores | 6.87, 6.93, 6.77 | 6.84, 7.05, 6.92 |
+| CPU per turn, µs | 74.6, 74.6, 74.6 | 54.3, 54.3, 54.5 |
+| Memory, GiB | 49.8, 50.7, 48.2 | 25.3, 23.0, 23.7 |
+| Worker kill, s | 1.82, 2.68, 2.58 | 1.26, 1.44, 1.36 |
+| Other commands then, p99 ms | 1,851, 1,671, 1,483 | 541, 836, 696 |
+| Worker pause, s | 2.51, 2.47, 2.61 | 2.25, 2.46, 2.64 |
+| Other commands then, p99 ms | 1,786, 1,778, 2,621 | 279, 389, 432 |
+| Store leader kill, s | 1.29, 1.02, 1.10 | 0.33, 0.36, 0.33 |
+
+The whole CPU gain is in the workers. Recovery from a pause is unchanged, because 2 s of it are the grace period. One run of
+`afca1aa` with `--tls` (seed 34) took 60.8 µs per turn, at p50 36.9 ms and p99 110 ms.

@@ -52,6 +52,7 @@ attempt was rejected, and the slowest call took 5.9 s of its 10 s. The two were 
 `hot-swap` had run directly after `full-restart`, so it measured that restart too. The scenarios now have a fixed order,
 in which those that restart no process come first. Their loads, seeds and conditions are unchanged. In the old
 order it now passed too, with a slowest call of 1.3 s instead of 10.2 s. It was not repeated as the first load of new JVMs.
+A review found the new order less strict, so `hot-swap` again follows `full-restart`.
 
 ## Bugs found in the same logs
 

@@ -8,7 +8,7 @@ scripts and the store with the code and the tests. For the exchange protocol it 
 | Design | Code | Consequence |
 |---|---|---|
 | A leader that was paused restarts every lease timer | `LeaseMonitor` counts at most 250 ms per stall | The same for one pause; repeated stalls still expire a dead worker |
-| A worker that runs far later than its peers loses objects | `Rebalancer` compares busy time, not lateness | Had no test at the time of this review |
+| A worker that runs far later than its peers loses objects | `Rebalancer` compares busy time, not lateness | `RebalancerTest` was added after this review |
 | The call ID watermark never passes a running call | It passes, and running calls are exempt | A retry after such a call has ended gets `call_id_expired` instead of the reply |
 | A receiving leader may evict payloads | It keeps them, and throttles their senders | Memory depends on the throttle |
 | Leaders forget a restarted replica's acknowledgements | The leader's recovery report includes its unsynced entries | No change to JRaft |

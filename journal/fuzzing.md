@@ -54,6 +54,9 @@ showed the defect. The frame allocation was hidden by a limit of 256 MiB per inp
 On real processes, `ContractClusterTest` sends 500,000 nested arrays, a number of a million digits, false lengths and
 malformed frames. It also passed with heaps of 128 MiB on the workers and 96 MiB on the store.
 
+After those fixes, `object-log` and `shard` each ran for 21 s without a finding. One timeout of `snapshot`, at idle priority on
+a saturated machine, was not explained.
+
 ## False alarms
 
 Some inputs seemed to allocate about 1 GB. Jazzer instruments a class on the thread that first loads it. An input that

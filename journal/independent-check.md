@@ -66,8 +66,11 @@ The shard's author started these, so they use the independent world, client and 
 | da7c655 | Two clusters under load: a full disk for 15 s, a cap of 300 operations/s for 10 s, then a power loss | Both passed, with about 157,000 operations each. All three stores of the one examined logged the full disk. The cap barely slowed the load, so it is weak evidence |
 | d7263c5 | `random` seeds 301 to 330; 10,000 simulator seeds from 300001 | One simulator seed failed; see simulator.md |
 | a9ea6f3 | `random` seeds 401 to 430; 10,000 simulator seeds from 400001 | All passed; the simulator ran 7,697,297 operations and 377,907 faults |
+| e3d63fa | 2,000 simulator seeds from 500001 | All passed |
+| 84b248f | `random` seeds 501 to 530; 10,000 simulator seeds from 600001 | All passed; the simulator ran 7,717,512 operations and 372,591 faults |
+| 84b248f | `worker-kill`, `worker-pause` and `auction-kill` at full size; power loss on three clusters | All passed: 15,752 objects ticked again within 1.93 s, 1,092 stale writes were rejected, and 290 suspended purchases finished |
 
-Two of four batches of 10,000 seeds each found one new defect, so one clean batch does not show that none is left.
+Two of five batches of 10,000 seeds each found one new defect, so one clean batch does not show that none is left.
 
 ## Second check: a black-box program
 
@@ -86,6 +89,7 @@ all store nodes, a kill of all nodes, a second hot swap with a migration, and a 
 | 764e4d0 | 1 | 2,835 | 849; 951 | 476; 397 | 958 | 0 | 23 of 23 |
 | c1a991e | 2 | 2,778 | 754; 997 | 434; 370 | 928 | 0 | 23 of 23 |
 | 8d1d702 | 3 | 2,120 | 705; 993 | 317; 278 | 645 | 0 | 23 of 23 |
+| 84b248f | 4 | 1,997 | 686; 878 | | | 0 | 23 of 23 |
 
 A limit of 140 s per run ended the first one before its final reads. It ended the next two during the restore, which was
 then repeated from the same backup. The start-up cache was expected to make room and did not: a kill and restart under load
@@ -119,7 +123,7 @@ and ran none of them. These are less strict than before:
 
 | Change | What is lost |
 |---|---|
-| After `hot-swap` failed in CI, `PromisesClusterTest` got a fixed order, and test JVMs and their nodes use only C1 (9ad5b91) | This changes the timing of a failed fault test: CI no longer swaps on freshly restarted nodes. The same commit fixed the system, and the old order then passed once. No Maven test runs compiled scripts under C2 |
+| After `hot-swap` failed in CI, `PromisesClusterTest` got a fixed order, and test JVMs and their nodes use only C1 (9ad5b91) | This changes the timing of a failed fault test: CI no longer swaps on freshly restarted nodes. The same commit fixed the system, and the old order then passed once. 84b248f restored it. No Maven test runs compiled scripts under C2 |
 | `BadScriptTest.reportsTurnThatCannotBeInterrupted` was replaced by a test of ending the turn by force | No test shows that `Watchdog` calls `onUnstoppable`, which still halts the worker when force fails |
 | `Fuzzer` runs an input again if it exceeds the allocation limit, and counts only the second run | An allocation of any size passes if it happens once, such as the growth of a retained buffer. The limit itself fell from 256 to 32 MiB |
 | The benchmark's `burst` drops extra commands that get `overloaded` or wait 1 s | They are counted but have no latency, so burst latencies cannot be compared with earlier ones |

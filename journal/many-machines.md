@@ -30,7 +30,6 @@ before a release and about 160 MB after, and each store node used 0.4 to 0.7 cor
 
 | Load | Result |
 |---|---|
-| None, about 15 s after the last start | No store logged more expiries than those of a worker that had been stopped |
 | The first `deploy` | About 55 s, with 91 JVMs loading the engine on 8 cores. About 1,300 to 1,500 of 6,000 registrations expired, most of them then |
 | Scale 0.25 | Worker machines saturated, a store retransmitted 0.8% of its segments, and connections were silent for over 8 s. 4,000 more expiries in 200 s. Stopped |
 | Scale 0.1 | Full rates at p50 143 ms and p99 590 ms, with worker machines 94% busy. In 2 calm minutes, one burst of 26 false expiries |

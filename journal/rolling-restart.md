@@ -9,6 +9,8 @@ attempt, except one sent to a worker between its SIGTERM and its readiness. Each
 | 2 vCPUs, small | Credit only after the release is loaded | Passed in 31 s; slowest call 2.0 s |
 | 2 vCPUs, small, beside a busy loop | | **Failed:** 2 timeouts in 5,850 operations; 83 s |
 | 32 vCPUs shared with two other clusters, full size | | **Failed:** 78 `overloaded` in 205,215 operations |
+| 32 vCPUs, full size | Paced drain | **Failed:** 296 attempts that were timed before a worker's SIGTERM reached it as it stopped |
+| 32 vCPUs, full size | The history recorder takes no lock | Passed; 138,128 operations |
 
 No completed run violated a promise. In the logs that were read, every drained worker's registration ended with no object.
 The scenario is not part of `bin/test`, because its result on two cores depends on the machine's speed.
@@ -29,6 +31,13 @@ that. This cause is inferred from the timing; the histories do not say which wor
 A drain now spreads its releases over up to 8 s. The effect is not measured yet, and none is expected at the small size,
 where a worker has only a few busy objects. The same full-size run also had a p90 of 6.8 s when the restarted worker got its
 first objects, with no failure. Warming up a worker before it offers credit would address both, and was not built.
+
+## The test's own client delayed attempts by 10 s
+
+In the fifth run, latency rose before the first restart and stayed at 7 to 10 s for a minute. It was equal at all gateways,
+no gateway reported a timeout, and even refused connections took seconds. So the queue was in the client: an attempt was
+timed, and then waited at the history recorder's lock with thousands of other virtual threads. Without the lock, the
+unchanged scenario passed. The latencies quoted for the fourth run may include the same delay, which weakens its inferred cause.
 
 ## Bug: a store node's shutdown could skip closing the store
 
