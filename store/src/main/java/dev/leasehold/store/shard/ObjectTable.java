@@ -155,7 +155,7 @@ final class ObjectTable {
     return new Checkpoint() {
       @Override
       public void writeTo(StorageWriter writer) {
-        // Keys that arrive in order cost RocksDB a third as much.
+        // Ordered keys save RocksDB slightly more than the sort costs.
         changes.sort(Comparator.comparing(ObjectChange::objectId));
         changes.forEach(change -> change.writeHeader(writer));
         changes.stream()

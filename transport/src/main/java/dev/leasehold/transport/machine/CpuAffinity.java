@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The system property {@code leasehold.cpus=FIRST-LAST} selects the share, as indexes among the
  * CPUs that the process may use. It is unset by default, because a node normally has its own host.
- * Local clusters set it; with 23 nodes on 32 CPUs, it divides the p99 by eight. See
+ * Local clusters set it; with 23 nodes on 32 CPUs, it cuts the p99 to about a third. See
  * journal/cpu-affinity.md.
  */
 public final class CpuAffinity {
