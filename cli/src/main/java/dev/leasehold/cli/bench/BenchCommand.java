@@ -86,6 +86,14 @@ public final class BenchCommand implements Callable<Integer> {
   private @Nullable Integer storedObjectCount;
 
   @Option(
+      names = "--small-objects",
+      paramLabel = "N",
+      defaultValue = "0",
+      description =
+          "Further stored objects, with about 70 bytes of state each. Default: ${DEFAULT-VALUE}.")
+  private int smallObjectCount;
+
+  @Option(
       names = "--seed",
       paramLabel = "N",
       defaultValue = "1",
@@ -129,10 +137,12 @@ public final class BenchCommand implements Callable<Integer> {
   private WorldOptions createOptions() {
     BenchSupport.requireInRange("--scale", scale, 0.001, 10);
     BenchSupport.requireInRange("--load-factor", loadFactor, 0.01, 20);
+    BenchSupport.requireInRange("--small-objects", smallObjectCount, 0, 1_000_000_000);
     return new WorldOptions(
         Installation.getExampleWorld(),
         scale,
         Objects.requireNonNullElse(storedObjectCount, (int) Math.round(2_000_000 * scale)),
+        smallObjectCount,
         loadFactor,
         seed,
         BenchSupport.parseSeconds("--warm-up", warmUpSeconds),

@@ -6,7 +6,9 @@ import dev.leasehold.testkit.bench.feature.CounterBenchmark.Scenario;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -62,6 +64,13 @@ final class CounterBenchCommand implements Callable<Integer> {
   private double durationSeconds;
 
   @Option(
+      names = "--warm-up",
+      paramLabel = "SECONDS",
+      description =
+          "Unmeasured load before each scenario, for JIT compilation. Default: the duration.")
+  private @Nullable Double warmUpSeconds;
+
+  @Option(
       names = "--seed",
       paramLabel = "N",
       defaultValue = "1",
@@ -87,6 +96,8 @@ final class CounterBenchCommand implements Callable<Integer> {
             tickingObjectCounts,
             chainsPerSecond,
             BenchSupport.parseSeconds("--duration", durationSeconds),
+            BenchSupport.parseSeconds(
+                "--warm-up", Objects.requireNonNullElse(warmUpSeconds, durationSeconds)),
             seed);
     return BenchSupport.runOperationBenchmark(
         sizeOptions,

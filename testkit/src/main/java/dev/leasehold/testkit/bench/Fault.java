@@ -17,7 +17,9 @@ public enum Fault {
   /** SIGKILL for every node, followed by a start of all. */
   RESTART,
   /** Three times the command rate. */
-  BURST;
+  BURST,
+  /** Twice the commands to the auction house, with the other commands at their usual rate. */
+  AUCTION_PEAK;
 
   /** Returns the name used on the command line, such as "worker-kill". */
   @Override

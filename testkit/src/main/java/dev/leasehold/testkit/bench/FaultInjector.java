@@ -61,13 +61,13 @@ final class FaultInjector {
       case STORE_KILL -> planStoreKill();
       case HOT_SWAP -> new Plan(Set.of(), this::swapScripts);
       case RESTART -> new Plan(Set.of(), this::restartCluster);
-      case BURST -> Plan.NONE;
+      case BURST, AUCTION_PEAK -> Plan.NONE;
     };
   }
 
   /** Returns a plan that resumes or restarts the nodes that the last fault stopped. */
   Plan planRepair(Fault fault) {
-    if (fault == Fault.HOT_SWAP || fault == Fault.BURST) {
+    if (fault == Fault.HOT_SWAP || fault == Fault.BURST || fault == Fault.AUCTION_PEAK) {
       return Plan.NONE;
     }
     return new Plan(

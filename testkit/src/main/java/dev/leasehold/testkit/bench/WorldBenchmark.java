@@ -60,7 +60,8 @@ public final class WorldBenchmark {
     this.options = options;
     this.progress = progress;
     api = cluster.getApi();
-    layout = new WorldLayout(options.scale(), options.storedObjectCount());
+    layout =
+        new WorldLayout(options.scale(), options.storedObjectCount(), options.smallObjectCount());
     installer = new WorldInstaller(cluster, options.worldDirectory());
     sampler = new ClusterSampler(cluster);
     injector = new FaultInjector(cluster, sampler, installer, layout);
@@ -80,7 +81,7 @@ public final class WorldBenchmark {
       tickWindow.markAllTicking();
 
       var runner = new PhaseRunner(generator, sampler, timeline, progress);
-      runPhases(runner);
+      runPhases(runner, model);
       timeline.stopSampling();
       generator.drainCommands();
       boolean isOnSchedule = Waiting.waitUntil(CATCH_UP_TIMEOUT, this::areTicksOnSchedule);
@@ -135,7 +136,8 @@ public final class WorldBenchmark {
         .toList();
   }
 
-  private void runPhases(PhaseRunner runner) throws IOException, InterruptedException {
+  private void runPhases(PhaseRunner runner, WorldModel model)
+      throws IOException, InterruptedException {
     double rate = layout.getPlayerCount() * options.loadFactor();
     Duration rampDuration = options.warmUp().dividedBy(3);
     runner.runPhase("ramp-up", rate / 4, rampDuration, FaultInjector.Plan.NONE);
@@ -143,12 +145,14 @@ public final class WorldBenchmark {
     runner.runPhase(WorldReport.CALM_PHASE, rate, options.duration(), FaultInjector.Plan.NONE);
     for (Fault fault : options.faults()) {
       Waiting.sleepFor(GAP_BEFORE_FAULT);
+      model.setAuctionPeak(fault == Fault.AUCTION_PEAK);
       runner.runPhase(
           fault.toString(),
-          rate,
+          rate * model.getTotalCommandWeight() / 100,
           fault == Fault.BURST ? BURST_FACTOR : 1,
           options.faultDuration(),
           injector.planFault(fault));
+      model.setAuctionPeak(false);
       runner.runPhase(
           "after " + fault,
           rate,

@@ -48,7 +48,13 @@ final class WorldInstaller {
       throws IOException, InterruptedException {
     JsonNode marker = readMarker();
     String description =
-        layout.getStoredCount() + " objects, " + layout.getTickingCount() + " ticking";
+        layout.getStoredCount()
+            + " objects, "
+            + layout.getTickingCount()
+            + " ticking"
+            + (layout.getSmallObjectCount() == 0
+                ? ""
+                : ", " + layout.getSmallObjectCount() + " small");
     if (!marker.path("layout").asText(description).equals(description)) {
       throw new IllegalArgumentException(
           "the cluster holds a world of %s, but this run needs %s"

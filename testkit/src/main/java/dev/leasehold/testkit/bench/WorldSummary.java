@@ -51,6 +51,8 @@ public final class WorldSummary {
       appendFaultPhase(phase);
       if (phase.name().equals(Fault.BURST.toString())) {
         appendBurst(report, phase);
+      } else if (phase.name().equals(Fault.AUCTION_PEAK.toString())) {
+        appendAuctionCommands("Auction house at its peak", phase);
       }
     }
     appendLine(
@@ -70,10 +72,7 @@ public final class WorldSummary {
         (calm.commands().count() - calm.sumOutcomes(LoadGenerator.UNSENT)) / usage.seconds(),
         calm.commands().formatPercentiles(),
         calm.sumOutcomes(LoadGenerator.RETRY_PREFIX));
-    appendLine(
-        "Auction house %.0f/s: %s",
-        calm.auctionCommands().count() / usage.seconds(),
-        calm.auctionCommands().formatPercentiles());
+    appendAuctionCommands("Auction house", calm);
     appendLine(
         "Ticks %.0f/s: late by %s",
         usage.ticksPerSecond(), usage.tickLateness().formatPercentiles());
@@ -96,6 +95,14 @@ public final class WorldSummary {
           usage.diskWriteMegabytesPerSecond(),
           usage.networkMegabytesPerSecond());
     }
+  }
+
+  private void appendAuctionCommands(String label, WorldReport.Phase phase) {
+    appendLine(
+        "%s %.0f/s: %s",
+        label,
+        phase.auctionCommands().count() / phase.usage().seconds(),
+        phase.auctionCommands().formatPercentiles());
   }
 
   private void appendFaultPhase(WorldReport.Phase phase) {

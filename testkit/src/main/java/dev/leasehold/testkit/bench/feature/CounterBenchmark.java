@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -44,7 +45,10 @@ public final class CounterBenchmark {
     TICKS
   }
 
-  /** The parameters of a run. {@code duration} applies to each measurement. */
+  /**
+   * The parameters of a run. {@code duration} applies to each measurement, and {@code warmUp} to
+   * each scenario.
+   */
   public record Options(
       List<Scenario> scenarios,
       int objectCount,
@@ -52,17 +56,19 @@ public final class CounterBenchmark {
       List<Integer> tickingObjectCounts,
       double chainsPerSecond,
       Duration duration,
+      Duration warmUp,
       long seed) {}
 
   private static final int CHAIN_LENGTH = 5;
   private static final int SETUP_CONCURRENCY = 256;
+  private static final int LOW_CONCURRENCY = 16;
   private static final int PAYLOAD_BYTES_BEFORE_BASE64 = 768;
   private static final long TICK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final ClusterApi api;
   private final ClusterSampler sampler;
   private final Options options;
-  private final Duration warmUp;
+
   private final Consumer<String> progress;
   private final SplittableRandom seedSource;
   private final AtomicLongArray incrementCounts;
@@ -74,7 +80,7 @@ public final class CounterBenchmark {
     this.progress = progress;
     api = cluster.getApi();
     sampler = new ClusterSampler(cluster);
-    warmUp = options.duration().dividedBy(6);
+
     seedSource = new SplittableRandom(options.seed());
     incrementCounts = new AtomicLongArray(options.objectCount());
   }
@@ -88,16 +94,27 @@ public final class CounterBenchmark {
     for (Scenario scenario : options.scenarios()) {
       switch (scenario) {
         case CALLS -> {
+          warmUp(
+              Collections.max(options.concurrencyLevels()),
+              random -> incrementCounter(random.nextInt(options.objectCount())));
           measureCalls("uniform", new ZipfDistribution(options.objectCount(), 0));
           measureCalls("Zipf", new ZipfDistribution(options.objectCount(), 1));
         }
-        case HOT ->
-            List.of(1, 16)
-                .forEach(
-                    concurrency ->
-                        runClosedLoop("hot object", concurrency, _ -> incrementCounter(0)));
-        case CHAIN -> runOpenLoop("chain of 5", options.chainsPerSecond(), this::callChain);
-        case TICKS -> options.tickingObjectCounts().forEach(this::measureTicks);
+        case HOT -> {
+          warmUp(LOW_CONCURRENCY, _ -> incrementCounter(0));
+          runClosedLoop("hot object", 1, _ -> incrementCounter(0));
+          runClosedLoop("hot object", LOW_CONCURRENCY, _ -> incrementCounter(0));
+        }
+        case CHAIN -> {
+          warmUp(LOW_CONCURRENCY, this::callChain);
+          runOpenLoop("chain of 5", options.chainsPerSecond(), this::callChain);
+        }
+        case TICKS -> {
+          List<Integer> objectCounts = options.tickingObjectCounts();
+          for (int index = 0; index < objectCounts.size(); index++) {
+            measureTicks(objectCounts.get(index), index == 0 ? options.warmUp() : Duration.ZERO);
+          }
+        }
       }
     }
     Parallel.forEachIndex(
@@ -121,7 +138,7 @@ public final class CounterBenchmark {
     runOpenLoop(name + " calls", 0.3 * peakRate, operation);
   }
 
-  private void measureTicks(int objectCount) {
+  private void measureTicks(int objectCount, Duration warmUp) {
     String idPrefix = "counter/ticking-" + rows.size() + "-";
     long[] startNanos = new long[objectCount];
     long earliestStartNanos = System.nanoTime();
@@ -132,7 +149,7 @@ public final class CounterBenchmark {
           initializeObject(idPrefix + index, /* isTicking= */ true);
           startNanos[index] = System.nanoTime();
         });
-    Waiting.sleepFor(Duration.ofNanos(TICK_INTERVAL_NANOS));
+    Waiting.sleepFor(warmUp.plusNanos(TICK_INTERVAL_NANOS));
     ClusterUsage usage = observeCluster(new AtomicBoolean());
     addRow("ticks of " + objectCount + " objects", usage.tickLateness(), usage);
     boolean isOnSchedule = usage.tickLateness().maxMillis() * 1e6 < TICK_INTERVAL_NANOS;
@@ -148,6 +165,18 @@ public final class CounterBenchmark {
               idPrefix + index,
               Math.clamp(result.path("tickNumber").longValue(), minCount, maxCount),
               result.path("counter").longValue());
+        });
+  }
+
+  /** Repeats {@code operation} in a closed loop, because a low rate would leave code uncompiled. */
+  private void warmUp(int concurrency, Consumer<RandomGenerator> operation) {
+    long endNanos = System.nanoTime() + options.warmUp().toNanos();
+    Parallel.forEach(
+        Stream.generate(seedSource::split).limit(concurrency).toList(),
+        random -> {
+          while (System.nanoTime() - endNanos < 0) {
+            operation.accept(random);
+          }
         });
   }
 
@@ -194,9 +223,9 @@ public final class CounterBenchmark {
     addRow(name + ", open loop", latencies.summarize(), usage.join());
   }
 
-  /** Waits for the warm-up, then sets {@code isMeasuring} for the duration of a measurement. */
+  /** Waits for a steady state, then sets {@code isMeasuring} for the duration of a measurement. */
   private ClusterUsage observeCluster(AtomicBoolean isMeasuring) {
-    Waiting.sleepFor(warmUp);
+    Waiting.sleepFor(options.duration().dividedBy(6));
     Sample start = sampler.takeSample();
     isMeasuring.set(true);
     Waiting.sleepFor(options.duration());

@@ -21,6 +21,9 @@ public final class SimulatedPlayer implements SimulatedClient {
   /** The methods of the commands that each make one call to the auction house. */
   public static final Set<String> AUCTION_METHODS = Set.of("search", "list", "bid", "buyOut");
 
+  /** One command in eight goes to the auction house: 5,000 of 40,000 a second at scale 1. */
+  static final double AUCTION_PERCENTAGE = 12.5;
+
   private static final int UNARMED_DAMAGE = 4;
   private static final int DAGGER_DAMAGE = 7;
   private static final int PAGE_SIZE = 10;
@@ -64,15 +67,15 @@ public final class SimulatedPlayer implements SimulatedClient {
     return token;
   }
 
-  /** One command in eight goes to the auction house: 5,000 of 40,000 a second at scale 1. */
   @Override
   public Command createNextCommand() {
-    double percentile = random.nextDouble(100);
+    // A total weight above 100 covers the auction commands' range a second time.
+    double percentile = random.nextDouble(world.getTotalCommandWeight()) % 100;
     if (percentile < 6.25) {
       return createSearch();
     } else if (percentile < 7.5) {
       return createBid();
-    } else if (percentile < 12.5) {
+    } else if (percentile < AUCTION_PERCENTAGE) {
       String item =
           findItem(held -> !held.equals(dagger) && !held.startsWith(WorldLayout.COIN_PREFIX));
       return item == null ? createBuyOut() : createListing(item);

@@ -78,6 +78,7 @@ public final class WorldGenerator {
   private final class Chunk {
     private final RandomGenerator random;
     private final List<ObjectNode> lines = new ArrayList<>();
+    private boolean padsState = true;
 
     Chunk(RandomGenerator random) {
       this.random = random;
@@ -157,6 +158,7 @@ public final class WorldGenerator {
     void addDormantObjects(int firstIndex) {
       int endIndex = Math.min(layout.getDormantCount(), firstIndex + DORMANT_CHUNK_SIZE);
       for (int index = firstIndex; index < endIndex; index++) {
+        padsState = index < layout.getDormantCount() - layout.getSmallObjectCount();
         String player = "player/offline-" + index / DORMANT_OBJECTS_PER_PLAYER;
         if (index % DORMANT_OBJECTS_PER_PLAYER == 0) {
           addObject(
@@ -259,7 +261,9 @@ public final class WorldGenerator {
     }
 
     private ObjectNode addObject(String id, ObjectNode state) {
-      StatePadding.addHistory(state, random);
+      if (padsState) {
+        StatePadding.addHistory(state, random);
+      }
       ObjectNode line = NODES.objectNode().put("id", id).put("stateVersion", 1).set("state", state);
       lines.add(line);
       return line;

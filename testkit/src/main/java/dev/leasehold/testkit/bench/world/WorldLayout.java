@@ -31,11 +31,22 @@ public final class WorldLayout {
   private final int orcCount;
   private final int listingCount;
   private final int dormantCount;
+  private final int smallObjectCount;
   private final int[] homeRooms;
   private final List<List<Integer>> residentsByRoom = new ArrayList<>();
 
-  /** {@code storedObjectCount} is raised if the active part of the world alone exceeds it. */
-  public WorldLayout(double scale, int storedObjectCount) {
+  WorldLayout(double scale, int storedObjectCount) {
+    this(scale, storedObjectCount, 0);
+  }
+
+  /**
+   * Creates the layout for {@code scale}.
+   *
+   * @param storedObjectCount is raised if the active part of the world alone exceeds it
+   * @param smallObjectCount further dormant objects, whose state is not padded
+   */
+  public WorldLayout(double scale, int storedObjectCount, int smallObjectCount) {
+    this.smallObjectCount = smallObjectCount;
     playerCount = (int) Math.max(4, Math.round(40_000 * scale));
     districtCount = (int) Math.max(1, Math.round(7_500 * scale));
     zoneCount = (int) Math.max(1, Math.round(4 * scale));
@@ -56,7 +67,8 @@ public final class WorldLayout {
       residentsByRoom.get(homeRooms[player]).add(player);
     }
     int doorAndItemCount = 2 * districtCount + 2 * playerCount + getAuctionItemCount();
-    dormantCount = Math.max(0, storedObjectCount - getTickingCount() - doorAndItemCount);
+    dormantCount =
+        Math.max(0, storedObjectCount - getTickingCount() - doorAndItemCount) + smallObjectCount;
   }
 
   public int getPlayerCount() {
@@ -104,6 +116,11 @@ public final class WorldLayout {
   /** Returns the number of offline players and of their items, which no command touches. */
   int getDormantCount() {
     return dormantCount;
+  }
+
+  /** Returns the number of dormant objects without padding, which have the highest indexes. */
+  public int getSmallObjectCount() {
+    return smallObjectCount;
   }
 
   int getHomeRoom(int player) {

@@ -17,6 +17,8 @@ public final class WorldModel {
   final AtomicLongArray tradeCountsByShop;
   final Set<String> movedItems = ConcurrentHashMap.newKeySet();
 
+  private volatile boolean isAuctionPeak;
+
   public WorldModel(WorldLayout layout, WorldSnapshot initialSnapshot) {
     this.layout = layout;
     this.initialSnapshot = initialSnapshot;
@@ -26,6 +28,16 @@ public final class WorldModel {
     messageCountsByRoom = new AtomicLongArray(layout.getRoomCount());
     messageNumberSumsByRoom = new AtomicLongArray(layout.getRoomCount());
     tradeCountsByShop = new AtomicLongArray(layout.getDistrictCount());
+  }
+
+  /** Doubles the weight of auction commands among those that players choose from now on. */
+  public void setAuctionPeak(boolean isAuctionPeak) {
+    this.isAuctionPeak = isAuctionPeak;
+  }
+
+  /** Returns the sum of all commands' weights, as a percentage of the usual command rate. */
+  public double getTotalCommandWeight() {
+    return isAuctionPeak ? 100 + SimulatedPlayer.AUCTION_PERCENTAGE : 100;
   }
 
   void addGold(String player, long amount) {

@@ -43,6 +43,17 @@ class WorldGeneratorTest {
   }
 
   @Test
+  void appendsSmallObjectsWithoutChangingTheOthers() throws IOException {
+    List<JsonNode> usualLines = generateLines(new WorldLayout(0.001, 2000));
+    List<JsonNode> lines = generateLines(new WorldLayout(0.001, 2000, 500));
+
+    assertThat(lines.stream().map(line -> line.get("id")).distinct()).hasSize(2500);
+    assertThat(lines.subList(0, 2000)).isEqualTo(usualLines);
+    assertThat(lines.subList(2000, 2500))
+        .allMatch(line -> line.get("state").toString().length() < 150);
+  }
+
+  @Test
   void placesPlayersByZipfDistribution() {
     var layout = new WorldLayout(1, 2_000_000);
     double busiestCount = layout.getResidents(0).size();
