@@ -1,6 +1,5 @@
 package dev.leasehold.worker;
 
-import dev.leasehold.protocol.control.CostEntry;
 import dev.leasehold.protocol.control.CostReport;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.script.HeapUsage;
@@ -9,6 +8,7 @@ import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Network;
 import dev.leasehold.transport.machine.CpuAffinity;
 import dev.leasehold.transport.netty.NettyEventLoop;
+import dev.leasehold.worker.executor.CostReports;
 import dev.leasehold.worker.executor.ExecutorContext;
 import dev.leasehold.worker.executor.ExecutorStatus;
 import dev.leasehold.worker.executor.ObjectExecutor;
@@ -20,7 +20,6 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -31,7 +30,6 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -166,24 +164,17 @@ public final class WorkerNode implements AutoCloseable {
         streamExecutors().map(ObjectExecutor::drain).toArray(CompletableFuture[]::new));
   }
 
-  /** Returns the {@code limit} costliest objects and methods of the last 4 to 8 seconds. */
+  /**
+   * Returns the {@code limit} objects and methods with the most running time in the last 4 to 8 s.
+   */
   public CompletableFuture<CostReport> readCosts(int limit) {
-    return streamExecutors()
-        .map(executor -> executor.readCosts(limit))
-        .reduce(
-            CompletableFuture.completedFuture(new CostReport(List.of(), List.of())),
-            (total, next) ->
-                total.thenCombine(
-                    next,
-                    (first, second) ->
-                        new CostReport(
-                            mergeCosts(first.objects(), second.objects()),
-                            mergeCosts(first.methods(), second.methods()))))
+    List<CompletableFuture<CostReport>> reports =
+        streamExecutors().map(executor -> executor.readCosts(limit)).toList();
+    return CompletableFuture.allOf(reports.toArray(CompletableFuture[]::new))
         .thenApply(
-            report ->
-                new CostReport(
-                    report.objects().stream().limit(limit).toList(),
-                    report.methods().stream().limit(limit).toList()));
+            _ ->
+                CostReports.mergeReports(
+                    reports.stream().map(CompletableFuture::join).toList(), limit));
   }
 
   /**
@@ -193,7 +184,7 @@ public final class WorkerNode implements AutoCloseable {
   public synchronized void close() {
     isClosed = true;
     streamExecutors().forEach(ObjectExecutor::close);
-    executors.forEach(WorkerNode::freeExecutor);
+    executors.forEach(WorkerNode::closeResources);
     leaseRenewer.close();
     leaseLoop.close();
     background.shutdown();
@@ -238,7 +229,7 @@ public final class WorkerNode implements AutoCloseable {
               failed.executor().close();
               startExecutor();
               executors.remove(failed);
-              freeExecutor(failed);
+              closeResources(failed);
             });
   }
 
@@ -258,7 +249,7 @@ public final class WorkerNode implements AutoCloseable {
         .findFirst();
   }
 
-  private static void freeExecutor(RunningExecutor running) {
+  private static void closeResources(RunningExecutor running) {
     running.loop().close();
     running.engine().close();
   }
@@ -277,22 +268,5 @@ public final class WorkerNode implements AutoCloseable {
             () -> streamExecutors().map(ObjectExecutor::getStatus).mapToDouble(getValue).sum())
         .description(description)
         .register(meters);
-  }
-
-  private static List<CostEntry> mergeCosts(List<CostEntry> first, List<CostEntry> second) {
-    return Stream.concat(first.stream(), second.stream())
-        .collect(
-            Collectors.toMap(
-                CostEntry::name,
-                entry -> entry,
-                (left, right) ->
-                    new CostEntry(
-                        left.name(),
-                        left.turnsPerSecond() + right.turnsPerSecond(),
-                        left.cpuMillisPerSecond() + right.cpuMillisPerSecond())))
-        .values()
-        .stream()
-        .sorted(Comparator.comparingDouble(CostEntry::cpuMillisPerSecond).reversed())
-        .toList();
   }
 }

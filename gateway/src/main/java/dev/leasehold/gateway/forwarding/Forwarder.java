@@ -95,8 +95,8 @@ public final class Forwarder implements Link.Listener {
     pendingCallCount++;
     pendingBytes += byteCount;
     long nowNanos = loop.getNanoTime();
-    PendingCall pending =
-        new PendingCall(
+    ForwardedCall pending =
+        new ForwardedCall(
             ++lastRequestId,
             call,
             nowNanos,

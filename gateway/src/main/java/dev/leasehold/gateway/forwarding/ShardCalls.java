@@ -38,7 +38,7 @@ final class ShardCalls {
   private final EventLoop loop;
   private final Supplier<WorldView> world;
   private final IntPredicate leaseCheck;
-  private final Long2ObjectLinkedOpenHashMap<PendingCall> calls =
+  private final Long2ObjectLinkedOpenHashMap<ForwardedCall> calls =
       new Long2ObjectLinkedOpenHashMap<>();
   private final List<CallRequest> batch = new ArrayList<>();
   private final Runnable sendBatchTask = this::sendBatch;
@@ -60,7 +60,7 @@ final class ShardCalls {
     return link != null && leaseCheck.test(shardId);
   }
 
-  void submitCall(PendingCall call, long nowNanos) {
+  void submitCall(ForwardedCall call, long nowNanos) {
     calls.put(call.requestId, call);
     scheduleScan();
     if (!isReachable()) {
@@ -83,7 +83,7 @@ final class ShardCalls {
     link = null;
     batch.clear();
     batchBytes = 0;
-    calls.values().forEach(PendingCall::abandonAttempt);
+    calls.values().forEach(ForwardedCall::abandonAttempt);
     measureOutageNanos(loop.getNanoTime());
     scheduleScan();
   }
@@ -92,7 +92,7 @@ final class ShardCalls {
     if (isReachable()) {
       outageStartNanos = null;
       long nowNanos = loop.getNanoTime();
-      for (PendingCall call : calls.values()) {
+      for (ForwardedCall call : calls.values()) {
         if (call.canStartAttempt(world.get(), nowNanos)) {
           startAttempt(call, nowNanos);
         }
@@ -101,7 +101,7 @@ final class ShardCalls {
   }
 
   void handleResponse(CallResponse response) {
-    PendingCall call = calls.get(response.requestId());
+    ForwardedCall call = calls.get(response.requestId());
     if (call == null) {
       return;
     }
@@ -133,13 +133,13 @@ final class ShardCalls {
   }
 
   /** After a lost attempt only a reply can settle the outcome, so the next scan tries again. */
-  private void refuseOrRetry(PendingCall call, ErrorCode code, String message) {
+  private void refuseOrRetry(ForwardedCall call, ErrorCode code, String message) {
     if (!call.hasLostAttempt()) {
       finishCall(call, call.createFailure(code, message, null));
     }
   }
 
-  private void startAttempt(PendingCall call, long nowNanos) {
+  private void startAttempt(ForwardedCall call, long nowNanos) {
     if (batch.isEmpty()) {
       loop.execute(sendBatchTask);
     }
@@ -158,12 +158,12 @@ final class ShardCalls {
     }
   }
 
-  private void finishCall(PendingCall call, ObjectReply reply) {
+  private void finishCall(ForwardedCall call, ObjectReply reply) {
     calls.remove(call.requestId);
     call.replyConsumer.accept(reply);
   }
 
-  private void expireCall(PendingCall call) {
+  private void expireCall(ForwardedCall call) {
     call.abandonAttempt();
     finishCall(
         call,
@@ -194,8 +194,8 @@ final class ShardCalls {
     sendWaitingCalls();
     long nowNanos = loop.getNanoTime();
     boolean isCutOff = !isReachable() && measureOutageNanos(nowNanos) > ELECTION_WAIT_NANOS;
-    List<PendingCall> expired = new ArrayList<>();
-    for (PendingCall call : calls.values()) {
+    List<ForwardedCall> expired = new ArrayList<>();
+    for (ForwardedCall call : calls.values()) {
       long remainingNanos = call.getRemainingNanos(nowNanos);
       if (call.isInFlight()
           ? remainingNanos <= -VERDICT_WAIT_NANOS

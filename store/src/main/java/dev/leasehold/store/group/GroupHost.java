@@ -26,12 +26,12 @@ public final class GroupHost implements AutoCloseable {
   private final int groupId;
   private final EventLoop loop;
   private final Function<StorageView, StateMachine> stateMachineFactory;
-  private final Map<Connection, @Nullable OpenLink> connections = new LinkedHashMap<>();
+  private final Map<Connection, @Nullable AcceptedLink> connections = new LinkedHashMap<>();
   private @Nullable StateMachine stateMachine;
   private @Nullable Leader leader;
   private long term;
 
-  private record OpenLink(long linkId, Leader.LinkHandler handler) {}
+  private record AcceptedLink(long linkId, Leader.LinkHandler handler) {}
 
   public GroupHost(
       int groupId, EventLoop loop, Function<StorageView, StateMachine> stateMachineFactory) {
@@ -109,13 +109,13 @@ public final class GroupHost implements AutoCloseable {
   }
 
   void receiveFrame(Connection connection, Frame frame) {
-    OpenLink link = connections.get(connection);
+    AcceptedLink link = connections.get(connection);
     if (frame.message() instanceof LinkMessage.OpenLink open) {
       if (leader != null && open.term() == term) {
         closeLink(link);
         connections.put(
             connection,
-            new OpenLink(
+            new AcceptedLink(
                 frame.linkId(),
                 leader.acceptLink(Link.create(connection, groupId, frame.linkId()))));
       }
@@ -130,7 +130,7 @@ public final class GroupHost implements AutoCloseable {
     }
   }
 
-  private static void closeLink(@Nullable OpenLink link) {
+  private static void closeLink(@Nullable AcceptedLink link) {
     if (link != null) {
       link.handler().onClosed();
     }

@@ -44,11 +44,6 @@ public final class StoreServer {
         });
   }
 
-  /** Stops routing to a group, whose host the caller closes. */
-  public void removeGroup(int groupId) {
-    loop.execute(() -> groups.remove(groupId));
-  }
-
   /** Tells all clients the addresses of the cluster's store nodes. */
   public void setStoreAddresses(List<String> storeAddresses) {
     loop.execute(

@@ -177,7 +177,7 @@ public final class DataDirectory implements AutoCloseable {
       throw new IOException(root + " already holds a cluster's data");
     }
     Path staging = createTemporaryDirectory();
-    Placement placement = new Placement(config.listGroupIds(), members);
+    ReplicaPlacement placement = new ReplicaPlacement(config.listGroupIds(), members);
     for (int groupId : config.listGroupIds()) {
       List<String> voters = new ArrayList<>(placement.getReplicaNames(groupId));
       if (!voters.contains(config.name())) {

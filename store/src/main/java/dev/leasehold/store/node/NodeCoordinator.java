@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Joins or creates the cluster, and keeps this node's replicas and leaderships in line with the
- * {@link Placement}. Methods run on the transport's loop unless stated otherwise.
+ * {@link ReplicaPlacement}. Methods run on the transport's loop unless stated otherwise.
  */
 public final class NodeCoordinator implements PeerTransport.Handler {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeCoordinator.class);
@@ -65,7 +65,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private final Map<Integer, Long> nextTransferNanos = new HashMap<>();
   private List<StoreMember> placedMembers = List.of();
   private List<String> announcedAddresses = List.of();
-  private Placement placement;
+  private ReplicaPlacement placement;
   private long refuseLeadershipUntilNanos = System.nanoTime();
   private long handedOverSinceNanos = System.nanoTime();
   private boolean isStopped;
@@ -102,7 +102,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     membership = new Membership(config, savedMembers);
     directory.getLostNames().forEach(membership::removeMember);
     admission = new ClusterAdmission(config, fatalErrorHandler);
-    placement = new Placement(config.listGroupIds(), placedMembers);
+    placement = new ReplicaPlacement(config.listGroupIds(), placedMembers);
   }
 
   /** Registers the groups. Call it once, from any thread, before accepting peers. */
@@ -312,7 +312,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     List<StoreMember> members = membership.listMembers();
     if (!members.equals(placedMembers)) {
       placedMembers = members;
-      placement = new Placement(config.listGroupIds(), members);
+      placement = new ReplicaPlacement(config.listGroupIds(), members);
       nextTransferNanos.clear();
       if (membership.isRemoved(config.name())) {
         LOGGER.warn(
@@ -375,15 +375,15 @@ public final class NodeCoordinator implements PeerTransport.Handler {
       leader.transferLeadership(findPreferredSuccessor(leader, groupId));
       return;
     }
-    switch (Rebalancing.chooseStep(
+    switch (RebalancingStep.chooseStep(
         config.name(),
         status.voters(),
         placement.getReplicaNames(groupId),
         name -> transport.findStatus(name) != null,
         name -> hasCurrentReplica(name, groupId))) {
-      case Rebalancing.None _ -> {}
-      case Rebalancing.ChangeVoters change -> leader.changeVoters(change.voters());
-      case Rebalancing.TransferLeadership transfer -> {
+      case RebalancingStep.None _ -> {}
+      case RebalancingStep.ChangeVoters change -> leader.changeVoters(change.voters());
+      case RebalancingStep.TransferLeadership transfer -> {
         String successorName = findPreferredSuccessor(leader, groupId);
         if (nowNanos - nextTransferNanos.getOrDefault(groupId, nowNanos) >= 0
             && (transfer.successorName() == null || successorName != null)) {
@@ -431,10 +431,10 @@ public final class NodeCoordinator implements PeerTransport.Handler {
                     !other.equals(name)
                         && (other.equals(config.name()) || transport.findStatus(other) != null))
             .count();
-    if (remainingCount < Placement.REPLICA_COUNT) {
+    if (remainingCount < ReplicaPlacement.REPLICA_COUNT) {
       throw new IllegalArgumentException(
           "Removing %s would leave %d running store nodes; %d are required, so add one first"
-              .formatted(name, remainingCount, Placement.REPLICA_COUNT));
+              .formatted(name, remainingCount, ReplicaPlacement.REPLICA_COUNT));
     }
     membership.removeMember(name);
   }
@@ -448,7 +448,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     if (supervisor == null) {
       throw new IllegalArgumentException("groupId " + groupId + " does not exist");
     }
-    if (placement.getReplicaNames(groupId).size() < Placement.REPLICA_COUNT) {
+    if (placement.getReplicaNames(groupId).size() < ReplicaPlacement.REPLICA_COUNT) {
       throw new IllegalArgumentException("Rebuilding a replica needs at least 3 store nodes");
     }
     Replica replica = supervisor.getReplica();
@@ -458,7 +458,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     }
     ReplicaStatus leader = transport.findLeader(groupId);
     return leader != null
-        && leader.voters().size() >= Placement.REPLICA_COUNT
+        && leader.voters().size() >= ReplicaPlacement.REPLICA_COUNT
         && leader.voters().stream()
             .allMatch(name -> name.equals(config.name()) || hasCurrentReplica(name, groupId))
         && supervisor.deleteReplica();

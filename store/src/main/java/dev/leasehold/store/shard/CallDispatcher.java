@@ -1,26 +1,17 @@
 package dev.leasehold.store.shard;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.leasehold.protocol.CallIds;
 import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
 import dev.leasehold.protocol.shard.GatewayMessage.CallRequest;
 import dev.leasehold.protocol.shard.GatewayMessage.Verdict;
 import dev.leasehold.protocol.shard.ObjectFlags;
-import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.store.shard.PendingCall.Attempt;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
- * Admits clients' calls and reads, and releases their answers.
- *
- * <p>A call's reply is released when its record is applied. A read's answer is released when the
- * version that it saw is committed under its epoch, and a quorum has confirmed this leader after
- * the read arrived.
+ * Decides what happens to a client's call or read: it is answered as a retry, refused, deferred, or
+ * queued at its object. {@link PendingCalls} tracks it from then on.
  */
 final class CallDispatcher {
   private static final long SWEEP_INTERVAL_MILLIS = 250;
@@ -33,15 +24,7 @@ final class CallDispatcher {
   private final ShardState state;
   private final Placement placement;
   private final SenderThrottle throttle;
-
-  /** The calls that are queued, or running with a waiting attempt. */
-  private final Map<CallIdentity, PendingCall> callsByIdentity = new HashMap<>();
-
-  /** The same calls, and all reads. */
-  private final Long2ObjectOpenHashMap<PendingCall> callsByDeliveryId =
-      new Long2ObjectOpenHashMap<>();
-
-  private final List<PendingCall> answeredCalls = new ArrayList<>();
+  private final PendingCalls pendingCalls;
 
   /**
    * Requests that name settings which this shard has not applied yet, or wait for the end of {@link
@@ -51,20 +34,21 @@ final class CallDispatcher {
 
   private long deferredBytes;
   private int activeDelayCount;
-  private long lastDeliveryId;
 
   private record DeferredRequest(CallRequest request, Attempt attempt) {}
 
-  CallDispatcher(LeaderTerm term, Placement placement, SenderThrottle throttle) {
+  CallDispatcher(
+      LeaderTerm term, Placement placement, SenderThrottle throttle, PendingCalls pendingCalls) {
     this.term = term;
     this.state = term.state;
     this.placement = placement;
     this.throttle = throttle;
+    this.pendingCalls = pendingCalls;
     term.scheduleRepeating(
         SWEEP_INTERVAL_MILLIS,
         () -> {
           advanceWatermark();
-          expireAttempts();
+          pendingCalls.expireAttempts();
           admitDeferredRequests();
         });
     advanceWatermark();
@@ -98,53 +82,6 @@ final class CallDispatcher {
         deferred -> admitRequest(deferred.request(), deferred.attempt(), term.loop.getNanoTime()));
   }
 
-  void acceptAnswers(WorkerSession session, List<WorkerMessage.Answer> answers) {
-    for (WorkerMessage.Answer answer : answers) {
-      PendingCall call = callsByDeliveryId.get(answer.deliveryId());
-      if (call == null
-          || call.queue == null
-          || !session.equals(call.queue.getSession())
-          || call.queue.object.epoch != answer.epoch()) {
-        continue;
-      }
-      if (answer.reply() == null) {
-        finishCall(call, Verdict.OVERLOADED, StorageKeys.EMPTY);
-        continue;
-      }
-      call.answer = answer;
-      if (!call.isRead()) {
-        confirmLeadership(call);
-      }
-      if (!tryReleaseAnswer(call)) {
-        answeredCalls.add(call);
-      }
-    }
-  }
-
-  void releaseAnswers() {
-    answeredCalls.removeIf(this::tryReleaseAnswer);
-  }
-
-  void markConsumed(CallIdentity identity, long digest) {
-    PendingCall call = callsByIdentity.get(identity);
-    if (call == null) {
-      return;
-    }
-    // The consumed call may be another one with this ID, delivered by the previous leader.
-    if (call.request.digest() == digest) {
-      placement.removeInput(call);
-    } else {
-      finishCall(call, Verdict.CALL_ID_CONFLICT, StorageKeys.EMPTY);
-    }
-  }
-
-  void releaseReply(CallIdentity identity, byte[] reply) {
-    PendingCall call = callsByIdentity.get(identity);
-    if (call != null) {
-      finishCall(call, Verdict.REPLY, reply);
-    }
-  }
-
   private void admitRequest(CallRequest request, Attempt attempt, long now) {
     if (request.settingsVersion() != state.settings.version()) {
       handleSettingsMismatch(request, attempt, now);
@@ -167,8 +104,7 @@ final class CallDispatcher {
             || (request.mode() == CallMode.CREATE && !object.hasAnyFlag(ObjectFlags.DESTROYED));
     if (request.mode() == CallMode.LOOKUP || !mayExist) {
       // An owner that has not resynchronized may still resend a record of an earlier attempt.
-      boolean isCertain =
-          object.owner == null || (object.queue != null && object.queue.getSession() != null);
+      boolean isCertain = object.owner == null || object.findSession() != null;
       if (isCertain) {
         term.proposer.confirmLeadership(() -> attempt.sendVerdict(Verdict.NOT_FOUND));
       } else {
@@ -180,10 +116,10 @@ final class CallDispatcher {
         || (request.mode() != CallMode.READ && throttle.isThrottled(object.id))) {
       attempt.sendVerdict(Verdict.OVERLOADED);
     } else {
-      PendingCall call = addCall(request, identity, attempt);
+      PendingCall call = pendingCalls.addCall(request, identity, attempt);
       placement.addInput(object, call);
       if (call.isRead()) {
-        confirmLeadership(call);
+        pendingCalls.confirmLeadership(call);
       }
     }
     state.objects.evictIfUnused(object);
@@ -213,7 +149,7 @@ final class CallDispatcher {
    * call.
    */
   private boolean answerRetry(CallRequest request, CallIdentity identity, Attempt attempt) {
-    PendingCall pending = callsByIdentity.get(identity);
+    PendingCall pending = pendingCalls.findCall(identity);
     if (pending != null) {
       if (pending.request.digest() == request.digest()) {
         pending.attempts.add(attempt);
@@ -224,98 +160,18 @@ final class CallDispatcher {
     }
     CallTable.SavedCall saved = state.calls.findCall(identity);
     boolean isRunning = saved != null && saved.reply() == null;
-    if (!isRunning && isExpired(identity)) {
+    if (!isRunning && identity.isExpired(state.calls.getWatermarkMillis())) {
       attempt.sendVerdict(Verdict.CALL_ID_EXPIRED);
     } else if (saved == null) {
       return false;
     } else if (saved.digest() != request.digest()) {
       attempt.sendVerdict(Verdict.CALL_ID_CONFLICT);
     } else if (saved.reply() == null) {
-      addCall(request, identity, attempt);
+      pendingCalls.addCall(request, identity, attempt);
     } else {
       attempt.link().sendResponse(attempt.requestId(), Verdict.REPLY, saved.reply());
     }
     return true;
-  }
-
-  private boolean isExpired(CallIdentity identity) {
-    return identity.getTimestampMillis() < state.calls.getWatermarkMillis();
-  }
-
-  private PendingCall addCall(CallRequest request, CallIdentity identity, Attempt attempt) {
-    PendingCall call = new PendingCall(++lastDeliveryId, request, identity);
-    call.attempts.add(attempt);
-    callsByDeliveryId.put(call.deliveryId, call);
-    if (!call.isRead()) {
-      callsByIdentity.put(identity, call);
-    }
-    return call;
-  }
-
-  private void confirmLeadership(PendingCall call) {
-    term.proposer.confirmLeadership(
-        () -> {
-          call.isConfirmed = true;
-          tryReleaseAnswer(call);
-        });
-  }
-
-  /** Returns false if {@code call} has an answer that must still wait. */
-  private boolean tryReleaseAnswer(PendingCall call) {
-    WorkerMessage.Answer answer = call.answer;
-    if (answer == null || call.queue == null || call.queue.object.epoch != answer.epoch()) {
-      return true;
-    }
-    if (!call.isConfirmed || call.queue.object.version < answer.version()) {
-      return false;
-    }
-    finishCall(call, Verdict.REPLY, requireNonNull(answer.reply()));
-    return true;
-  }
-
-  private void finishCall(PendingCall call, Verdict verdict, byte[] reply) {
-    placement.removeInput(call);
-    callsByDeliveryId.remove(call.deliveryId);
-    if (!call.isRead()) {
-      callsByIdentity.remove(call.identity);
-    }
-    for (Attempt attempt : call.attempts) {
-      attempt.link().sendResponse(attempt.requestId(), verdict, reply);
-    }
-  }
-
-  /**
-   * Withdraws the overdue calls that no owner can still execute, and forgets the overdue attempts
-   * of the others.
-   */
-  private void expireAttempts() {
-    long now = term.loop.getNanoTime();
-    for (PendingCall call : new ArrayList<>(callsByDeliveryId.values())) {
-      boolean canWithdraw =
-          call.queue != null && (call.isRead() || call.queue.object.owner == null);
-      if (canWithdraw
-          && call.attempts.stream().allMatch(attempt -> now - attempt.deadlineNanos() >= 0)) {
-        finishCall(call, Verdict.UNAVAILABLE, StorageKeys.EMPTY);
-      } else {
-        call.attempts.removeIf(
-            attempt -> now - attempt.deadlineNanos() >= WorkerMessage.LEASE_DURATION_NANOS);
-      }
-    }
-  }
-
-  /**
-   * Withdraws the calls to an unowned object whose IDs have expired, since no record could consume
-   * them.
-   */
-  void withdrawExpiredCalls(StoredObject object) {
-    QueuedInput input = object.queue == null ? null : object.queue.first;
-    while (input != null) {
-      QueuedInput next = input.next;
-      if (input instanceof PendingCall call && !call.isRead() && isExpired(call.identity)) {
-        finishCall(call, Verdict.CALL_ID_EXPIRED, StorageKeys.EMPTY);
-      }
-      input = next;
-    }
   }
 
   private void advanceWatermark() {

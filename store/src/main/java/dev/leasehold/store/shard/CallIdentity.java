@@ -12,6 +12,10 @@ record CallIdentity(String objectId, CallKey key) {
     return CallIds.getTimestampMillis(key.callId());
   }
 
+  boolean isExpired(long watermarkMillis) {
+    return getTimestampMillis() < watermarkMillis;
+  }
+
   byte[] toStorageKey() {
     return StorageKeys.encodeTimedKey(StorageKeys.CALL, getTimestampMillis(), CODEC.encode(this));
   }

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's call or read that has not been answered, with the attempts that wait for it. */
 final class PendingCall extends QueuedInput {
+  static final byte[] NO_REPLY = {};
+
   final long deliveryId;
   final GatewayMessage.CallRequest request;
   final CallIdentity identity;
@@ -18,12 +20,12 @@ final class PendingCall extends QueuedInput {
   /** Whether a quorum has confirmed the leader since the request arrived. */
   boolean isConfirmed;
 
-  /** The unlogged answer to the latest delivery, until it may be released. */
+  /** The unlogged answer to the latest delivery, until it may be sent. */
   WorkerMessage.@Nullable Answer answer;
 
   record Attempt(ClientLink link, long requestId, long deadlineNanos) {
     void sendVerdict(GatewayMessage.Verdict verdict) {
-      link.sendResponse(requestId, verdict, StorageKeys.EMPTY);
+      link.sendResponse(requestId, verdict, NO_REPLY);
     }
   }
 

@@ -234,9 +234,7 @@ final class Placement extends LeaderTerm.BufferedOutput {
     List<ObjectQueue> queues = new ArrayList<>();
     for (ObjectImage image : images) {
       StoredObject object = term.state.objects.getCached(image.header().objectId());
-      if (object != null
-          && object.isOwnedBy(session.registration)
-          && object.epoch == image.header().epoch()) {
+      if (object != null && object.isLeasedTo(session.registration, image.header().epoch())) {
         currentImages.add(image);
         queues.add(getQueue(object));
       }

@@ -144,7 +144,7 @@ final class RequestHandler {
   private void moveObject(
       ShardRequest.MoveObject move, int remainingPolls, Consumer<ShardResponse> callback) {
     StoredObject object = state.objects.load(move.objectId());
-    WorkerSession session = object.queue == null ? null : object.queue.getSession();
+    WorkerSession session = object.findSession();
     ShardResponse response;
     if (!object.hasAnyFlag(ObjectFlags.EXISTS)) {
       response =

@@ -41,8 +41,7 @@ final class SenderThrottle {
     for (String objectId : objectIds) {
       deadlinesNanos.put(objectId, deadline);
       StoredObject object = term.state.objects.getCached(objectId);
-      WorkerSession session =
-          object == null || object.queue == null ? null : object.queue.getSession();
+      WorkerSession session = object == null ? null : object.findSession();
       if (session != null) {
         idsBySession.computeIfAbsent(session, _ -> new ArrayList<>()).add(objectId);
       }

@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
 public final class Shard implements StateMachine {
   private final ShardContext context;
   private final ShardState state;
-  private final CommandApplier applier;
+  private CommandApplier applier;
   private @Nullable ShardLeader leader;
 
   public Shard(ShardContext context, StorageView view) {
     this.context = context;
     this.state = new ShardState(view, context.shardCount());
-    this.applier = new CommandApplier(state);
+    this.applier = new CommandApplier(state, ShardObserver.NONE);
   }
 
   @Override
@@ -52,10 +52,10 @@ public final class Shard implements StateMachine {
             log,
             () -> {
               leader = null;
-              applier.setObserver(ShardObserver.NONE);
+              applier = new CommandApplier(state, ShardObserver.NONE);
             });
     leader = started;
-    applier.setObserver(started);
+    applier = new CommandApplier(state, started);
     return started;
   }
 

@@ -28,6 +28,7 @@ final class ShardLeader implements Leader, ShardObserver {
   private final WorkerSessions sessions;
   private final LeaseMonitor leases;
   private final TimerScanner timers;
+  private final PendingCalls pendingCalls;
   private final CallDispatcher calls;
   private final ChannelSender sender;
   private final ChannelReceiver receiver;
@@ -46,7 +47,8 @@ final class ShardLeader implements Leader, ShardObserver {
     sessions = new WorkerSessions(term, placement);
     leases = new LeaseMonitor(term, sessions);
     timers = new TimerScanner(term, placement);
-    calls = new CallDispatcher(term, placement, throttle);
+    pendingCalls = new PendingCalls(term, placement);
+    calls = new CallDispatcher(term, placement, throttle, pendingCalls);
     sender = new ChannelSender(term, throttle);
     receiver = new ChannelReceiver(term, placement);
     events = new EventPublisher(state);
@@ -72,7 +74,7 @@ final class ShardLeader implements Leader, ShardObserver {
 
   void applyProposal(byte[] entry, CommandApplier applier) {
     term.proposer.applyProposal(entry, applier);
-    calls.releaseAnswers();
+    pendingCalls.sendReadyAnswers();
   }
 
   @Override
@@ -111,19 +113,19 @@ final class ShardLeader implements Leader, ShardObserver {
 
   @Override
   public void onUnowned(StoredObject object) {
-    calls.withdrawExpiredCalls(object);
+    pendingCalls.withdrawExpiredCalls(object);
     placement.updateUnowned(object);
     timers.addUnowned(object);
   }
 
   @Override
   public void onCallConsumed(CallIdentity call, long digest) {
-    calls.markConsumed(call, digest);
+    pendingCalls.markConsumed(call, digest);
   }
 
   @Override
   public void onCallFinished(CallIdentity call, byte[] reply) {
-    calls.releaseReply(call, reply);
+    pendingCalls.sendReply(call, reply);
   }
 
   @Override
@@ -198,7 +200,8 @@ final class ShardLeader implements Leader, ShardObserver {
 
     private void handleSessionMessage(WorkerSession session, Message message) {
       switch (message) {
-        case WorkerMessage.Answers answers -> calls.acceptAnswers(session, answers.answers());
+        case WorkerMessage.Answers answers ->
+            pendingCalls.acceptAnswers(session, answers.answers());
         case WorkerMessage.Credit credit -> {
           session.objectCredit += credit.objectCount();
           session.byteCredit += credit.byteCount();

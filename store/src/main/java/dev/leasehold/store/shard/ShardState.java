@@ -77,6 +77,17 @@ final class ShardState {
     return Arrays.stream(outboxes).mapToLong(Outbox::getSentCount).sum();
   }
 
+  /** Sets the status bits of {@code object} to those in {@code flags}, and updates the counts. */
+  void setStatusFlags(StoredObject object, int flags) {
+    objectCount +=
+        Integer.signum(flags & ObjectFlags.EXISTS)
+            - Integer.signum(object.flags & ObjectFlags.EXISTS);
+    openWorkCount +=
+        Integer.signum(flags & ObjectFlags.OPEN_WORK)
+            - Integer.signum(object.flags & ObjectFlags.OPEN_WORK);
+    object.flags = flags & ObjectFlags.STATUS_MASK;
+  }
+
   void appendEvent(StoredObject object, byte[] payload) {
     object.lastEvent = events.append(object.lastEvent, ++object.eventCount, payload);
     events.discardBefore(events.getEnd() - RETAINED_EVENT_BYTES);

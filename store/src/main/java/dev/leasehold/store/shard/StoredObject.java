@@ -109,8 +109,14 @@ final class StoredObject {
     return hasAnyFlag(ObjectFlags.TICKING | ObjectFlags.OPEN_WORK);
   }
 
-  boolean isOwnedBy(Registration registration) {
-    return registration.equals(owner);
+  /** Returns whether {@code registration} holds the object's lease under {@code expectedEpoch}. */
+  boolean isLeasedTo(@Nullable Registration registration, long expectedEpoch) {
+    return owner != null && owner.equals(registration) && epoch == expectedEpoch;
+  }
+
+  /** Returns the attached session to which the leader delivers the object's inputs. */
+  @Nullable WorkerSession findSession() {
+    return queue == null ? null : queue.getSession();
   }
 
   /** Returns whether every replica keeps the object in memory. */

@@ -94,9 +94,7 @@ final class WorkerSessions {
   private void reconcileLeases(WorkerSession session, List<WorkerMessage.Lease> claimedLeases) {
     for (WorkerMessage.Lease lease : claimedLeases) {
       StoredObject object = term.state.objects.getCached(lease.objectId());
-      if (object != null
-          && object.isOwnedBy(session.registration)
-          && object.epoch == lease.epoch()) {
+      if (object != null && object.isLeasedTo(session.registration, lease.epoch())) {
         Placement.getQueue(object).startDelivery(session);
       } else {
         session.send(new WorkerMessage.Revoked(lease));
@@ -104,7 +102,7 @@ final class WorkerSessions {
     }
     // The grants of the remaining objects were lost with the previous link.
     for (StoredObject object : session.registration.objects) {
-      if (object.queue == null || object.queue.getSession() == null) {
+      if (object.findSession() == null) {
         term.proposer.propose(new Command.Revoke(object.id, object.epoch));
       }
     }

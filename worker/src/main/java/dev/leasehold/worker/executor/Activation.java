@@ -20,7 +20,7 @@ final class Activation {
   /** The number of pointers that {@link #prefetchFields} follows. */
   static final int PREFETCH_DEPTH = 7;
 
-  final Registration registration;
+  final ShardRegistration registration;
   final String objectId;
   final long epoch;
   final @Nullable Quarantine quarantine;
@@ -78,13 +78,13 @@ final class Activation {
   boolean isInInputQueue;
   boolean isInWakeQueue;
   long wokenAtNanos;
-  long wakeTimeMillis = TimerWheel.NEVER;
+  long wakeUptimeMillis = TimerWheel.NEVER;
 
   private List<byte[]> encodedLog;
   private @Nullable ObjectLog log;
 
   Activation(
-      Registration registration, ObjectHeader header, List<byte[]> encodedLog, long nowNanos) {
+      ShardRegistration registration, ObjectHeader header, List<byte[]> encodedLog, long nowNanos) {
     this.registration = registration;
     this.encodedLog = encodedLog;
     objectId = header.objectId();
@@ -114,7 +114,7 @@ final class Activation {
       return 0;
     }
     return switch (depth) {
-      case 0 -> epoch + wakeTimeMillis;
+      case 0 -> epoch + wakeUptimeMillis;
       case 1 ->
           log.getVersion()
               + cost.getTurnCount()
@@ -162,7 +162,7 @@ final class Activation {
   void setTicking(boolean ticking) {
     if (isTicking != ticking) {
       isTicking = ticking;
-      registration.adjustTickingCount(ticking ? 1 : -1);
+      registration.getActivations().adjustTickingCount(ticking ? 1 : -1);
     }
   }
 

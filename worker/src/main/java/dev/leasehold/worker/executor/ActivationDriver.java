@@ -49,15 +49,15 @@ final class ActivationDriver implements Scheduler.Tasks {
 
   @Override
   public void runInputs(Activation activation) {
-    visit(activation, true);
+    visitActivation(activation, true);
   }
 
   @Override
   public void runScheduledWork(Activation activation) {
-    visit(activation, false);
+    visitActivation(activation, false);
   }
 
-  private void visit(Activation activation, boolean isForInputs) {
+  private void visitActivation(Activation activation, boolean isForInputs) {
     try {
       // The lease is checked before every turn.
       for (int turnCount = 0; prepareTurn(activation); turnCount++) {
@@ -89,7 +89,7 @@ final class ActivationDriver implements Scheduler.Tasks {
     if (activation.isDiscarded) {
       return false;
     }
-    Registration registration = activation.registration;
+    ShardRegistration registration = activation.registration;
     if (!registration.canRunTurns()) {
       registration.blockActivation(activation);
       return false;
@@ -111,7 +111,7 @@ final class ActivationDriver implements Scheduler.Tasks {
   }
 
   private void loadActivation(Activation activation) {
-    activation.registration.loadActivation(activation);
+    activation.registration.getActivations().loadActivation(activation);
     if (activation.getScript().getHandlerCount() > 0) {
       activation.isTickSuspended =
           activation.getScript().listHandlers().stream()
@@ -152,7 +152,7 @@ final class ActivationDriver implements Scheduler.Tasks {
   }
 
   private boolean runInput(Activation activation) {
-    if (hasPendingExchangeTurn(activation)) {
+    if (tryBeginExchangeTurn(activation)) {
       activation.getLog().getExchanges().runPendingTurn(exchangeHost);
       turn.finish();
       return true;
@@ -160,8 +160,8 @@ final class ActivationDriver implements Scheduler.Tasks {
     return inputs.runNextInput(activation);
   }
 
-  /** If the result is true, the turn has begun. */
-  private boolean hasPendingExchangeTurn(Activation activation) {
+  /** Returns whether the exchange agent has a pending turn, which has then begun. */
+  private boolean tryBeginExchangeTurn(Activation activation) {
     ExchangeAgent agent = activation.getLog().getExchanges();
     if (!agent.hasOpenWork()) {
       return false;
@@ -186,7 +186,7 @@ final class ActivationDriver implements Scheduler.Tasks {
         services.admission().expireHeldCalls(activation);
       }
     }
-    if (activation.mailbox.hasRunnableInput() || hasPendingExchangeTurn(activation)) {
+    if (activation.mailbox.hasRunnableInput() || tryBeginExchangeTurn(activation)) {
       scheduler.scheduleInputs(activation);
     }
     long maintenanceDelayMillis =

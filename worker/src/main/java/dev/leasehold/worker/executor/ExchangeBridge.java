@@ -98,7 +98,7 @@ final class ExchangeBridge implements ExchangeHost {
     ObjectMessage.Request request = (ObjectMessage.Request) ObjectMessage.CODEC.decode(initRequest);
     ScriptFailure failure =
         activation.type == null
-            ? Failures.createUnknownType(activation)
+            ? RequestFailures.createUnknownType(activation)
             : activation.blockingFailure;
     if (failure == null) {
       failure = services.chainBudget().checkLimits(request.chain());

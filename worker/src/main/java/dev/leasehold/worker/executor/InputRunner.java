@@ -89,22 +89,22 @@ final class InputRunner {
       return activation.blockingFailure;
     }
     if (type == null) {
-      return Failures.createUnknownType(activation);
+      return RequestFailures.createUnknownType(activation);
     }
     if (method == null) {
-      return Failures.createNotFound(
+      return RequestFailures.createNotFound(
           "Type " + type.manifest.name() + " has no method or query " + name);
     }
     boolean isQuery = method.kind == HandlerKind.QUERY;
     if (!activation.exists && (isQuery || activation.isDestroyed || !type.manifest.autoCreate())) {
-      return Failures.createMissingObject(activation);
+      return RequestFailures.createMissingObject(activation);
     }
     if (queryOnly && !isQuery) {
       return ScriptFailure.createScriptError(
           "A query can call only queries, but " + method.qualifiedName + " is a method");
     }
     if (activation.registration.getSettings().disabledMethods().contains(method.qualifiedName)) {
-      return Failures.createRefusal(
+      return RequestFailures.createRefusal(
           "method_disabled", method.qualifiedName + " is disabled by an operator");
     }
     return null;

@@ -5,10 +5,8 @@ import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Link;
 import dev.leasehold.worker.lease.RegistrationLease;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -18,11 +16,11 @@ import java.util.stream.IntStream;
  * One thread's share of the world: a registration with every shard, and the objects granted to
  * them.
  *
- * <p>The path of an input is {@link Registration} (delivery), {@link Mailbox}, {@link Scheduler},
- * {@link ActivationDriver}, {@link InputRunner}, {@link HandlerRunner}, {@link Turn} and {@link
- * BatchStream}. Everything runs on the router's loop and uses nothing outside {@link
- * ExecutorContext}, so the simulator runs this code unchanged. Public methods are callable from any
- * thread.
+ * <p>The path of an input is {@link ShardRegistration}, {@link ActivationTable}, {@link Mailbox},
+ * {@link Scheduler}, {@link ActivationDriver}, {@link InputRunner}, {@link HandlerRunner}, {@link
+ * Turn} and {@link BatchStream}. Everything runs on the router's loop and uses nothing outside
+ * {@link ExecutorContext}, so the simulator runs this code unchanged. Public methods are callable
+ * from any thread.
  */
 public final class ObjectExecutor implements AutoCloseable {
   private static final long STATUS_INTERVAL_NANOS = 100_000_000L;
@@ -44,7 +42,7 @@ public final class ObjectExecutor implements AutoCloseable {
   private final EventLoop loop;
   private final ExecutorServices services;
   private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
-  private volatile List<Registration> registrations = List.of();
+  private volatile List<ShardRegistration> registrations = List.of();
   private volatile ExecutorStatus status = ExecutorStatus.EMPTY;
   private volatile boolean hasLoadedRelease;
   private volatile boolean isClosed;
@@ -65,9 +63,9 @@ public final class ObjectExecutor implements AutoCloseable {
               .scheduler()
               .start(
                   new ActivationDriver(context, services),
-                  () -> registrations.forEach(Registration::flush));
+                  () -> registrations.forEach(ShardRegistration::flush));
           publishStatus(loop.getNanoTime(), 0);
-          cleanUp();
+          evictUnusedEntries();
         });
     context
         .router()
@@ -75,14 +73,14 @@ public final class ObjectExecutor implements AutoCloseable {
             welcome -> {
               registrations =
                   IntStream.range(0, welcome.shardCount())
-                      .mapToObj(shardId -> new Registration(shardId, context, services))
+                      .mapToObj(shardId -> new ShardRegistration(shardId, context, services))
                       .toList();
               return new ShardListener();
             });
   }
 
   public boolean hasValidLease(int shardId) {
-    List<Registration> current = registrations;
+    List<ShardRegistration> current = registrations;
     RegistrationLease lease = shardId < current.size() ? current.get(shardId).getLease() : null;
     return lease != null && lease.isValid(loop.getNanoTime());
   }
@@ -122,45 +120,20 @@ public final class ObjectExecutor implements AutoCloseable {
     return drained.copy();
   }
 
-  /** Returns the {@code limit} costliest objects, and all functions that ran recently. */
+  /**
+   * Returns the {@code limit} objects with the most running time, and all functions that ran
+   * recently.
+   */
   public CompletableFuture<CostReport> readCosts(int limit) {
     return CompletableFuture.supplyAsync(
-        () -> {
-          services.clock().refresh();
-          long now = services.clock().getUptimeMillis();
-          PriorityQueue<Activation> costliest =
-              new PriorityQueue<>(
-                  Comparator.comparingLong(activation -> activation.cost.getRecentNanos(now)));
-          forEachActivation(
-              activation -> {
-                long thresholdNanos =
-                    costliest.isEmpty() || costliest.size() < limit
-                        ? 0
-                        : costliest.element().cost.getRecentNanos(now);
-                if (activation.cost.getRecentNanos(now) > thresholdNanos
-                    && costliest.add(activation)
-                    && costliest.size() > limit) {
-                  costliest.remove();
-                }
-              });
-          return new CostReport(
-              costliest.stream()
-                  .map(activation -> activation.cost.createEntry(activation.objectId, now))
-                  .toList(),
-              services.releases().listActiveTypes().stream()
-                  .flatMap(type -> type.listFunctions().stream())
-                  .filter(method -> method.cost.getRecentNanos(now) > 0)
-                  .map(method -> method.cost.createEntry(method.qualifiedName, now))
-                  .toList());
-        },
-        loop);
+        () -> CostReports.createReport(services, registrations, limit), loop);
   }
 
   /** Stops at once, as a crash would. The leases end also if the executor's thread is stuck. */
   @Override
   public void close() {
     isClosed = true;
-    for (Registration registration : registrations) {
+    for (ShardRegistration registration : registrations) {
       RegistrationLease lease = registration.getLease();
       if (lease != null) {
         context.leaseRenewer().removeLease(lease);
@@ -174,10 +147,11 @@ public final class ObjectExecutor implements AutoCloseable {
   /** Keeps running after the drain is complete, because a grant may have been in flight. */
   private void continueDrain(int remainingRoundCount, int emptyRoundCount) {
     boolean isEmpty = true;
-    for (Registration registration : registrations) {
+    for (ShardRegistration registration : registrations) {
       registration.beginDrain();
-      registration.releaseActivations(
-          Math.ceilDiv(registration.getActivations().size(), remainingRoundCount), _ -> true);
+      ActivationTable activations = registration.getActivations();
+      activations.releaseActivations(
+          Math.ceilDiv(activations.size(), remainingRoundCount), _ -> true);
       isEmpty &= registration.isDrained();
     }
     int nextCount = isEmpty ? Math.min(emptyRoundCount + 1, DRAIN_EMPTY_ROUND_COUNT) : 0;
@@ -200,9 +174,9 @@ public final class ObjectExecutor implements AutoCloseable {
     int loadPermille = (int) (load * 1000);
     int activeCount = 0;
     int tickingCount = 0;
-    for (Registration registration : registrations) {
+    for (ShardRegistration registration : registrations) {
       activeCount += registration.getActivations().size();
-      tickingCount += registration.getTickingCount();
+      tickingCount += registration.getActivations().getTickingCount();
       RegistrationLease lease = registration.getLease();
       if (lease != null) {
         // A hot object counts twice, so that shards move other objects away before its queue grows.
@@ -218,7 +192,7 @@ public final class ObjectExecutor implements AutoCloseable {
     scheduleUnlessClosed(STATUS_INTERVAL_NANOS, () -> publishStatus(nowNanos, busyNanos));
   }
 
-  private void cleanUp() {
+  private void evictUnusedEntries() {
     services.chainBudget().forgetInactiveChains();
     if (services.releases().hasOldReleases()) {
       Set<Integer> usedNumbers = new HashSet<>();
@@ -230,7 +204,7 @@ public final class ObjectExecutor implements AutoCloseable {
           });
       services.releases().unloadOldReleases(usedNumbers);
     }
-    scheduleUnlessClosed(CLEANUP_INTERVAL_NANOS, this::cleanUp);
+    scheduleUnlessClosed(CLEANUP_INTERVAL_NANOS, this::evictUnusedEntries);
   }
 
   private void forEachActivation(Consumer<Activation> action) {

@@ -39,7 +39,7 @@ final class OperatorRequests {
     ScriptFailure failure = null;
     byte[] result = JSON_NULL;
     if (!activation.exists) {
-      failure = Failures.createMissingObject(activation);
+      failure = RequestFailures.createMissingObject(activation);
     } else {
       switch (request) {
         case ObjectRequest.Inspect _ -> result = encodeJson(json -> writeObject(activation, json));
@@ -63,14 +63,14 @@ final class OperatorRequests {
 
   private @Nullable ScriptFailure editState(Activation activation, ObjectRequest.Edit edit) {
     if (edit.expectedVersion() != activation.getLog().getVersion()) {
-      return Failures.createRefusal(
+      return RequestFailures.createRefusal(
           "version_mismatch",
           "%s is at version %d, not at the expected version %d"
               .formatted(
                   activation.objectId, activation.getLog().getVersion(), edit.expectedVersion()));
     }
     if (activation.quarantine != null && activation.getScript().getHandlerCount() > 0) {
-      return Failures.createRefusal(
+      return RequestFailures.createRefusal(
           "handlers_suspended",
           activation.objectId
               + " is quarantined with suspended handlers; cancel them before editing its state");
@@ -91,7 +91,8 @@ final class OperatorRequests {
     return handlers.cancelHandler(
             handlerId, ScriptFailure.createScriptError("An operator cancelled the handler"))
         ? null
-        : Failures.createNotFound(activation.objectId + " has no suspended handler " + handlerId);
+        : RequestFailures.createNotFound(
+            activation.objectId + " has no suspended handler " + handlerId);
   }
 
   private void writeObject(Activation activation, JsonGenerator json) throws IOException {

@@ -34,7 +34,7 @@ final class ReleaseCache {
   private final NavigableMap<Integer, Entry> entries = new TreeMap<>();
   private final Map<Integer, CompletableFuture<?>> pendingLoads = new HashMap<>();
   private final Set<Activation> waitingActivations = new LinkedHashSet<>();
-  private final Map<Registration, Runnable> waitingRegistrations = new LinkedHashMap<>();
+  private final Map<ShardRegistration, Runnable> waitingRegistrations = new LinkedHashMap<>();
 
   /** The highest release known to be active in any shard; 0 before the first deployment. */
   private volatile int activeNumber;
@@ -75,7 +75,7 @@ final class ReleaseCache {
    * Runs {@code action} once the active release is loaded. It replaces an earlier waiting action of
    * {@code registration}.
    */
-  void runWhenActiveIsLoaded(Registration registration, Runnable action) {
+  void runWhenActiveIsLoaded(ShardRegistration registration, Runnable action) {
     waitingRegistrations.put(registration, action);
     resumeRegistrations();
   }

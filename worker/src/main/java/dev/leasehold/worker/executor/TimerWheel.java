@@ -32,8 +32,8 @@ final class TimerWheel {
             ? nowMillis + delayMillis
             : (nowMillis + MAX_DELAY_MILLIS) / COARSE_MILLIS * COARSE_MILLIS;
     timeMillis = Math.clamp(timeMillis, currentMillis + 1, currentMillis + SLOT_COUNT - 1);
-    if (timeMillis < activation.wakeTimeMillis) {
-      activation.wakeTimeMillis = timeMillis;
+    if (timeMillis < activation.wakeUptimeMillis) {
+      activation.wakeUptimeMillis = timeMillis;
       int index = (int) (timeMillis % SLOT_COUNT);
       if (!occupiedSlots.get(index)) {
         occupiedSlots.set(index);
@@ -59,8 +59,8 @@ final class TimerWheel {
       int index = (int) (time % SLOT_COUNT);
       occupiedSlots.clear(index);
       for (Activation activation : slots.remove(index)) {
-        if (activation.wakeTimeMillis == time) {
-          activation.wakeTimeMillis = NEVER;
+        if (activation.wakeUptimeMillis == time) {
+          activation.wakeUptimeMillis = NEVER;
           onDue.accept(activation);
         }
       }

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A call from its submission to its answer, and what is known about its attempts. */
-final class PendingCall {
+final class ForwardedCall {
   private static final long NANOS_PER_MILLI = 1_000_000;
 
   final long requestId;
@@ -33,7 +33,7 @@ final class PendingCall {
   private long sentSettingsVersion;
   private long minSettingsVersion;
 
-  PendingCall(long requestId, Call call, long nowNanos, Consumer<ObjectReply> replyConsumer) {
+  ForwardedCall(long requestId, Call call, long nowNanos, Consumer<ObjectReply> replyConsumer) {
     this.requestId = requestId;
     this.call = call;
     this.payload = ObjectRequest.CODEC.encode(call.request());

@@ -16,12 +16,12 @@ import java.util.Map;
  * The nodes that should hold and lead each group. Every node computes the same placement from the
  * same members: distinct zones first, then even replica counts, then rendezvous hashing.
  */
-final class Placement {
+final class ReplicaPlacement {
   static final int REPLICA_COUNT = 3;
 
   private final Map<Integer, List<String>> replicaNames = new HashMap<>();
 
-  Placement(List<Integer> groupIds, Collection<StoreMember> members) {
+  ReplicaPlacement(List<Integer> groupIds, Collection<StoreMember> members) {
     Map<String, Integer> replicaCounts = new HashMap<>();
     Map<String, Integer> leaderCounts = new HashMap<>();
     for (int groupId : groupIds) {

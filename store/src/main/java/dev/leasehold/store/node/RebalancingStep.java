@@ -5,15 +5,15 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The next step by which a group's leader approaches the {@link Placement}. */
-sealed interface Rebalancing {
-  record None() implements Rebalancing {}
+/** The next step by which a group's leader approaches the {@link ReplicaPlacement}. */
+sealed interface RebalancingStep {
+  record None() implements RebalancingStep {}
 
   /** Adds or removes one voter. */
-  record ChangeVoters(List<String> voters) implements Rebalancing {}
+  record ChangeVoters(List<String> voters) implements RebalancingStep {}
 
   /** Hands leadership to {@code successorName}, or to any voter if that is null. */
-  record TransferLeadership(@Nullable String successorName) implements Rebalancing {}
+  record TransferLeadership(@Nullable String successorName) implements RebalancingStep {}
 
   /**
    * Chooses the step. Voters are added first, and removed only while all target replicas are up to
@@ -22,7 +22,7 @@ sealed interface Rebalancing {
    * @param isReachable tells whether a peer is running
    * @param isCurrent tells whether a peer's replica is up to date
    */
-  static Rebalancing chooseStep(
+  static RebalancingStep chooseStep(
       String leaderName,
       List<String> voters,
       List<String> targetNames,

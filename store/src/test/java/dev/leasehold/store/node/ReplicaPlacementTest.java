@@ -10,11 +10,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class PlacementTest {
+class ReplicaPlacementTest {
   private static final List<Integer> GROUP_IDS = IntStream.range(0, 24).boxed().toList();
 
-  private static Placement createPlacement(int nodeCount, IntFunction<String> zones) {
-    return new Placement(
+  private static ReplicaPlacement createPlacement(int nodeCount, IntFunction<String> zones) {
+    return new ReplicaPlacement(
         GROUP_IDS,
         IntStream.range(0, nodeCount)
             .mapToObj(index -> new StoreMember("n" + index, "", zones.apply(index), false, 1))
@@ -24,7 +24,7 @@ class PlacementTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 5, 6, 12})
   void spreadsReplicasAndLeaders(int nodeCount) {
-    Placement placement = createPlacement(nodeCount, _ -> null);
+    ReplicaPlacement placement = createPlacement(nodeCount, _ -> null);
     for (int index = 0; index < nodeCount; index++) {
       String name = "n" + index;
       assertThat(GROUP_IDS.stream().filter(id -> placement.getReplicaNames(id).contains(name)))
@@ -38,7 +38,7 @@ class PlacementTest {
 
   @Test
   void prefersDistinctZonesToEvenLoad() {
-    Placement placement = createPlacement(6, index -> "zone" + Math.min(index, 2));
+    ReplicaPlacement placement = createPlacement(6, index -> "zone" + Math.min(index, 2));
     GROUP_IDS.forEach(
         id -> assertThat(placement.getReplicaNames(id)).hasSize(3).contains("n0", "n1"));
   }
@@ -47,13 +47,14 @@ class PlacementTest {
   void addsVoterFirstAndRemovesOneOnlyWhenTargetsAreCurrent() {
     List<String> target = List.of("a", "b", "d");
     List<String> all = List.of("a", "b", "c", "d");
-    assertThat(Rebalancing.chooseStep("a", List.of("a", "b", "c"), target, _ -> true, _ -> true))
-        .isEqualTo(new Rebalancing.ChangeVoters(all));
-    assertThat(Rebalancing.chooseStep("a", all, target, _ -> true, "b"::equals))
-        .isEqualTo(new Rebalancing.None());
-    assertThat(Rebalancing.chooseStep("a", all, target, _ -> true, _ -> true))
-        .isEqualTo(new Rebalancing.ChangeVoters(target));
-    assertThat(Rebalancing.chooseStep("c", all, target, _ -> true, _ -> true))
-        .isEqualTo(new Rebalancing.TransferLeadership(null));
+    assertThat(
+            RebalancingStep.chooseStep("a", List.of("a", "b", "c"), target, _ -> true, _ -> true))
+        .isEqualTo(new RebalancingStep.ChangeVoters(all));
+    assertThat(RebalancingStep.chooseStep("a", all, target, _ -> true, "b"::equals))
+        .isEqualTo(new RebalancingStep.None());
+    assertThat(RebalancingStep.chooseStep("a", all, target, _ -> true, _ -> true))
+        .isEqualTo(new RebalancingStep.ChangeVoters(target));
+    assertThat(RebalancingStep.chooseStep("c", all, target, _ -> true, _ -> true))
+        .isEqualTo(new RebalancingStep.TransferLeadership(null));
   }
 }

@@ -5,8 +5,8 @@ import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.script.ScriptFailure;
 
 /** The failures that the runtime, and not a script, gives to a request. */
-final class Failures {
-  private Failures() {}
+final class RequestFailures {
+  private RequestFailures() {}
 
   static ScriptFailure createUnknownType(Activation activation) {
     return createNotFound(

@@ -1,0 +1,229 @@
+package dev.leasehold.worker.executor;
+
+import dev.leasehold.protocol.ObjectMap;
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.Delivery;
+import dev.leasehold.protocol.shard.ObjectHeader;
+import dev.leasehold.protocol.shard.ObjectImage;
+import dev.leasehold.protocol.shard.TurnInput;
+import dev.leasehold.protocol.shard.WorkerMessage;
+import dev.leasehold.worker.log.ObjectLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The activations of one {@link ShardRegistration}, from their grant until they are discarded.
+ * Decodes deliveries into their mailboxes.
+ */
+final class ActivationTable {
+  private static final long MAX_SHED_LOG_BYTES = 256 << 10;
+
+  private final ShardRegistration registration;
+  private final ExecutorServices services;
+  private final WorkerMetrics metrics;
+  private final GrantCredit credit;
+  private final ObjectMap<Activation> activations =
+      new ObjectMap<>(activation -> activation.epoch + (activation.mailbox.hasHeldInput() ? 1 : 0));
+  private final List<byte[]> grantPrefix = new ArrayList<>();
+  private int tickingCount;
+
+  ActivationTable(
+      ShardRegistration registration,
+      ExecutorServices services,
+      WorkerMetrics metrics,
+      GrantCredit credit) {
+    this.registration = registration;
+    this.services = services;
+    this.metrics = metrics;
+    this.credit = credit;
+  }
+
+  int size() {
+    return activations.size();
+  }
+
+  void forEach(Consumer<Activation> action) {
+    activations.values().forEach(action);
+  }
+
+  List<WorkerMessage.Lease> listLeases() {
+    List<WorkerMessage.Lease> leases = new ArrayList<>(activations.size());
+    forEach(
+        activation -> leases.add(new WorkerMessage.Lease(activation.objectId, activation.epoch)));
+    return leases;
+  }
+
+  void acceptDeliveries(List<Delivery> deliveries) {
+    activations.prefetchEntries(deliveries, Delivery::objectId);
+    for (Delivery delivery : deliveries) {
+      acceptDelivery(delivery);
+    }
+  }
+
+  /** Drops what a closed link has delivered, because the next link delivers it again. */
+  void discardDeliveries() {
+    grantPrefix.clear();
+    forEach(activation -> activation.mailbox.clear(services.admission()::countRemoved));
+  }
+
+  /** Returns the number of loaded activations that tick. */
+  int getTickingCount() {
+    return tickingCount;
+  }
+
+  void adjustTickingCount(int difference) {
+    tickingCount += difference;
+  }
+
+  void acceptGrantPrefix(List<byte[]> log) {
+    grantPrefix.addAll(log);
+  }
+
+  void acceptGrant(ObjectImage image) {
+    List<byte[]> log = image.log();
+    if (!grantPrefix.isEmpty()) {
+      grantPrefix.addAll(log);
+      log = List.copyOf(grantPrefix);
+      grantPrefix.clear();
+    }
+    ObjectHeader header = image.header();
+    Activation previous = activations.get(header.objectId());
+    if (previous != null) {
+      discardActivation(previous);
+    }
+    Activation activation =
+        new Activation(registration, header, log, services.clock().getNanoTime());
+    activation.probe = Isolation.createProbe(header);
+    activations.put(activation.objectId, activation);
+    services.releases().activateRelease(header.release());
+    services.scheduler().wakeNow(activation);
+  }
+
+  /** Decodes the granted log, and returns the credit that the grant used. */
+  void loadActivation(Activation activation) {
+    List<byte[]> encodedLog = activation.takeEncodedLog();
+    credit.returnBytes(encodedLog);
+    activation.setLog(ObjectLog.load(activation.objectId, encodedLog));
+    credit.returnObject();
+    tickingCount += activation.isTicking ? 1 : 0;
+    metrics.activations.increment();
+  }
+
+  void discardActivation(Activation activation) {
+    if (activation.isDiscarded) {
+      return;
+    }
+    activation.isDiscarded = true;
+    activations.remove(activation.objectId);
+    activation.mailbox.clear(services.admission()::countRemoved);
+    services.isolation().abandonProbe(activation);
+    services.memory().setSize(activation, 0);
+    if (!activation.isLoaded()) {
+      credit.returnBytes(activation.takeEncodedLog());
+      credit.returnObject();
+    } else if (activation.isTicking) {
+      tickingCount--;
+    }
+  }
+
+  void discardActivations() {
+    List.copyOf(activations.values()).forEach(this::discardActivation);
+  }
+
+  void revokeLease(WorkerMessage.Lease lease) {
+    Activation activation = activations.get(lease.objectId());
+    if (activation != null && activation.epoch == lease.epoch()) {
+      metrics.revokedLeases.increment();
+      discardActivation(activation);
+    }
+  }
+
+  void delayTicks(WorkerMessage.Throttle throttle) {
+    long timeNanos =
+        services.clock().getNanoTime() + throttle.delayMillis() * TurnClock.NANOS_PER_MILLI;
+    forEachActive(throttle.objectIds(), activation -> activation.delayTick(timeNanos));
+  }
+
+  void shedActivations(WorkerMessage.Shed shed) {
+    forEachActive(shed.objectIds(), this::requestRelease);
+    int releasedCount = releaseActivations(shed.objectCount(), this::isCheapToMove);
+    releaseActivations(shed.objectCount() - releasedCount, activation -> !activation.isLoaded());
+  }
+
+  /** Releases up to {@code objectCount} activations that match {@code filter}; returns how many. */
+  int releaseActivations(int objectCount, Predicate<Activation> filter) {
+    List<Activation> chosen =
+        activations.values().stream()
+            .filter(activation -> !activation.shouldRelease && filter.test(activation))
+            .limit(objectCount)
+            .toList();
+    chosen.forEach(this::requestRelease);
+    return chosen.size();
+  }
+
+  private void acceptDelivery(Delivery delivery) {
+    Activation activation = activations.get(delivery.objectId());
+    if (activation == null || activation.epoch != delivery.epoch()) {
+      return;
+    }
+    Input input =
+        switch (delivery) {
+          case Delivery.ObjectMessage message -> decodeMessage(message);
+          case Delivery.Call call ->
+              decodeRequest(call.deliveryId(), call.input().key(), call.input(), call.payload());
+          case Delivery.Read read ->
+              decodeRequest(read.deliveryId(), read.key(), null, read.payload());
+        };
+    if (services.admission().admitInput(activation, input)) {
+      activation.mailbox.add(input);
+    }
+    services.scheduler().scheduleInputs(activation);
+  }
+
+  private Input decodeMessage(Delivery.ObjectMessage delivery) {
+    ObjectMessage message = ObjectMessage.CODEC.decode(delivery.payload());
+    if (message instanceof ObjectMessage.Request request) {
+      services.releases().activateRelease(request.release());
+    } else if (message instanceof ObjectMessage.ExchangeStep step) {
+      services.releases().activateRelease(step.release());
+    }
+    return new Input.FromObject(delivery.input(), delivery.sender(), message);
+  }
+
+  private Input decodeRequest(
+      long deliveryId, CallKey key, TurnInput.@Nullable Call call, byte[] payload) {
+    return new Input.FromClient(
+        deliveryId,
+        key,
+        call,
+        ObjectRequest.CODEC.decode(payload),
+        payload.length,
+        services.clock().getNanoTime());
+  }
+
+  private boolean isCheapToMove(Activation activation) {
+    return activation.isLoaded()
+        && activation.cost.getHotLoad(services.clock().getUptimeMillis()) == 0
+        && !activation.mailbox.hasRunnableInput()
+        && !activation.getLog().hasOpenWork()
+        && activation.getLog().getLogBytes() < MAX_SHED_LOG_BYTES;
+  }
+
+  private void requestRelease(Activation activation) {
+    activation.shouldRelease = true;
+    services.scheduler().wakeNow(activation);
+  }
+
+  private void forEachActive(List<String> objectIds, Consumer<Activation> action) {
+    for (String objectId : objectIds) {
+      Activation activation = activations.get(objectId);
+      if (activation != null) {
+        action.accept(activation);
+      }
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package dev.leasehold.worker.executor;
+
+import dev.leasehold.protocol.shard.WorkerMessage;
+import java.util.List;
+
+/**
+ * Flow control for one shard's grants: limits those that are in flight or waiting to be loaded.
+ * This paces a failover.
+ */
+final class GrantCredit {
+  private static final int WINDOW_OBJECT_COUNT = 512;
+  private static final long WINDOW_BYTES = 8 << 20;
+  private static final int UPDATES_PER_WINDOW = 8;
+
+  /** The first credit after each attachment. */
+  static final WorkerMessage.Credit INITIAL =
+      new WorkerMessage.Credit(WINDOW_OBJECT_COUNT, WINDOW_BYTES);
+
+  private int returnedObjectCount;
+  private long returnedBytes;
+
+  void returnObject() {
+    returnedObjectCount++;
+  }
+
+  void returnBytes(List<byte[]> encodedLog) {
+    for (byte[] element : encodedLog) {
+      returnedBytes += element.length;
+    }
+  }
+
+  boolean isUpdateDue() {
+    return returnedObjectCount >= WINDOW_OBJECT_COUNT / UPDATES_PER_WINDOW
+        || returnedBytes >= WINDOW_BYTES / UPDATES_PER_WINDOW;
+  }
+
+  WorkerMessage.Credit takeUpdate() {
+    WorkerMessage.Credit update = new WorkerMessage.Credit(returnedObjectCount, returnedBytes);
+    reset();
+    return update;
+  }
+
+  void reset() {
+    returnedObjectCount = 0;
+    returnedBytes = 0;
+  }
+}

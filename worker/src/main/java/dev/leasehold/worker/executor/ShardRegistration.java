@@ -1,0 +1,282 @@
+package dev.leasehold.worker.executor;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.shard.Message;
+import dev.leasehold.protocol.shard.TurnRecord;
+import dev.leasehold.protocol.shard.WorkerMessage;
+import dev.leasehold.protocol.shard.WorldSettings;
+import dev.leasehold.transport.Link;
+import dev.leasehold.worker.lease.RegistrationLease;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An executor's registration with one shard: its link, lease and batches. It follows the protocol
+ * in {@link WorkerMessage}, and registers again when the shard expires it.
+ */
+final class ShardRegistration {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardRegistration.class);
+
+  private record CommitWaiter(long batchNumber, Runnable callback) {}
+
+  private final int shardId;
+  private final ExecutorContext context;
+  private final ExecutorServices services;
+  private final GrantCredit credit = new GrantCredit();
+  private final ActivationTable activations;
+  private final List<WorkerMessage.Answer> answers = new ArrayList<>();
+  private final ArrayDeque<CommitWaiter> commitWaiters = new ArrayDeque<>();
+
+  /** Activations that had work while no turn could run. */
+  private final Set<Activation> blockedActivations = new LinkedHashSet<>();
+
+  private volatile boolean hasBlockedActivations;
+  private volatile @Nullable RegistrationLease lease;
+  private BatchStream batches;
+  private @Nullable Link link;
+  private int linkNumber;
+  private boolean isAttached;
+  private boolean isDraining;
+  private WorldSettings settings = WorldSettings.INITIAL;
+
+  ShardRegistration(int shardId, ExecutorContext context, ExecutorServices services) {
+    this.shardId = shardId;
+    this.context = context;
+    this.services = services;
+    activations = new ActivationTable(this, services, context.metrics(), credit);
+    batches = new BatchStream(context.metrics());
+  }
+
+  int getShardId() {
+    return shardId;
+  }
+
+  int getLinkNumber() {
+    return linkNumber;
+  }
+
+  WorldSettings getSettings() {
+    return settings;
+  }
+
+  ActivationTable getActivations() {
+    return activations;
+  }
+
+  /** Callable from any thread. */
+  @Nullable RegistrationLease getLease() {
+    return lease;
+  }
+
+  boolean canRunTurns() {
+    RegistrationLease current = lease;
+    return isAttached
+        && current != null
+        && current.isValid(services.clock().getNanoTime())
+        && !batches.isFull();
+  }
+
+  /** Wakes {@code activation} once {@link #canRunTurns} holds again. */
+  void blockActivation(Activation activation) {
+    blockedActivations.add(activation);
+    hasBlockedActivations = true;
+    // A renewal between the caller's check and the write above has notified nobody.
+    resumeBlockedActivations();
+  }
+
+  void appendRecord(TurnRecord record) {
+    batches.append(record, link);
+  }
+
+  /** Answers a read, or rejects a call or read as overloaded if {@code reply} is null. */
+  void addAnswer(Activation activation, long deliveryId, byte @Nullable [] reply) {
+    answers.add(
+        new WorkerMessage.Answer(deliveryId, activation.epoch, activation.recordVersion, reply));
+  }
+
+  /** Runs {@code callback} when the latest record is committed, or the registration has expired. */
+  void awaitCommit(Runnable callback) {
+    commitWaiters.addLast(new CommitWaiter(batches.getLatestNumber(), callback));
+  }
+
+  /** Sends the records, answers and credit that have accumulated. */
+  void flush() {
+    if (link == null || !isAttached) {
+      return;
+    }
+    batches.seal(link);
+    if (!answers.isEmpty()) {
+      link.send(new WorkerMessage.Answers(answers));
+      answers.clear();
+    }
+    if (credit.isUpdateDue() && services.memory().acceptsObjects()) {
+      link.send(credit.takeUpdate());
+    }
+  }
+
+  void discardActivation(Activation activation) {
+    activations.discardActivation(activation);
+  }
+
+  void beginDrain() {
+    if (!isDraining && link != null && isAttached) {
+      link.send(new WorkerMessage.Drain(true));
+    }
+    isDraining = true;
+  }
+
+  boolean isDrained() {
+    return activations.size() == 0 && batches.isCommitted(batches.getLatestNumber());
+  }
+
+  void onLinkOpened(Link openedLink) {
+    link = openedLink;
+    attach(openedLink);
+  }
+
+  void onLinkClosed() {
+    link = null;
+    detach();
+  }
+
+  void onMessage(Message message) {
+    switch (message) {
+      case WorkerMessage.Deliveries deliveries -> {
+        acknowledgeBatches(deliveries.committedBatchNumber());
+        activations.acceptDeliveries(deliveries.deliveries());
+      }
+      case WorkerMessage.Attached attached -> completeAttachment(attached);
+      case WorkerMessage.Expired _ -> restartRegistration();
+      case WorkerMessage.GrantPrefix prefix -> activations.acceptGrantPrefix(prefix.log());
+      case WorkerMessage.Grant grant -> grant.objects().forEach(activations::acceptGrant);
+      case WorkerMessage.Revoked revoked -> activations.revokeLease(revoked.lease());
+      case WorkerMessage.SettingsChanged changed -> applySettings(changed.settings());
+      case WorkerMessage.Shed shed -> activations.shedActivations(shed);
+      case WorkerMessage.Throttle throttle -> activations.delayTicks(throttle);
+      default ->
+          throw new IllegalStateException(
+              "Shard "
+                  + shardId
+                  + " sent "
+                  + message.getClass().getSimpleName()
+                  + " to an executor");
+    }
+  }
+
+  private void attach(Link currentLink) {
+    batches.seal(null);
+    RegistrationLease current = lease;
+    currentLink.send(
+        new WorkerMessage.Attach(
+            current == null ? 0 : current.getRegistrationId(),
+            context.workerName(),
+            batches.getLastSealedNumber(),
+            activations.listLeases()));
+    batches.resend(currentLink);
+  }
+
+  private void detach() {
+    isAttached = false;
+    linkNumber++;
+    answers.clear();
+    activations.discardDeliveries();
+  }
+
+  private void completeAttachment(WorkerMessage.Attached attached) {
+    if (lease == null) {
+      RegistrationLease created =
+          new RegistrationLease(
+              shardId,
+              attached.registrationId(),
+              services.clock().getNanoTime(),
+              this::onLeaseRenewed);
+      lease = created;
+      context.leaseRenewer().addLease(created);
+    }
+    isAttached = true;
+    applySettings(attached.settings());
+    Link currentLink = requireNonNull(link);
+    if (isDraining) {
+      currentLink.send(new WorkerMessage.Drain(true));
+    }
+    // A new JVM needs seconds to load its first release, and a granted object would wait for it.
+    int attachedLinkNumber = linkNumber;
+    services
+        .releases()
+        .runWhenActiveIsLoaded(
+            this,
+            () -> {
+              if (linkNumber == attachedLinkNumber) {
+                currentLink.send(GrantCredit.INITIAL);
+              }
+            });
+    credit.reset();
+    acknowledgeBatches(attached.lastBatchNumber());
+  }
+
+  private void restartRegistration() {
+    context.metrics().expiredRegistrations.increment();
+    LOGGER.warn(
+        "Shard {} expired this worker's registration; discarding {} activations",
+        shardId,
+        activations.size());
+    detach();
+    activations.discardActivations();
+    blockedActivations.clear();
+    commitWaiters.forEach(waiter -> waiter.callback().run());
+    commitWaiters.clear();
+    batches = new BatchStream(context.metrics());
+    RegistrationLease expired = lease;
+    if (expired != null) {
+      context.leaseRenewer().removeLease(expired);
+      lease = null;
+    }
+    attach(requireNonNull(link));
+  }
+
+  /** Runs on the lease loop. */
+  private void onLeaseRenewed() {
+    if (hasBlockedActivations) {
+      context
+          .getLoop()
+          .execute(
+              () -> {
+                services.clock().refresh();
+                resumeBlockedActivations();
+              });
+    }
+  }
+
+  private void resumeBlockedActivations() {
+    if (hasBlockedActivations && canRunTurns()) {
+      for (Activation activation : blockedActivations) {
+        activation.runnableSinceNanos = services.clock().getNanoTime();
+        services.scheduler().wakeNow(activation);
+      }
+      blockedActivations.clear();
+      hasBlockedActivations = false;
+    }
+  }
+
+  private void acknowledgeBatches(long batchNumber) {
+    batches.acknowledge(batchNumber);
+    while (!commitWaiters.isEmpty()
+        && batches.isCommitted(commitWaiters.getFirst().batchNumber())) {
+      commitWaiters.removeFirst().callback().run();
+    }
+    resumeBlockedActivations();
+  }
+
+  private void applySettings(WorldSettings newSettings) {
+    settings = newSettings;
+    batches.setSettingsVersion(newSettings.version(), link);
+    services.releases().activateRelease(newSettings.activeRelease());
+  }
+}
