@@ -226,6 +226,7 @@ final class ExchangeState {
         blockedWaiters.clear();
         readyWaiters.clear();
         pendingHooks.clear();
+        isImportPending = false;
         lastSequence = reset.lastSequence();
       }
       case BeginAttempt(Exchange.Request request, int attempt, int planChangeCount, Legs legs) -> {

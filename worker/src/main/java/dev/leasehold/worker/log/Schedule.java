@@ -168,10 +168,17 @@ public final class Schedule {
     return unwrittenChanges != null;
   }
 
-  /** Restates the whole schedule in the unwritten changes. */
+  /**
+   * Restates the whole schedule after the unwritten changes. It cannot replace them: the earlier
+   * log is loaded too until the snapshot is complete, so it would restore a removed timer.
+   */
   void takeSnapshot() {
-    hasUnwrittenTicks = isStopped || nextTickMillis != 0;
-    unwrittenChanges = new ArrayList<>(listTimers());
+    hasUnwrittenTicks |= isStopped || nextTickMillis != 0;
+    if (unwrittenChanges == null) {
+      unwrittenChanges = new ArrayList<>();
+    }
+    unwrittenChanges.removeIf(change -> change instanceof ObjectTimer);
+    unwrittenChanges.addAll(listTimers());
     if (ancestry != 0) {
       unwrittenChanges.add(new ScheduleChange.SetAncestry(ancestry));
     }

@@ -2,6 +2,8 @@ package dev.leasehold.worker.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.codec.ByteReader;
+import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.custody.Legs;
 import dev.leasehold.protocol.custody.Move;
 import dev.leasehold.protocol.custody.MoveRecord;
@@ -28,6 +30,25 @@ final class ExchangeAgentTest {
   void createSword() {
     world.addItem("sword/1", shop.id);
     world.messageCount = 0;
+  }
+
+  @Test
+  void doesNotRepeatHolderNotificationSentInFirstRecordOfUnfinishedSnapshot() {
+    TestWorld.TestObject item = world.getObject("item/imported");
+    item.getCustody().setInitialHolder("player/holder", 0);
+    item.agent.scheduleHolderNotification();
+    ByteWriter log = new ByteWriter();
+    item.agent.writeChanges(log);
+    item.agent.runPendingTurn(item);
+    item.agent.beginSnapshot();
+    item.agent.writeChanges(log);
+
+    ExchangeAgent loaded = new ExchangeAgent(item.id);
+    ByteReader input = new ByteReader(log.toByteArray());
+    loaded.loadChanges(input);
+    assertThat(loaded.hasPendingTurn(item)).isTrue();
+    loaded.loadChanges(input);
+    assertThat(loaded.hasPendingTurn(item)).isFalse();
   }
 
   @Test
