@@ -16,6 +16,8 @@ import { PendingCall } from "./pending-call.js";
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2000;
 const STABLE_CONNECTION_MS = 5000;
+/** `setTimeout` fires at once for a longer delay, such as `Infinity`. */
+const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 
 /**
  * Keeps calls and subscriptions alive across connections. It uses one worker at a time, and moves
@@ -33,6 +35,8 @@ export class LeaseholdClient {
   #isClosed = false;
   #urlIndex = 0;
   #tokenRefusalCount = 0;
+  /** The subject of the token that was accepted last. */
+  #subject = "";
   #authenticatedAtMs = 0;
   /** Connections abandoned since the last stable one. */
   #failureCount = 0;
@@ -60,7 +64,7 @@ export class LeaseholdClient {
   async call(objectId, method, args = {}, options = {}) {
     this.#requireOpen();
     const call = new PendingCall(objectId, method, args, options);
-    const timeoutMs = options.timeoutMs ?? this.#options.timeoutMs;
+    const timeoutMs = Math.min(options.timeoutMs ?? this.#options.timeoutMs, MAX_TIMEOUT_MS);
     const timer = setTimeout(() => call.abandon(this.#describeTimeout(timeoutMs, call.lastProblem)), timeoutMs);
     this.#calls.add(call);
     this.#sendCall(call);
@@ -81,7 +85,7 @@ export class LeaseholdClient {
     return new Promise((resolve, reject) => {
       this.#requireOpen();
       if (this.#subscriptions.has(object)) throw new Error(`already subscribed to ${object}`);
-      const { timeoutMs } = this.#options;
+      const timeoutMs = Math.min(this.#options.timeoutMs, MAX_TIMEOUT_MS);
       const timer = setTimeout(() => this.#failSubscription(subscription, this.#describeTimeout(timeoutMs)), timeoutMs);
       /** @type {ActiveSubscription} */
       const subscription = {
@@ -110,7 +114,7 @@ export class LeaseholdClient {
     for (const subscription of this.#subscriptions.values()) {
       if (!subscription.settleStart) this.#removeSubscription(subscription);
     }
-    this.#failEverything({ code: "unavailable", detail: "the client was closed" });
+    this.#failAllRequests({ code: "unavailable", detail: "the client was closed" });
   }
 
   #requireOpen() {
@@ -164,9 +168,10 @@ export class LeaseholdClient {
     if (error) {
       this.#replaceConnection(error.detail);
       // One refusal is not final: that worker may not have received a new key yet.
-      if (!isRetryable(error) && ++this.#tokenRefusalCount > 1) this.#failEverything(error);
+      if (!isRetryable(error) && ++this.#tokenRefusalCount > 1) this.#failAllRequests(error);
       return;
     }
+    this.#updateSubject(result.subject);
     this.#isAuthenticated = true;
     this.#authenticatedAtMs = performance.now();
     this.#tokenRefusalCount = 0;
@@ -174,6 +179,22 @@ export class LeaseholdClient {
     this.#subscriptions.forEach((subscription) => this.#sendSubscription(subscription));
     this.#calls.forEach((call) => this.#sendCall(call));
     this.#options.onStatus?.({ connected: true, url: this.#options.urls[this.#urlIndex] });
+  }
+
+  /**
+   * A call ID is scoped to its caller, so a retry under another subject would run a second time.
+   *
+   * @param {string} subject
+   */
+  #updateSubject(subject) {
+    if (subject === this.#subject) return;
+    const detail = `the token's subject changed from ${this.#subject} to ${subject}`;
+    for (const call of this.#calls) {
+      if (!call.possiblyExecuted) continue;
+      call.abandon({ code: "outcome_unknown", detail });
+      this.#calls.delete(call);
+    }
+    this.#subject = subject;
   }
 
   /** @param {PendingCall} call */
@@ -297,7 +318,7 @@ export class LeaseholdClient {
   }
 
   /** @param {Problem} problem */
-  #failEverything(problem) {
+  #failAllRequests(problem) {
     this.#calls.forEach((call) => call.abandon(problem));
     for (const subscription of [...this.#subscriptions.values()]) this.#failSubscription(subscription, problem);
   }

@@ -35,7 +35,7 @@ export class PendingCall {
    * @param {CallOptions} options
    */
   constructor(object, method, args, { callId, caller }) {
-    const json = JSON.stringify(args, rejectNonFiniteNumber);
+    const json = JSON.stringify(args, rejectLossyValue);
     this.#request = { object, method, callId, caller, args: JSON.parse(json) };
     if (json.length > MAX_ARGUMENT_LENGTH) {
       throw createError({ code: "too_large", detail: `args exceed ${MAX_ARGUMENT_LENGTH} bytes` });
@@ -81,14 +81,17 @@ export class PendingCall {
 }
 
 /**
- * `JSON.stringify` would silently send such a number as null.
+ * `JSON.stringify` would silently send a non-finite number as null, and a `Map` or `Set` as `{}`.
  *
  * @param {string} key
  * @param {unknown} value
  */
-function rejectNonFiniteNumber(key, value) {
+function rejectLossyValue(key, value) {
   if (typeof value === "number" && !Number.isFinite(value)) {
     throw createError({ code: "invalid_request", detail: `argument '${key}' (${value}) is not a finite number` });
+  }
+  if (value instanceof Map || value instanceof Set) {
+    throw createError({ code: "invalid_request", detail: `argument '${key}' is a Map or Set, not a JSON value` });
   }
   return value;
 }

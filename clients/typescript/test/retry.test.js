@@ -14,8 +14,9 @@ const SERVER_TIME_MS = 0x0123_0000_0000;
  *
  * @param {TestContext} context
  * @param {(attemptNumber: number) => object} createResponse
+ * @param {boolean} changesSubject Whether each connection authenticates as another player.
  */
-async function connectClient(context, createResponse) {
+async function connectClient(context, createResponse, changesSubject = false) {
   const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
   const observed = { connectionCount: 0, requests: /** @type {any[]} */ ([]) };
   server.on("connection", (socket) => {
@@ -24,7 +25,7 @@ async function connectClient(context, createResponse) {
       const request = JSON.parse(String(text));
       const isSessionRequest = request.op === "authenticate" || request.op === "ping";
       const response = isSessionRequest
-        ? { result: { serverTime: SERVER_TIME_MS } }
+        ? { result: { serverTime: SERVER_TIME_MS, subject: `player/${changesSubject ? observed.connectionCount : 1}` } }
         : createResponse(observed.requests.push(request));
       socket.send(JSON.stringify({ id: request.id, ...response }));
     });
@@ -76,4 +77,30 @@ test("stops switching workers when all of them are unavailable", async (context)
     await (isCall ? client.call("orc/1", "hit") : client.subscribe("orc/1", { onEvent() {} }));
     assert.equal(observed.connectionCount, 2);
   }
+});
+
+test("does not repeat a possibly executed call under another subject", async (context) => {
+  const codes = ["outcome_unknown", "unauthenticated", "unauthenticated"];
+  const { client, observed } = await connectClient(
+    context,
+    (attempt) => (attempt > 3 ? { result: 7, version: 1 } : { error: { code: codes[attempt - 1] } }),
+    true,
+  );
+  await assert.rejects(client.call("orc/1", "hit"), { code: "outcome_unknown" });
+  assert.deepEqual(await client.call("orc/1", "heal"), { result: 7, version: 1 });
+  assert.deepEqual(
+    observed.requests.map((request) => request.method),
+    ["hit", "hit", "heal", "heal"],
+  );
+});
+
+test("rejects arguments that JSON would change, and accepts an infinite timeout", async (context) => {
+  const { client, observed } = await connectClient(context, (attempt) =>
+    attempt > 1 ? { result: 7, version: 1 } : { error: { code: "overloaded" } },
+  );
+  for (const value of [NaN, new Map([["gold", 1]]), new Set([1])]) {
+    await assert.rejects(client.call("orc/1", "hit", { value }), { code: "invalid_request" });
+  }
+  assert.equal(observed.requests.length, 0);
+  assert.equal((await client.call("orc/1", "hit", {}, { timeoutMs: Infinity })).result, 7);
 });

@@ -1,13 +1,25 @@
 package dev.leasehold.client;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 
 /** The client's Jackson configuration. */
 final class Json {
+  /** A key in a result or event can exceed Jackson's default limit of 50,000 characters. */
+  private static final StreamReadConstraints READ_LIMITS =
+      StreamReadConstraints.builder().maxNameLength(Integer.MAX_VALUE).build();
+
   static final ObjectMapper MAPPER =
-      new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+      new ObjectMapper(
+              JsonFactory.builder()
+                  .streamReadConstraints(READ_LIMITS)
+                  .addDecorator((_, generator) -> new FiniteNumberGenerator(generator))
+                  .build())
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT);
 
   private Json() {}
 

@@ -81,7 +81,8 @@ final class PendingCall {
       }
       return new String(json, UTF_8);
     } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException("arguments cannot be serialized as JSON", e);
+      throw new IllegalArgumentException(
+          "arguments cannot be serialized as JSON: " + e.getOriginalMessage(), e);
     }
   }
 

@@ -45,6 +45,9 @@ final class Session implements Connection.Listener {
   private int gatewayIndex;
   private int tokenRefusalCount;
 
+  /** The subject of the token that was accepted last. */
+  private String subject = "";
+
   /** Connections abandoned since the last stable one. */
   private int failureCount;
 
@@ -120,7 +123,7 @@ final class Session implements Connection.Listener {
       connection = null;
     }
     subscriptions.values().forEach(Subscription::close);
-    failEverything(ErrorCode.UNAVAILABLE, "the client was closed");
+    failAllRequests(ErrorCode.UNAVAILABLE, "the client was closed");
   }
 
   @Override
@@ -191,16 +194,32 @@ final class Session implements Connection.Listener {
       onFailure(message);
       // One refusal is not final: that gateway may not have received a new key yet.
       if (!code.isRetryable() && ++tokenRefusalCount > 1) {
-        failEverything(code, message);
+        failAllRequests(code, message);
       }
       return;
     }
+    updateSubject(response.at("/result/subject").asText());
     authenticated = true;
     authenticatedAtMillis = getMonotonicMillis();
     tokenRefusalCount = 0;
     serverClockOffsetMillis = response.at("/result/serverTime").asLong() - getMonotonicMillis();
     subscriptions.values().forEach(subscription -> sendSubscription(subscription, 0));
     calls.forEach(call -> sendCall(call, 0));
+  }
+
+  /**
+   * A call ID is scoped to its caller, so a retry under another subject would run a second time.
+   */
+  private void updateSubject(String newSubject) {
+    if (!newSubject.equals(subject)) {
+      String message = "the token's subject changed from %s to %s".formatted(subject, newSubject);
+      for (PendingCall call : List.copyOf(calls)) {
+        if (call.possiblyExecuted) {
+          call.abandon(ErrorCode.OUTCOME_UNKNOWN, message);
+        }
+      }
+      subject = newSubject;
+    }
   }
 
   private void sendCall(PendingCall call, int retryCount) {
@@ -277,7 +296,7 @@ final class Session implements Connection.Listener {
     subscription.reportFailure(error);
   }
 
-  private void failEverything(ErrorCode code, String message) {
+  private void failAllRequests(ErrorCode code, String message) {
     List.copyOf(calls).forEach(call -> call.abandon(code, message));
     for (Subscription subscription : List.copyOf(subscriptions.values())) {
       failSubscription(subscription, new LeaseholdException(code, message, null));

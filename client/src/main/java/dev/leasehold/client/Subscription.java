@@ -93,7 +93,9 @@ public final class Subscription implements AutoCloseable {
     for (Notification next = pollNotification(); next != null; next = pollNotification()) {
       try {
         listener.accept(next);
-      } catch (RuntimeException e) {
+      } catch (Throwable e) {
+        // If this thread ended, no other would start, and the subscription would deliver nothing
+        // more.
         LOG.error("Listener for {} threw", objectId, e);
       }
     }

@@ -23,11 +23,13 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -45,6 +47,9 @@ class RetryTest {
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final List<String> callIds = new CopyOnWriteArrayList<>();
   private final Queue<ObjectNode> errors = new LinkedBlockingQueue<>();
+  private final ObjectNode result =
+      Json.MAPPER.createObjectNode().put("serverTime", SERVER_TIME_MILLIS).put("after", 0);
+  private volatile boolean changesSubject;
   private LeaseholdClient client;
 
   @BeforeEach
@@ -99,6 +104,62 @@ class RetryTest {
   }
 
   @Test
+  void doesNotRepeatPossiblyExecutedCallUnderAnotherSubject() {
+    changesSubject = true;
+    queueErrors(null, "outcome_unknown", "unauthenticated");
+    assertThatThrownBy(() -> client.call("orc/1", "hit", null))
+        .isInstanceOfSatisfying(
+            LeaseholdException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
+    assertThat(callIds).hasSize(2);
+
+    queueErrors(null, "unauthenticated");
+    assertThat(client.call("orc/1", "hit", null).result().path("subject").asText())
+        .isEqualTo("player/3");
+  }
+
+  @Test
+  void rejectsNumbersThatWouldChangeTheirValue() {
+    for (Object arguments :
+        List.of(
+            Map.of("damage", Double.NaN),
+            new double[] {Double.POSITIVE_INFINITY},
+            new float[] {Float.NaN},
+            Json.MAPPER.createObjectNode().put("damage", Double.NaN))) {
+      assertThatThrownBy(() -> client.call("orc/1", "hit", arguments))
+          .hasMessageContaining("is not a finite number");
+    }
+    assertThat(callIds).isEmpty();
+    CallResult fraction = new CallResult(Json.MAPPER.valueToTree(2.5), 1);
+    assertThatThrownBy(() -> fraction.convertTo(Integer.class))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void readsResultWithLongKey() {
+    client.call("orc/1", "hit", null);
+    String key = "k".repeat(60_000);
+    result.put(key, 7);
+    assertThat(client.call("orc/1", "hit", null).result().path(key).asInt()).isEqualTo(7);
+  }
+
+  @Test
+  void keepsDeliveringAfterListenerThrowsError() throws Exception {
+    BlockingQueue<Notification> received = new LinkedBlockingQueue<>();
+    Subscription subscription =
+        client.subscribe(
+            "orc/1",
+            notification -> {
+              received.add(notification);
+              throw new AssertionError("defect in the listener");
+            });
+    for (int eventId = 1; eventId <= 2; eventId++) {
+      subscription.enqueueNotification(createEvent(eventId));
+      assertThat(received.poll(30, TimeUnit.SECONDS)).isEqualTo(createEvent(eventId));
+    }
+  }
+
+  @Test
   void stopsSwitchingWhenAllGatewaysAreUnavailable() {
     queueErrors("gateway_unavailable", "unavailable", "unavailable", "unavailable");
     client.call("orc/1", "hit", null);
@@ -148,7 +209,11 @@ class RetryTest {
       if (request.has("object") && !errors.isEmpty()) {
         response.set("error", errors.remove());
       } else {
-        response.putObject("result").put("serverTime", SERVER_TIME_MILLIS).put("after", 0);
+        response.set(
+            "result",
+            result
+                .deepCopy()
+                .put("subject", "player/" + (changesSubject ? connectionCount.get() : 1)));
       }
       context.writeAndFlush(new TextWebSocketFrame(response.toString()));
     }
