@@ -1,10 +1,12 @@
 package dev.leasehold.cli;
 
-import dev.leasehold.testkit.chaos.Action;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.testkit.chaos.DiskFaults;
 import dev.leasehold.testkit.chaos.PowerLossRun;
 import dev.leasehold.testkit.chaos.ProxiedCluster;
 import dev.leasehold.testkit.chaos.Scenario;
+import dev.leasehold.testkit.concurrent.Task;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -14,16 +16,14 @@ import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** Runs one fault scenario on a cluster of its own. */
 @Command(
@@ -40,7 +40,7 @@ final class ChaosCommand implements Callable<Integer> {
 
   private static final Duration POWER_LOSS_TIMEOUT = Duration.ofMinutes(5);
 
-  @Spec private @Nullable CommandSpec command;
+  @Mixin private final OutputOptions output = new OutputOptions();
 
   @Option(
       names = "--seed",
@@ -132,32 +132,35 @@ final class ChaosCommand implements Callable<Integer> {
         });
   }
 
-  private int runAndReport(String title, Path directory, Action test) {
+  private int runAndReport(String title, Path directory, Task test) {
     printProgress("%s in %s at %s".formatted(title, directory, Instant.now()));
     try {
       test.run();
-      printLine("PASS " + title);
+      output.print(createReport(true), "PASS " + title);
       return 0;
     } catch (Exception | AssertionError e) {
-      e.printStackTrace(getWriter());
-      printLine(
+      e.printStackTrace(getProgressWriter());
+      output.print(
+          createReport(false)
+              .put("failure", e.toString())
+              .put("dataDirectory", directory.toString()),
           "FAIL %s: %s (logs in %s)"
               .formatted(title, e.toString().lines().findFirst().orElse(""), directory));
       return 1;
     }
   }
 
+  private ObjectNode createReport(boolean passed) {
+    return JsonNodeFactory.instance.objectNode().put("passed", passed).put("seed", seed);
+  }
+
   private void printProgress(String message) {
-    printLine(
-        String.format(Locale.ROOT, "%6.1f s  %s", (System.nanoTime() - startNanos) / 1e9, message));
+    getProgressWriter()
+        .format(Locale.ROOT, "%6.1f s  %s%n", (System.nanoTime() - startNanos) / 1e9, message)
+        .flush();
   }
 
-  private void printLine(String line) {
-    getWriter().println(line);
-    getWriter().flush();
-  }
-
-  private PrintWriter getWriter() {
-    return Objects.requireNonNull(command).commandLine().getOut();
+  private PrintWriter getProgressWriter() {
+    return output.isJson() ? output.getErrorWriter() : output.getWriter();
   }
 }

@@ -85,9 +85,8 @@ public final class ClusterOptions {
     String urlList = findUrls();
     if (isLocal() || urlList == null) {
       LocalCluster cluster = openLocalCluster();
-      return new AdminClient(
-          cluster.getHttpClient(),
-          cluster.getWorkerUrls(),
+      return cluster.createAdminClient(
+          cluster.getWorkers(),
           readToken(tokenFile == null ? cluster.getAdminTokenFile() : tokenFile));
     }
     String tokenPath =

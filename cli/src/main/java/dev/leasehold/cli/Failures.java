@@ -37,12 +37,12 @@ final class Failures {
     Throwable cause = unwrap(exception);
     if (cause instanceof AdminException response
         && command.getParseResult().hasMatchedOption("--json")) {
-      command.getOut().println(response.getProblem());
+      command.getOut().println(TerminalText.escapeLines(response.getProblem().toString()));
     }
     if (!isOperatingError(cause) || System.getenv("LEASEHOLD_DEBUG") != null) {
       cause.printStackTrace(command.getErr());
     }
-    command.getErr().println("error: " + describe(cause));
+    command.getErr().println("error: " + TerminalText.escapeLines(describe(cause)));
     return ExitCode.SOFTWARE;
   }
 

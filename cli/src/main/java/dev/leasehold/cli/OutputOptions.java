@@ -33,7 +33,7 @@ public final class OutputOptions {
    * Prints {@code document} on one line if {@code --json} was given, and otherwise {@code text}.
    */
   public void print(JsonNode document, String text) {
-    getWriter().println(json ? document.toString() : text);
+    getWriter().println(TerminalText.escapeLines(json ? document.toString() : text));
     getWriter().flush();
   }
 }

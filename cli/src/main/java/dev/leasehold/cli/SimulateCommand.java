@@ -2,11 +2,11 @@ package dev.leasehold.cli;
 
 import ch.qos.logback.classic.Level;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.leasehold.testkit.history.HistoryFile;
 import dev.leasehold.testkit.simulation.SimulatedWorld;
 import dev.leasehold.testkit.simulation.Simulation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Set;
@@ -124,10 +124,7 @@ final class SimulateCommand implements Callable<Integer> {
 
   private synchronized void recordResult(Simulation.Result result) throws IOException {
     if (historyFile != null && result.seed() == firstSeed) {
-      ObjectMapper json = new ObjectMapper();
-      Files.write(
-          historyFile,
-          result.history().stream().map(event -> json.valueToTree(event).toString()).toList());
+      HistoryFile.writeEvents(historyFile, result.history());
     }
     traceHash += result.traceHash();
     if (result.report() != null) {

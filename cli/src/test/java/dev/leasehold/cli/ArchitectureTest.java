@@ -72,6 +72,28 @@ class ArchitectureTest {
   }
 
   @Test
+  void operatorCodeDoesNotDependOnTestCode() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "..testkit.cluster..",
+            "..testkit.concurrent..",
+            "..testkit.data..",
+            "..cli.admin..",
+            "..cli.cluster..",
+            "..cli.data..",
+            "..cli.node..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "..testkit.bench..",
+            "..testkit.chaos..",
+            "..testkit.history..",
+            "..testkit.simulation..")
+        .check(CLASSES);
+  }
+
+  @Test
   void protocolLogicPerformsNoIoAndStartsNoThread() {
     noClasses()
         .that()

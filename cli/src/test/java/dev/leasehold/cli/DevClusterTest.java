@@ -23,6 +23,7 @@ class DevClusterTest {
         "game page");
     try (DevProcess dev = startDev()) {
       assertThat(callAdd()).isEqualTo(1);
+      assertThat(getDataDirectory().resolve(".gitignore")).hasContent("*");
       try (InputStream page = dev.readUrl().resolve("/").toURL().openStream()) {
         assertThat(page).hasContent("game page");
       }

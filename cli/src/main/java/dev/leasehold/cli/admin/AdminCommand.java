@@ -63,7 +63,7 @@ abstract class AdminCommand implements Callable<Integer> {
   }
 
   /** Says that a report is incomplete if some workers did not contribute to it. */
-  final void warnOfSilentWorkers(JsonNode response) {
+  final void reportUnresponsiveWorkers(JsonNode response) {
     if (!response.path("silentWorkers").isEmpty()) {
       output.getErrorWriter().println("warning: no answer from " + response.get("silentWorkers"));
     }

@@ -6,7 +6,6 @@ import dev.leasehold.testkit.cluster.AdminClient;
 import dev.leasehold.testkit.cluster.AdminException;
 import java.io.IOException;
 import java.net.ConnectException;
-import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -19,8 +18,17 @@ import picocli.CommandLine.Parameters;
     footer = "%nExample: leasehold call player/ann join '{\"name\": \"Ann\"}'")
 public final class CallCommand extends AdminCommand {
   private static final int MAX_ATTEMPT_COUNT = 3;
-  private static final List<String> RETRYABLE_CODES =
-      List.of("unavailable", "overloaded", "outcome_unknown");
+
+  private enum FailureKind {
+    /** The outcome of the call, whichever attempt ran it. */
+    FINAL,
+    /** This attempt was not executed, and a later one may be. */
+    TRANSIENT,
+    /** This attempt was not executed, and no later one would be. */
+    REJECTED,
+    /** This attempt may have been executed. */
+    UNKNOWN
+  }
 
   @Parameters(index = "0", paramLabel = "ID", description = "Object ID, as type/key.")
   private String objectId = "";
@@ -50,24 +58,45 @@ public final class CallCommand extends AdminCommand {
 
   @Override
   void execute(AdminClient client) throws IOException, InterruptedException {
-    Object body = JsonArguments.read(arguments);
+    JsonNode reply = callWithRetries(client, JsonArguments.read(arguments));
+    output.print(reply, reply.path("result").toPrettyString());
+  }
+
+  private JsonNode callWithRetries(AdminClient client, Object body)
+      throws IOException, InterruptedException {
+    boolean possiblyExecuted = false;
     for (int attempt = 1; ; attempt++) {
       try {
-        JsonNode reply = client.call(objectId, method, body, callId, caller);
-        output.print(reply, reply.path("result").toPrettyString());
-        return;
+        return client.call(objectId, method, body, callId, caller);
       } catch (IOException e) {
-        if (e instanceof AdminException response
-            ? !RETRYABLE_CODES.contains(response.getCode())
-            : (attempt == 1 && e instanceof ConnectException)) {
+        FailureKind kind = classifyFailure(e);
+        if (kind == FailureKind.FINAL || (attempt == 1 && e instanceof ConnectException)) {
           throw e;
         }
-        if (attempt == MAX_ATTEMPT_COUNT) {
+        possiblyExecuted |= kind == FailureKind.UNKNOWN;
+        if (kind == FailureKind.REJECTED || attempt == MAX_ATTEMPT_COUNT) {
+          if (!possiblyExecuted) {
+            throw e;
+          }
           output.getErrorWriter().println("To repeat this call safely, add --call-id " + callId);
-          throw e;
+          throw AdminException.createUnknownOutcome(callId, e);
         }
         Thread.sleep(250L * attempt);
       }
     }
+  }
+
+  private static FailureKind classifyFailure(IOException failure) {
+    if (!(failure instanceof AdminException response)) {
+      return failure instanceof ConnectException ? FailureKind.TRANSIENT : FailureKind.UNKNOWN;
+    }
+    return switch (response.getCode()) {
+      case "unavailable", "overloaded" -> FailureKind.TRANSIENT;
+      case "unauthenticated", "call_id_expired" -> FailureKind.REJECTED;
+      // A response without a code comes from a proxy.
+      case "outcome_unknown", "" ->
+          response.getStatus() >= 500 ? FailureKind.UNKNOWN : FailureKind.REJECTED;
+      default -> FailureKind.FINAL;
+    };
   }
 }

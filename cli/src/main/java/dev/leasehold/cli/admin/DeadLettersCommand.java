@@ -11,13 +11,13 @@ import picocli.CommandLine.Parameters;
     name = "dead-letters",
     description = "List, retry or discard messages whose receiver failed.",
     subcommands = {
-      DeadLettersCommand.ListLetters.class,
+      DeadLettersCommand.ListDeadLetters.class,
       DeadLettersCommand.Retry.class,
       DeadLettersCommand.Discard.class
     })
 public final class DeadLettersCommand {
   @Command(name = "list", description = "List dead letters. With --json, each has its arguments.")
-  static final class ListLetters extends AdminCommand {
+  static final class ListDeadLetters extends AdminCommand {
     @Mixin private final PageOptions page = new PageOptions();
 
     @Override

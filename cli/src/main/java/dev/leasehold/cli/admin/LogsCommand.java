@@ -54,7 +54,7 @@ public final class LogsCommand extends AdminCommand {
             .valueStream()
             .map(LogsCommand::formatEntry)
             .collect(Collectors.joining("\n")));
-    warnOfSilentWorkers(logs);
+    reportUnresponsiveWorkers(logs);
   }
 
   private void followLogs(AdminClient client, String path)

@@ -63,7 +63,7 @@ public final class NodeCommands {
 
   @Command(
       name = "remove",
-      description = "Move a store node's replicas to other nodes and remove it for good.",
+      description = "Move a store node's replicas to other nodes and remove it permanently.",
       footer = "%nThe node may be running or lost. Three other store nodes must be running.")
   static final class Remove extends AdminCommand {
     @Parameters(paramLabel = "NAME", description = "Name of a store node.")

@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       QuarantineCommand.ListObjects.class,
       QuarantineCommand.Add.class,
-      QuarantineCommand.Lift.class
+      QuarantineCommand.Release.class
     })
 public final class QuarantineCommand {
   @Command(
@@ -58,7 +58,7 @@ public final class QuarantineCommand {
   }
 
   @Command(name = "release", description = "Let a quarantined object run again.")
-  static final class Lift extends AdminCommand {
+  static final class Release extends AdminCommand {
     @Parameters(paramLabel = "ID", description = "Object ID, as type/key.")
     private String objectId = "";
 

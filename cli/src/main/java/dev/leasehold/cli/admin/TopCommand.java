@@ -25,6 +25,6 @@ public final class TopCommand extends AdminCommand {
         Table.format(costs.path("objects"), "id", "worker", "turnsPerSecond", "cpuMillisPerSecond")
             + "\n\n"
             + Table.format(costs.path("methods"), "name", "turnsPerSecond", "cpuMillisPerSecond"));
-    warnOfSilentWorkers(costs);
+    reportUnresponsiveWorkers(costs);
   }
 }

@@ -46,7 +46,7 @@ public final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory("leasehold-demo-");
     LocalCluster local = LocalCluster.create(directory, new ClusterSize(3, 3, 3), firstPort);
-    local.serveGameOf(Installation.getExampleWorld());
+    local.configureGameDirectory(Installation.getExampleWorld());
     printLine("Starting 3 workers and 3 store nodes in " + directory);
     try (TargetCluster cluster = TargetCluster.start(local)) {
       cluster.getAdminClient().deploy(Installation.getExampleWorld());

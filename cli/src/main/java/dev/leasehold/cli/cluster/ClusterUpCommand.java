@@ -86,7 +86,7 @@ final class ClusterUpCommand implements Callable<Integer> {
               : LocalCluster.create(
                   dataDirectory, size, Objects.requireNonNullElse(firstPort, 7400));
       if (worldDirectory != null) {
-        cluster.serveGameOf(worldDirectory);
+        cluster.configureGameDirectory(worldDirectory);
       }
       Restorer.seedStagedBackup(cluster, output.getErrorWriter()::println);
       startCluster(cluster);

@@ -8,6 +8,7 @@ import dev.leasehold.cli.Table;
 import dev.leasehold.cli.cluster.DirectoryLock;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.testkit.cluster.ClusterSize;
+import dev.leasehold.testkit.cluster.EmbeddedNodesLock;
 import dev.leasehold.testkit.cluster.LocalCluster;
 import dev.leasehold.testkit.cluster.LocalNode;
 import dev.leasehold.testkit.cluster.Ports;
@@ -73,7 +74,12 @@ public final class DevCommand implements Callable<Integer> {
     Path directory =
         Objects.requireNonNullElse(
             dataDirectory, baseDirectory.resolve(ClusterOptions.DEFAULT_DATA_DIRECTORY));
-    try (FileChannel _ = DirectoryLock.acquire(directory)) {
+    try (FileChannel _ = DirectoryLock.acquire(directory);
+        FileChannel _ = EmbeddedNodesLock.acquire(directory)) {
+      if (dataDirectory == null) {
+        // The default directory is inside the user's project, and holds the token keys.
+        Files.writeString(directory.resolve(".gitignore"), "*\n");
+      }
       LocalCluster cluster = prepareCluster(directory);
       CommandLine.populateCommand(new StoreCommand(), listOptions(cluster, cluster.getStores()))
           .startNode();
@@ -118,13 +124,15 @@ public final class DevCommand implements Callable<Integer> {
               + " nodes; start it with 'leasehold cluster up'");
     }
     cluster.setWorkerPort(cluster.getWorkers().getFirst().name(), apiPort);
-    cluster.serveGameOf(worldDirectory);
+    cluster.configureGameDirectory(worldDirectory);
     Restorer.seedStagedBackup(cluster, _ -> {});
     return cluster;
   }
 
   private static String[] listOptions(LocalCluster cluster, List<LocalNode> nodes) {
-    return cluster.buildArguments(nodes.getFirst()).stream().skip(1).toArray(String[]::new);
+    return cluster.getCommandLines().buildArguments(nodes.getFirst()).stream()
+        .skip(1)
+        .toArray(String[]::new);
   }
 
   private static void waitUntilReady(WorkerProcess worker)

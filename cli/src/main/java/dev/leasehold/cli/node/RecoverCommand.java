@@ -17,7 +17,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "recover",
-    description = "Let a stopped store node start without peers that are lost for good.",
+    description = "Let a stopped store node start without peers that are permanently lost.",
     footer =
         "%nRun it on every surviving store node. If one node is lost and the cluster still serves calls, use 'node remove' instead.")
 public final class RecoverCommand implements Callable<Integer> {

@@ -1,6 +1,8 @@
 package dev.leasehold.testkit.chaos;
 
 import dev.leasehold.testkit.cluster.LocalCluster;
+import dev.leasehold.testkit.concurrent.Task;
+import dev.leasehold.testkit.concurrent.TaskGroup;
 import dev.leasehold.testkit.history.History;
 import dev.leasehold.testkit.history.HistoryEvent;
 import dev.leasehold.testkit.history.Operation;
@@ -42,8 +44,8 @@ public final class CheckedLoad implements AutoCloseable {
   private final HistoryRecorder recorder;
   private final RecordingClient client;
   private final TaskGroup operations;
-  private final TaskGroup backgroundTasks = new TaskGroup(256);
-  private final TaskGroup subscribers = new TaskGroup(SUBSCRIBED_COUNTER_COUNT);
+  private final TaskGroup backgroundTasks = Liveness.createTaskGroup(256);
+  private final TaskGroup subscribers = Liveness.createTaskGroup(SUBSCRIBED_COUNTER_COUNT);
   private final Set<String> succeededTokens = ConcurrentHashMap.newKeySet();
 
   private CheckedLoad(LocalCluster cluster, LoadOptions options, Path historyFile)
@@ -53,7 +55,7 @@ public final class CheckedLoad implements AutoCloseable {
     workload = new Workload(options.seed(), options.workload());
     recorder = new HistoryRecorder(Files.createFile(historyFile), List.of());
     client = new RecordingClient(cluster, recorder);
-    operations = new TaskGroup(MAX_BACKLOG_SECONDS * options.operationsPerSecond());
+    operations = Liveness.createTaskGroup(MAX_BACKLOG_SECONDS * options.operationsPerSecond());
   }
 
   /** Starts a load whose history is {@code KEY_PREFIX.jsonl} in the cluster's directory. */
@@ -80,7 +82,7 @@ public final class CheckedLoad implements AutoCloseable {
   /**
    * Runs a fault or an operator's action, and records its interval. A run must have at least one.
    */
-  public void runFault(String kind, String target, Action action) throws Exception {
+  public void runFault(String kind, String target, Task action) throws Exception {
     long startMicros = recorder.getTimeMicros();
     try {
       action.run();
@@ -100,7 +102,7 @@ public final class CheckedLoad implements AutoCloseable {
   /** Waits until {@code count} more operations have succeeded. */
   public void waitForSuccesses(int count) throws Exception {
     int expectedCount = succeededTokens.size() + count;
-    TaskGroup.waitUntil(
+    Liveness.waitUntil(
         count + " more operations have succeeded", () -> succeededTokens.size() >= expectedCount);
   }
 
@@ -111,10 +113,10 @@ public final class CheckedLoad implements AutoCloseable {
   public History finish() throws Exception {
     waitForSuccesses(MIN_SUCCESS_COUNT / 2);
     backgroundTasks.close();
-    backgroundTasks.rethrowFailure();
-    operations.awaitCompletion();
+    backgroundTasks.throwFirstFailure();
+    operations.awaitTasks();
     History history = FinalStates.collect(cluster, client, recorder);
-    subscribers.rethrowFailure();
+    subscribers.throwFirstFailure();
     client.finishSubscriptions(history);
     return new History(recorder.copyEvents());
   }
@@ -142,7 +144,7 @@ public final class CheckedLoad implements AutoCloseable {
   /** Keeps {@code count} chains of {@code depth} nested calls in flight until the load ends. */
   void startChains(int count, int depth) {
     for (int index = 0; index < count; index++) {
-      backgroundTasks.tryStart(
+      backgroundTasks.trySubmitTask(
           "chains",
           () -> {
             while (true) {
@@ -159,7 +161,7 @@ public final class CheckedLoad implements AutoCloseable {
             MIN_SUCCESS_COUNT,
             /* requiresFault= */ true,
             options.checksTickSchedule()));
-    TaskGroup.runForEach(
+    Liveness.runForEach(
         workload.createSetupOperations(),
         operation -> {
           HistoryEvent.Completion completion = client.executeOperation(operation);
@@ -170,9 +172,9 @@ public final class CheckedLoad implements AutoCloseable {
         });
     List<String> counterIds = workload.listCounterIds();
     for (String counterId : counterIds.subList(0, SUBSCRIBED_COUNTER_COUNT)) {
-      subscribers.tryStart("subscriber", () -> client.recordEvents(counterId));
+      subscribers.trySubmitTask("subscriber", () -> client.recordEvents(counterId));
     }
-    backgroundTasks.tryStart(
+    backgroundTasks.trySubmitTask(
         "inspector",
         () -> {
           for (int index = 0; ; index = (index + 1) % counterIds.size()) {
@@ -180,7 +182,7 @@ public final class CheckedLoad implements AutoCloseable {
             Thread.sleep(250);
           }
         });
-    backgroundTasks.tryStart("generator", this::generateOperations);
+    backgroundTasks.trySubmitTask("generator", this::generateOperations);
     waitForSuccesses(MIN_SUCCESS_COUNT / 2);
   }
 
@@ -200,7 +202,7 @@ public final class CheckedLoad implements AutoCloseable {
               : RecordingClient.ATTEMPT_TIMEOUT;
       int maxAttemptCount =
           options.usesShortTimeouts() && random.nextInt(4) == 0 ? 1 : Integer.MAX_VALUE;
-      operations.tryStart(
+      operations.trySubmitTask(
           operation,
           () -> {
             if (client.executeOperation(operation, timeout, maxAttemptCount).outcome()

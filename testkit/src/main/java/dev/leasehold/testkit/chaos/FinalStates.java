@@ -14,11 +14,11 @@ final class FinalStates {
       throws Exception {
     List<HistoryEvent> events = recorder.copyEvents();
     boolean checksTickSchedule = ((HistoryEvent.Header) events.getFirst()).checksTickSchedule();
-    TaskGroup.runForEach(
+    Liveness.runForEach(
         Workload.createTeardownOperations(events),
         stop -> {
           if (checksTickSchedule) {
-            TaskGroup.waitUntil(
+            Liveness.waitUntil(
                 stop.object() + " is back on its tick schedule",
                 () -> client.isOnTickSchedule(stop.object()));
           }
@@ -26,8 +26,8 @@ final class FinalStates {
         });
     // An idle world may still have timers that are not yet due.
     Thread.sleep(Workload.MAX_TIMER_DELAY_MILLIS + 500);
-    cluster.createAdminClient().waitUntilIdle(TaskGroup.LIVENESS_TIMEOUT);
-    TaskGroup.runForEach(
+    cluster.createAdminClient().waitUntilIdle(Liveness.TIMEOUT);
+    Liveness.runForEach(
         Workload.listObjectIds(events),
         object ->
             recorder.record(new HistoryEvent.FinalState(object, client.inspectObject(object))));

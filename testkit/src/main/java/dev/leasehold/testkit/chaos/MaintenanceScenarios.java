@@ -69,15 +69,17 @@ final class MaintenanceScenarios {
     String addedStore = run.nodes.addNode(NodeRole.STORE).name();
     Map<String, String> zones =
         Map.of("store-1", "a", "store-2", "a", "store-3", "b", addedStore, "c");
-    run.nodes.setExtraArguments(
-        node ->
-            zones.containsKey(node.name())
-                ? List.of("--zone=" + zones.get(node.name()))
-                : List.of());
+    run.nodes
+        .getCommandLines()
+        .setExtraArguments(
+            node ->
+                zones.containsKey(node.name())
+                    ? List.of("--zone=" + zones.get(node.name()))
+                    : List.of());
     for (LocalNode store : run.nodes.getStores()) {
       restartNode(run, store.name());
     }
-    TaskGroup.waitUntil(
+    Liveness.waitUntil(
         "every shard has one replica in each zone",
         () ->
             run.nodes
@@ -109,7 +111,7 @@ final class MaintenanceScenarios {
         () -> {
           run.nodes.startNode(worker);
           run.nodes.waitUntilReady(worker);
-          TaskGroup.waitUntil(
+          Liveness.waitUntil(
               worker + " owns a tenth of the objects",
               () ->
                   run.countCreaturesByWorker().getOrDefault(worker, 0)

@@ -11,7 +11,6 @@ import dev.leasehold.testkit.history.Operation;
 import dev.leasehold.testkit.history.Outcome;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -25,14 +24,14 @@ final class NetworkScenarios {
   static void isolateWorker(ScenarioRun run) throws Exception {
     RecordingClient client =
         run.startLoad(run.createMixedOptions(/* usesShortTimeouts= */ true)).getClient();
-    Ownership victim = run.findLargestOwner(run.listCounterIds());
+    Ownership victim = run.findWorkerWithMostObjects(run.listCounterIds());
     LocalNode gateway = run.nodes.getNode(victim.worker());
     run.isolateNode(
         victim.worker(),
         () -> {
           Thread.sleep(2100);
           double initialTurnCount = readTurnCount(run, gateway);
-          TaskGroup.runForEach(
+          Liveness.runForEach(
               victim.epochs().keySet(),
               object -> {
                 for (String method : List.of("read", "append")) {
@@ -56,7 +55,7 @@ final class NetworkScenarios {
                   .formatted(gateway.name(), initialTurnCount, turnCount));
         });
     Operation append = run.createOperation(run.listCounterIds().getFirst(), "append");
-    TaskGroup.waitUntil(
+    Liveness.waitUntil(
         gateway.name() + " serves calls again",
         () ->
             client.sendAttempt(append, gateway, RecordingClient.ATTEMPT_TIMEOUT).outcome()
@@ -87,13 +86,12 @@ final class NetworkScenarios {
   static void delayWritePastFailover(ScenarioRun run) throws Exception {
     RecordingClient client =
         run.startLoad(run.createCreatureOptions(300).withoutTickScheduleCheck()).getClient();
-    Ownership victim = run.findLargestOwner(run.listCounterIds().subList(150, 300));
-    List<URI> otherUrls =
+    Ownership victim = run.findWorkerWithMostObjects(run.listCounterIds().subList(150, 300));
+    List<LocalNode> otherWorkers =
         run.nodes.getWorkers().stream()
             .filter(worker -> !worker.name().equals(victim.worker()))
-            .map(LocalNode::toUrl)
             .toList();
-    AdminClient admin = new AdminClient(otherUrls, run.nodes.readAdminToken());
+    AdminClient admin = run.nodes.createAdminClient(otherWorkers, run.nodes.readAdminToken());
     long initialRejectedCount = run.cluster.sumShardCounter("rejectedRecordCount");
     Map<String, JsonNode> statesAfterFailover = new ConcurrentHashMap<>();
     try {
@@ -103,7 +101,7 @@ final class NetworkScenarios {
           victim.worker(),
           () -> {
             admin.setTicksPaused(true);
-            TaskGroup.runForEach(
+            Liveness.runForEach(
                 victim.epochs().entrySet(),
                 lease -> {
                   JsonNode document = admin.inspect(lease.getKey());
@@ -114,11 +112,11 @@ final class NetworkScenarios {
                 });
             run.proxy.unblockAll();
           });
-      TaskGroup.waitUntil(
+      Liveness.waitUntil(
           "the store has rejected a late write",
           () -> run.cluster.sumShardCounter("rejectedRecordCount") > initialRejectedCount);
       Thread.sleep(500);
-      TaskGroup.runForEach(
+      Liveness.runForEach(
           statesAfterFailover.entrySet(),
           expected ->
               require(
@@ -132,7 +130,7 @@ final class NetworkScenarios {
 
   private static double readTurnCount(ScenarioRun run, LocalNode worker)
       throws IOException, InterruptedException {
-    AdminClient admin = new AdminClient(List.of(worker.toUrl()), run.nodes.readAdminToken());
+    AdminClient admin = run.nodes.createAdminClient(List.of(worker), run.nodes.readAdminToken());
     try (InputStream metrics =
         admin.openStream(
             "GET",

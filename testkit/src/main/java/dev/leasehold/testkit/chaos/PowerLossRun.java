@@ -65,7 +65,7 @@ public final class PowerLossRun {
               "power-loss", "all", recorder.getTimeMicros(), recorder.getTimeMicros()));
       cluster.restoreAllNodes();
       try (RecordingClient client = new RecordingClient(nodes, recorder)) {
-        TaskGroup.runForEach(
+        Liveness.runForEach(
             latestOperations.stream().limit(RETRIED_OPERATION_COUNT).toList(),
             client::executeOperation);
         CheckReport report = CheckReport.check(FinalStates.collect(nodes, client, recorder));

@@ -31,10 +31,12 @@ public final class ProxiedCluster implements AutoCloseable {
 
   private ProxiedCluster(LocalCluster nodes, boolean fullSize) {
     this.nodes = nodes;
-    nodes.setAddressMapper(
-        (source, store) ->
-            LocalNode.HOST + ":" + proxy.getPort(source.name(), store.name(), store.port()));
-    nodes.setExtraJvmOptions(_ -> fullSize ? List.of() : SMALL_JVM_OPTIONS);
+    nodes
+        .getCommandLines()
+        .setAddressMapper(
+            (source, store) ->
+                LocalNode.HOST + ":" + proxy.getPort(source.name(), store.name(), store.port()));
+    nodes.getCommandLines().setExtraJvmOptions(_ -> fullSize ? List.of() : SMALL_JVM_OPTIONS);
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 
@@ -117,7 +119,7 @@ public final class ProxiedCluster implements AutoCloseable {
 
   private JsonNode fetchCompleteStatus() throws Exception {
     List<JsonNode> statuses = new ArrayList<>();
-    TaskGroup.waitUntil(
+    Liveness.waitUntil(
         "every shard has a leader",
         () -> {
           statuses.add(nodes.getStatus());

@@ -1,6 +1,7 @@
 package dev.leasehold.testkit.chaos;
 
 import dev.leasehold.testkit.cluster.LocalNode;
+import dev.leasehold.testkit.concurrent.TaskGroup;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -48,15 +49,15 @@ final class RandomFaults {
     load.startChains(2, 8);
     for (Kind kind : shuffle(List.of(Kind.values())).subList(0, FAULT_COUNT)) {
       run.printLine("next: " + kind);
-      try (TaskGroup deployment = new TaskGroup(1)) {
+      try (TaskGroup deployment = Liveness.createTaskGroup(1)) {
         if (random.nextBoolean()) {
           int delayMillis = random.nextInt(1500);
-          deployment.tryStart("deployment", () -> deployAfter(delayMillis));
+          deployment.trySubmitTask("deployment", () -> deployAfter(delayMillis));
           Thread.sleep(500);
         }
         injectFault(kind);
         run.restoreAllNodes();
-        deployment.awaitCompletion();
+        deployment.awaitTasks();
       }
       run.writeAllCounters();
     }
@@ -151,7 +152,7 @@ final class RandomFaults {
       case FAULT_DURING_REPLICA_RECOVERY -> {
         killAndWipe(stores.getFirst());
         run.nodes.startNode(stores.getFirst());
-        TaskGroup.waitUntil(
+        Liveness.waitUntil(
             "the wiped node accepts connections",
             () -> StoreScenarios.isListening(run.nodes.getNode(stores.getFirst())));
         sleepBetween(0, 1500);
@@ -183,7 +184,7 @@ final class RandomFaults {
   private void deployAfter(int delayMillis) throws Exception {
     Thread.sleep(delayMillis);
     int revision = run.cluster.allocateRevision();
-    TaskGroup.waitUntil(
+    Liveness.waitUntil(
         "revision " + revision + " is deployed",
         () -> {
           try {
@@ -209,7 +210,7 @@ final class RandomFaults {
         "wipe-disk", store, () -> DiskFaults.deleteDirectory(run.nodes.getDataDirectory(store)));
   }
 
-  private void waitAndRequireProgress() throws InterruptedException {
+  private void waitAndRequireProgress() throws IOException, InterruptedException {
     sleepBetween(2000, 4000);
     run.writeAllCounters();
   }

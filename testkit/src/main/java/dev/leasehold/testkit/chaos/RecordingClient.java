@@ -98,9 +98,9 @@ public final class RecordingClient implements AutoCloseable {
                 objectId,
                 startMicros,
                 recorder.getTimeMicros(),
-                document.path("epoch").asLong(),
-                document.path("version").asLong(),
-                document.path("worker").asText()));
+                document.required("epoch").asLong(),
+                document.required("version").asLong(),
+                document.required("worker").asText()));
         return document;
       }
       if (document.path("error").path("code").asText().equals("not_found")) {
@@ -184,7 +184,7 @@ public final class RecordingClient implements AutoCloseable {
   void finishSubscriptions(History history) throws Exception {
     for (String objectId : lastEventNumbers.keySet()) {
       int eventCount = history.getLog(objectId).listEmittingEntries().size();
-      TaskGroup.waitUntil(
+      Liveness.waitUntil(
           "the subscriber of %s has reached event %d".formatted(objectId, eventCount),
           () -> lastEventNumbers.getOrDefault(objectId, 0L) >= eventCount);
       recorder.record(new HistoryEvent.EndOfEvents(objectId));

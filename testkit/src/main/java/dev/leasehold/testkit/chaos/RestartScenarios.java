@@ -23,11 +23,11 @@ final class RestartScenarios {
         run.listCounterIds().stream()
             .map(counter -> run.createOperation(counter, "append"))
             .toList();
-    TaskGroup.runForEach(appends, load.getClient()::executeOperation);
+    Liveness.runForEach(appends, load.getClient()::executeOperation);
     run.killAllNodes();
     run.restoreAllNodes();
     // The checker requires these retries to get the replies that were saved before the kill.
-    TaskGroup.runForEach(appends, load.getClient()::executeOperation);
+    Liveness.runForEach(appends, load.getClient()::executeOperation);
     run.finishAndCheck();
   }
 
@@ -42,7 +42,7 @@ final class RestartScenarios {
     run.nodes.waitUntilReady("worker-1");
     run.restoreAllNodes();
     long readyMillis = System.currentTimeMillis();
-    TaskGroup.waitUntil(
+    Liveness.waitUntil(
         "no worker owns more than half of the objects",
         () -> {
           Collection<Integer> counts = run.countCreaturesByWorker().values();

@@ -41,7 +41,7 @@ public enum Scenario {
       switch (this) {
         case WORKER_KILL -> WorkerScenarios.killWorker(run);
         case WORKER_PAUSE -> WorkerScenarios.pauseWorker(run);
-        case CROSSING_CHAINS -> WorkerScenarios.killAmidChains(run);
+        case CROSSING_CHAINS -> WorkerScenarios.killDuringChains(run);
         case AUCTION_KILL -> WorkerScenarios.killAuctionWorker(run);
         case WORKER_ISOLATION -> NetworkScenarios.isolateWorker(run);
         case LOST_ACKNOWLEDGEMENT -> NetworkScenarios.loseAcknowledgements(run);

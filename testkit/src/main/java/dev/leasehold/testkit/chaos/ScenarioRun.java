@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.testkit.cluster.AdminClient;
 import dev.leasehold.testkit.cluster.LocalCluster;
 import dev.leasehold.testkit.cluster.LocalNode;
+import dev.leasehold.testkit.concurrent.Task;
 import dev.leasehold.testkit.history.CheckReport;
 import dev.leasehold.testkit.history.History;
 import dev.leasehold.testkit.history.HistoryEvent;
@@ -99,7 +100,7 @@ final class ScenarioRun implements AutoCloseable {
     return Objects.requireNonNull(load);
   }
 
-  void runFault(String kind, String target, Action action) throws Exception {
+  void runFault(String kind, String target, Task action) throws Exception {
     printLine(kind + " " + target);
     getLoad().runFault(kind, target, action);
   }
@@ -132,14 +133,14 @@ final class ScenarioRun implements AutoCloseable {
   }
 
   /** Keeps {@code name} stopped with SIGSTOP while {@code action} runs. */
-  void pauseNode(String name, Action action) throws Exception {
+  void pauseNode(String name, Task action) throws Exception {
     nodes.pauseNode(name);
     runFault("pause", name, action);
     nodes.resumeNode(name);
   }
 
-  /** Keeps {@code name} cut off from all other nodes while {@code action} runs. */
-  void isolateNode(String name, Action action) throws Exception {
+  /** Keeps {@code name} partitioned from all other nodes while {@code action} runs. */
+  void isolateNode(String name, Task action) throws Exception {
     cluster.isolateNode(name);
     runFault(
         nodes.getWorkers().contains(nodes.getNode(name))
@@ -159,8 +160,8 @@ final class ScenarioRun implements AutoCloseable {
   }
 
   /** Fails unless a write to every counter succeeds within the liveness timeout. */
-  void writeAllCounters() throws InterruptedException {
-    TaskGroup.runForEach(
+  void writeAllCounters() throws IOException, InterruptedException {
+    Liveness.runForEach(
         listCounterIds(),
         counterId ->
             getLoad()
@@ -172,9 +173,10 @@ final class ScenarioRun implements AutoCloseable {
   }
 
   /** Inspects {@code objectIds}, and returns the worker that owns the most of them. */
-  Ownership findLargestOwner(List<String> objectIds) throws InterruptedException {
+  Ownership findWorkerWithMostObjects(List<String> objectIds)
+      throws IOException, InterruptedException {
     Map<String, Map<String, Long>> epochsByWorker = new ConcurrentHashMap<>();
-    TaskGroup.runForEach(
+    Liveness.runForEach(
         objectIds,
         objectId -> {
           JsonNode document = getLoad().getClient().inspectObject(objectId);

@@ -73,7 +73,7 @@ final class StoreScenarios {
         "stale-majority",
         rolledBack + "," + lagging,
         () -> {
-          TaskGroup.waitUntil(
+          Liveness.waitUntil(
               rolledBack + " accepts connections",
               () -> isListening(run.nodes.getNode(rolledBack)));
           Thread.sleep(5000);

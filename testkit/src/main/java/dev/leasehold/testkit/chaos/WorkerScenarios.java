@@ -5,6 +5,7 @@ import static dev.leasehold.testkit.chaos.ScenarioRun.require;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.leasehold.testkit.chaos.ScenarioRun.Ownership;
 import dev.leasehold.testkit.cluster.LocalNode;
+import dev.leasehold.testkit.concurrent.TaskGroup;
 import dev.leasehold.testkit.history.Call;
 import dev.leasehold.testkit.history.History;
 import dev.leasehold.testkit.history.ObjectLog;
@@ -20,11 +21,11 @@ final class WorkerScenarios {
   static void killWorker(ScenarioRun run) throws Exception {
     int creatureCount = 3 * (run.fullSize ? 15_000 : 100);
     run.startLoad(run.createCreatureOptions(creatureCount));
-    Ownership victim = run.findLargestOwner(run.listCounterIds());
+    Ownership victim = run.findWorkerWithMostObjects(run.listCounterIds());
     run.killNode(victim.worker());
     long killMillis = System.currentTimeMillis();
     // Half of the creatures have no caller, so only the store can make them resume.
-    TaskGroup.waitUntil(
+    Liveness.waitUntil(
         "the surviving workers own all creatures",
         () -> {
           Map<String, Integer> counts = run.countCreaturesByWorker();
@@ -32,13 +33,13 @@ final class WorkerScenarios {
               && counts.values().stream().mapToInt(Integer::intValue).sum() == creatureCount;
         });
     Thread.sleep(3000);
-    long unaidedEndMillis = System.currentTimeMillis();
-    requireResumed(run, run.finishAndCheck(), victim, killMillis, unaidedEndMillis);
+    long resumeDeadlineMillis = System.currentTimeMillis();
+    requireResumed(run, run.finishAndCheck(), victim, killMillis, resumeDeadlineMillis);
   }
 
   static void pauseWorker(ScenarioRun run) throws Exception {
     CheckedLoad load = run.startLoad(run.createCreatureOptions(3 * (run.fullSize ? 5_000 : 100)));
-    Ownership victim = run.findLargestOwner(run.listCounterIds());
+    Ownership victim = run.findWorkerWithMostObjects(run.listCounterIds());
     LocalNode gateway = run.nodes.getNode(victim.worker());
     long initialRejectedCount = run.cluster.sumShardCounter("rejectedRecordCount");
     // The worker has unacknowledged writes when it stops, and is not told of its expiry. It
@@ -47,7 +48,7 @@ final class WorkerScenarios {
     Thread.sleep(400);
     long pauseMillis = System.currentTimeMillis();
     long resumeMillis;
-    try (TaskGroup reads = new TaskGroup(32)) {
+    try (TaskGroup reads = Liveness.createTaskGroup(32)) {
       run.pauseNode(
           victim.worker(),
           () -> {
@@ -59,7 +60,7 @@ final class WorkerScenarios {
                     .filter(worker -> !worker.equals(gateway))
                     .findFirst()
                     .orElseThrow();
-            TaskGroup.runForEach(
+            Liveness.runForEach(
                 victim.epochs().keySet().stream().limit(32).toList(),
                 object -> {
                   load.getClient()
@@ -68,10 +69,10 @@ final class WorkerScenarios {
                           otherGateway,
                           RecordingClient.ATTEMPT_TIMEOUT);
                   Operation read = run.createOperation(object, "read");
-                  reads.tryStart(
+                  reads.trySubmitTask(
                       read,
                       () ->
-                          TaskGroup.waitUntil(
+                          Liveness.waitUntil(
                               victim.worker() + " serves a read again",
                               () ->
                                   load.getClient()
@@ -85,7 +86,7 @@ final class WorkerScenarios {
       resumeMillis = System.currentTimeMillis();
       run.proxy.resetConnections(victim.worker());
       run.proxy.unblockAll();
-      reads.awaitCompletion();
+      reads.awaitTasks();
     }
     requireResumed(run, run.finishAndCheck(), victim, pauseMillis, resumeMillis);
     long rejectedCount = run.cluster.sumShardCounter("rejectedRecordCount") - initialRejectedCount;
@@ -93,11 +94,11 @@ final class WorkerScenarios {
     run.printLine("the store rejected %d stale writes".formatted(rejectedCount));
   }
 
-  static void killAmidChains(ScenarioRun run) throws Exception {
+  static void killDuringChains(ScenarioRun run) throws Exception {
     CheckedLoad load = run.startLoad(run.createMixedOptions(/* usesShortTimeouts= */ true));
     load.startChains(12, 24);
     load.waitForSuccesses(80);
-    run.killNode(run.findLargestOwner(run.listCounterIds()).worker());
+    run.killNode(run.findWorkerWithMostObjects(run.listCounterIds()).worker());
     long killMillis = System.currentTimeMillis();
     run.writeAllCounters();
     requireInterruptedHandlers(run, run.finishAndCheck(), "chain", "/exit0", killMillis);
@@ -107,12 +108,12 @@ final class WorkerScenarios {
     CheckedLoad load = run.startLoad(run.createAuctionOptions());
     String auctionHouse = load.useWorkload(workload -> workload.getTraderId(0));
     load.waitForSuccesses(run.fullSize ? 10_000 : 50);
-    Ownership victim = run.findLargestOwner(List.of(auctionHouse));
+    Ownership victim = run.findWorkerWithMostObjects(List.of(auctionHouse));
     long killMillis;
-    try (TaskGroup purchases = new TaskGroup(16)) {
+    try (TaskGroup purchases = Liveness.createTaskGroup(16)) {
       // Closed-loop buyers keep trades in flight at the instant of the kill.
       for (int index = 0; index < 16; index++) {
-        purchases.tryStart(
+        purchases.trySubmitTask(
             "buyer",
             () -> {
               while (true) {
@@ -126,6 +127,7 @@ final class WorkerScenarios {
       Thread.sleep(500);
       run.killNode(victim.worker());
       killMillis = System.currentTimeMillis();
+      purchases.throwFirstFailure();
     }
     load.waitForSuccesses(run.fullSize ? 10_000 : 100);
     History history = run.finishAndCheck();

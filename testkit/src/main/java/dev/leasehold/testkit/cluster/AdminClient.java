@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -18,16 +17,9 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
-import javax.net.ssl.KeyManager;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,56 +30,29 @@ import org.jspecify.annotations.Nullable;
 public final class AdminClient {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
-  private static final long PROBE_STAGGER_MILLIS = 200;
 
   static {
-    // An inspected ByteArray is one base64 string, which can exceed Jackson's default limit.
+    // A ByteArray's base64 string, or a key in script state, can exceed Jackson's default limits.
     JSON.getFactory()
         .setStreamReadConstraints(
-            StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build());
+            StreamReadConstraints.builder()
+                .maxStringLength(Integer.MAX_VALUE)
+                .maxNameLength(Integer.MAX_VALUE)
+                .build());
   }
-
-  private record Probe(int index, int status, @Nullable Throwable failure) {}
 
   private final HttpClient http;
-  private final List<URI> urls;
+  private final WorkerSelector workers;
   private final String token;
-  private volatile int preferredIndex;
-
-  public AdminClient(List<URI> urls, String token) {
-    this(
-        urls.stream().allMatch(url -> "http".equals(url.getScheme()))
-            ? createPlainHttpClient()
-            : createHttpClientBuilder().build(),
-        urls,
-        token);
-  }
 
   public AdminClient(HttpClient http, List<URI> urls, String token) {
+    this(http, new WorkerSelector(http, urls, _ -> true), token);
+  }
+
+  AdminClient(HttpClient http, WorkerSelector workers, String token) {
     this.http = http;
-    this.urls = List.copyOf(urls);
+    this.workers = workers;
     this.token = token;
-  }
-
-  public static HttpClient.Builder createHttpClientBuilder() {
-    return HttpClient.newBuilder()
-        .version(HttpClient.Version.HTTP_1_1)
-        .connectTimeout(PROBE_TIMEOUT);
-  }
-
-  /**
-   * Returns a client that trusts no certificate, and so does not spend time on loading the JDK's
-   * trust store.
-   */
-  private static HttpClient createPlainHttpClient() {
-    try {
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(new KeyManager[0], new TrustManager[0], null);
-      return createHttpClientBuilder().sslContext(context).build();
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("the JDK provides no TLS context", e);
-    }
   }
 
   /** Ends the HTTP client's selector thread, for which an exiting JVM would wait 300 ms. */
@@ -116,13 +81,11 @@ public final class AdminClient {
    * first.
    */
   public AdminClient withPreferredWorker(int index) {
-    AdminClient copy = new AdminClient(http, urls, token);
-    copy.preferredIndex = index;
-    return copy;
+    return new AdminClient(http, workers.withPreferredWorker(index), token);
   }
 
   public List<URI> getUrls() {
-    return urls;
+    return workers.getUrls();
   }
 
   public String getToken() {
@@ -211,7 +174,7 @@ public final class AdminClient {
   }
 
   private HttpRequest.Builder createRequest(String path) throws IOException, InterruptedException {
-    return HttpRequest.newBuilder(selectUrl().resolve(path))
+    return HttpRequest.newBuilder(workers.selectUrl().resolve(path))
         .header("Authorization", "Bearer " + token)
         .header("Content-Type", "application/json")
         .timeout(REQUEST_TIMEOUT);
@@ -229,51 +192,6 @@ public final class AdminClient {
       problem = JSON.createObjectNode().put("detail", response.uri() + " did not answer with JSON");
     }
     throw new AdminException(response.statusCode(), problem);
-  }
-
-  /** Returns the first worker that is ready, or else any that answers. */
-  private URI selectUrl() throws IOException, InterruptedException {
-    BlockingQueue<Probe> probes = new LinkedBlockingQueue<>();
-    int firstIndex = preferredIndex;
-    URI unreadyUrl = null;
-    Throwable failure = null;
-    for (int startedCount = 0, finishedCount = 0; finishedCount < urls.size(); ) {
-      if (startedCount < urls.size()) {
-        startProbe((firstIndex + startedCount++) % urls.size(), probes);
-      }
-      Probe probe = probes.poll(PROBE_STAGGER_MILLIS, TimeUnit.MILLISECONDS);
-      if (probe == null) {
-        continue;
-      }
-      finishedCount++;
-      if (probe.status() == 200) {
-        preferredIndex = probe.index();
-        return urls.get(probe.index());
-      } else if (probe.failure() == null) {
-        unreadyUrl = urls.get(probe.index());
-      } else {
-        failure = probe.failure().getCause();
-      }
-    }
-    if (unreadyUrl == null) {
-      throw new ConnectException(
-          "no worker answers at %s%s (%s); check that the cluster is running"
-              .formatted(
-                  urls.getFirst(),
-                  urls.size() == 1 ? "" : " or " + (urls.size() - 1) + " other URLs",
-                  failure));
-    }
-    return unreadyUrl;
-  }
-
-  private void startProbe(int index, BlockingQueue<Probe> probes) {
-    HttpRequest request =
-        HttpRequest.newBuilder(urls.get(index).resolve("/readyz")).timeout(PROBE_TIMEOUT).build();
-    http.sendAsync(request, BodyHandlers.discarding())
-        .whenComplete(
-            (response, failure) ->
-                probes.add(
-                    new Probe(index, response == null ? 0 : response.statusCode(), failure)));
   }
 
   private static BodyPublisher toJson(Object value) throws IOException {

@@ -1,7 +1,11 @@
 package dev.leasehold.testkit.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.leasehold.protocol.ErrorCode;
 import java.io.IOException;
+import java.util.Objects;
 
 /** An error response of the HTTP API. */
 public final class AdminException extends IOException {
@@ -14,6 +18,24 @@ public final class AdminException extends IOException {
     super(describe(status, problem));
     this.status = status;
     this.problem = problem;
+  }
+
+  /**
+   * Returns the error of a call that may have been executed, whatever its {@code lastFailure} says.
+   */
+  public static AdminException createUnknownOutcome(String callId, IOException lastFailure) {
+    int status = ErrorCode.OUTCOME_UNKNOWN.getHttpStatus();
+    ObjectNode problem =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("code", ErrorCode.OUTCOME_UNKNOWN.getWireName())
+            .put("status", status)
+            .put(
+                "detail",
+                "the call may have been executed; last error: "
+                    + Objects.requireNonNullElse(lastFailure.getMessage(), lastFailure.toString()));
+    problem.putObject("details").put("callId", callId);
+    return new AdminException(status, problem);
   }
 
   public int getStatus() {

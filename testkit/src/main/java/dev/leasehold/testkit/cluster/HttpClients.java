@@ -3,31 +3,48 @@ package dev.leasehold.testkit.cluster;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /** HTTP clients for clusters that may use TLS with their own certificate authority. */
 public final class HttpClients {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(4);
+
   private HttpClients() {}
 
   /**
    * Returns a builder that trusts the PEM certificates in {@code authorityFile}, if it is given.
    */
   public static HttpClient.Builder createBuilder(@Nullable Path authorityFile) {
-    HttpClient.Builder builder = AdminClient.createHttpClientBuilder();
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(CONNECT_TIMEOUT);
     try {
       return authorityFile == null ? builder : builder.sslContext(createSslContext(authorityFile));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Sends a GET request without credentials, and discards the response's body. */
+  static CompletableFuture<Integer> fetchStatusCode(HttpClient http, URI url, Duration timeout) {
+    HttpRequest request = HttpRequest.newBuilder(url).timeout(timeout).build();
+    return http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+        .thenApply(HttpResponse::statusCode);
   }
 
   private static SSLContext createSslContext(Path certificateFile) throws IOException {

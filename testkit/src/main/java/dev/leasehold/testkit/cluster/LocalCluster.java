@@ -1,7 +1,5 @@
 package dev.leasehold.testkit.cluster;
 
-import static java.util.stream.Collectors.joining;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.transport.netty.CredentialFiles;
@@ -10,8 +8,6 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,9 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,11 +38,9 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(40);
 
   private final Path directory;
+  private final NodeCommandLines commandLines = new NodeCommandLines(this);
+  private final NodeProbes probes = new NodeProbes(this);
   private volatile ClusterLayout layout;
-  private volatile BiFunction<LocalNode, LocalNode, String> addressMapper =
-      (source, store) -> store.formatAddress();
-  private volatile Function<LocalNode, List<String>> extraArguments = node -> List.of();
-  private volatile Function<LocalNode, List<String>> extraJvmOptions = node -> List.of();
   private @Nullable HttpClient http;
 
   private LocalCluster(Path directory, ClusterLayout layout) throws IOException {
@@ -106,22 +97,8 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /**
-   * Sets the {@code host:port} through which a node (first argument) connects to a store node
-   * (second argument), such as that of a proxy. It applies to nodes that start afterwards.
-   */
-  public void setAddressMapper(BiFunction<LocalNode, LocalNode, String> mapper) {
-    addressMapper = mapper;
-  }
-
-  /** Adds arguments to the {@code store} or {@code worker} command of nodes started afterwards. */
-  public void setExtraArguments(Function<LocalNode, List<String>> arguments) {
-    extraArguments = arguments;
-  }
-
-  /** Adds JVM options to nodes that start afterwards. */
-  public void setExtraJvmOptions(Function<LocalNode, List<String>> options) {
-    extraJvmOptions = options;
+  public NodeCommandLines getCommandLines() {
+    return commandLines;
   }
 
   public Path getDirectory() {
@@ -200,7 +177,25 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public AdminClient createAdminClient() throws IOException {
-    return new AdminClient(getHttpClient(), getWorkerUrls(), readAdminToken());
+    return createAdminClient(getWorkers(), readAdminToken());
+  }
+
+  /**
+   * Returns a client that sends {@code token} only to those of {@code workers} that have a process.
+   */
+  public AdminClient createAdminClient(List<LocalNode> workers, String token) {
+    List<URI> urls = workers.stream().map(this::getUrl).toList();
+    WorkerSelector selector =
+        new WorkerSelector(getHttpClient(), urls, index -> hasProcess(workers.get(index)));
+    return new AdminClient(getHttpClient(), selector, token);
+  }
+
+  /**
+   * Returns whether {@code node} is running or paused, in its own process or in that of {@code
+   * dev}.
+   */
+  boolean hasProcess(LocalNode node) throws IOException {
+    return findProcess(node.name()).isPresent() || EmbeddedNodesLock.isHeld(directory);
   }
 
   /** Returns the node's process if it is running or paused. */
@@ -210,7 +205,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns the document of {@code cluster status --json}, also while nodes are down or paused. */
   public JsonNode getStatus() throws IOException, InterruptedException {
-    return LocalStatus.collect(this);
+    return LocalStatus.collect(this, probes);
   }
 
   /** Adds a node to the settings without starting it. */
@@ -243,7 +238,7 @@ public final class LocalCluster implements AutoCloseable {
   /**
    * Makes workers that start afterwards serve the world's {@code public} directory, if it has one.
    */
-  public synchronized void serveGameOf(Path worldDirectory) throws IOException {
+  public synchronized void configureGameDirectory(Path worldDirectory) throws IOException {
     Path gameDirectory = worldDirectory.resolve("public");
     saveLayout(
         layout.withGameDirectory(
@@ -253,7 +248,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns the lines that tell a user where to connect. */
   public String describeEndpoints() {
     URI url = getWorkerUrls().getFirst();
-    return (hasGame() ? "Game:        " + url + "/\n" : "")
+    return (findGameDirectory().isPresent() ? "Game:        " + url + "/\n" : "")
         + String.join(
             "\n",
             "API:         " + url,
@@ -262,9 +257,12 @@ public final class LocalCluster implements AutoCloseable {
             "Commands:    leasehold COMMAND --data-dir " + directory);
   }
 
-  private boolean hasGame() {
-    String gameDirectory = layout.gameDirectory();
-    return gameDirectory != null && Files.isDirectory(Path.of(gameDirectory));
+  Optional<Path> findGameDirectory() {
+    return Optional.ofNullable(layout.gameDirectory()).map(Path::of).filter(Files::isDirectory);
+  }
+
+  boolean isBootstrapping() {
+    return Files.exists(directory.resolve(BOOTSTRAP_FILE));
   }
 
   private void saveLayout(ClusterLayout changed) throws IOException {
@@ -293,53 +291,12 @@ public final class LocalCluster implements AutoCloseable {
     if (findProcess(name).isPresent()) {
       throw new IOException(name + " is already running");
     }
-    List<String> overrides = new ArrayList<>(extraJvmOptions.apply(node));
-    overrides.addAll(JvmOptions.readOverrides(node.role()));
-    int index = (node.role() == NodeRole.WORKER ? getWorkers() : getStores()).indexOf(node);
-    List<String> jvmOptions =
-        JvmOptions.forThisMachine()
-            .select(node.role(), index, getWorkers().size(), getStores().size(), overrides);
-    getProcess(name).start(jvmOptions, buildArguments(node));
-  }
-
-  /** Returns the {@code store} or {@code worker} command line of {@code node}. */
-  public List<String> buildArguments(LocalNode node) {
-    List<String> arguments = new ArrayList<>();
-    arguments.add(node.role().getLabel());
-    arguments.add("--name=" + node.name());
-    arguments.add("--port=" + node.port());
-
-    arguments.add("--credentials-dir=" + getCredentialsDirectory());
-    arguments.add("--stores=" + formatStoreAddresses());
-    for (LocalNode store : getStores()) {
-      String address =
-          store.equals(node) ? store.formatAddress() : addressMapper.apply(node, store);
-      if (!address.equals(store.formatAddress())) {
-        arguments.add("--connect-via=" + store.formatAddress() + "=" + address);
-      }
-    }
-
-    if (node.role() == NodeRole.WORKER) {
-      arguments.add("--admin-token-file=" + getAdminTokenFile());
-      if (hasGame()) {
-        arguments.add("--game-dir=" + layout.gameDirectory());
-      }
-    } else {
-      arguments.add("--cluster-id=" + getClusterId());
-      arguments.add("--shards=" + getShardCount());
-      arguments.add("--data-dir=" + getDataDirectory(node.name()));
-      arguments.add("--http-port=" + node.httpPort());
-      if (Files.exists(directory.resolve(BOOTSTRAP_FILE))) {
-        arguments.add("--bootstrap");
-      }
-    }
-    arguments.addAll(extraArguments.apply(node));
-    return arguments;
+    getProcess(name).start(commandLines.buildJvmOptions(node), commandLines.buildArguments(node));
   }
 
   /** Waits until every node is ready. Fails at once, with its log, if one has no process. */
   public void waitUntilReady() throws IOException, InterruptedException {
-    waitUntilReady(getNodes());
+    probes.waitUntilReady(getNodes());
     completeBootstrap();
   }
 
@@ -349,42 +306,14 @@ public final class LocalCluster implements AutoCloseable {
    */
   public void waitUntilServing(List<LocalNode> startedNodes)
       throws IOException, InterruptedException {
-    waitUntilReady(startedNodes);
-    for (long startNanos = System.nanoTime(); ; Thread.sleep(100)) {
-      List<CompletableFuture<Boolean>> probes =
-          getWorkers().stream().map(worker -> probe(worker, "/readyz")).toList();
-      long readyCount = probes.stream().filter(CompletableFuture::join).count();
-      long elapsedSeconds = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
-      if (readyCount == probes.size() || (readyCount > 0 && elapsedSeconds >= 5)) {
-        completeBootstrap();
-        return;
-      } else if (elapsedSeconds >= 60) {
-        throw createStartFailure(getWorkers().getFirst(), "is not ready after 60 s");
-      }
-    }
+    probes.waitUntilReady(startedNodes);
+    probes.waitForWorkers();
+    completeBootstrap();
   }
 
   /** Waits until the node {@code name} is ready. */
   public void waitUntilReady(String name) throws IOException, InterruptedException {
-    waitUntilReady(List.of(getNode(name)));
-  }
-
-  private void waitUntilReady(List<LocalNode> nodes) throws IOException, InterruptedException {
-    Duration timeout = Duration.ofSeconds(120L + nodes.size());
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    for (LocalNode node : nodes) {
-      while (!probe(node, "/readyz").join()) {
-        for (LocalNode other : nodes) {
-          if (findProcess(other.name()).isEmpty()) {
-            throw createStartFailure(other, "has exited");
-          }
-        }
-        if (System.nanoTime() - deadlineNanos > 0) {
-          throw createStartFailure(node, "is not ready after " + timeout.toSeconds() + " s");
-        }
-        Thread.sleep(100);
-      }
-    }
+    probes.waitUntilReady(List.of(getNode(name)));
   }
 
   /** Records that the cluster exists, so that no store node is started with --bootstrap again. */
@@ -431,15 +360,6 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Completes with whether the node answers {@code path} with status 200 within 2 s. */
-  CompletableFuture<Boolean> probe(LocalNode node, String path) {
-    HttpRequest request =
-        HttpRequest.newBuilder(getUrl(node).resolve(path)).timeout(Duration.ofSeconds(2)).build();
-    return getHttpClient()
-        .sendAsync(request, BodyHandlers.discarding())
-        .handle((response, failure) -> response != null && response.statusCode() == 200);
-  }
-
   private void terminate(List<LocalNode> nodes, boolean force)
       throws IOException, InterruptedException {
     Map<String, ProcessHandle> processes = new LinkedHashMap<>();
@@ -456,29 +376,16 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private String formatStoreAddresses() {
-    return getStores().stream()
-        .map(store -> store.name() + "=" + store.formatAddress())
-        .collect(joining(","));
-  }
-
-  private NodeProcess getProcess(String name) {
+  NodeProcess getProcess(String name) {
     return new NodeProcess(directory, getNode(name));
   }
 
   /** Creates the client on first use, because that takes longer than starting the processes. */
-  public synchronized HttpClient getHttpClient() {
+  synchronized HttpClient getHttpClient() {
     if (http == null) {
       http = HttpClients.createBuilder(findAuthorityFile()).build();
     }
     return http;
-  }
-
-  private IOException createStartFailure(LocalNode node, String condition) throws IOException {
-    NodeProcess process = getProcess(node.name());
-    return new IOException(
-        "%s %s; %s ends with:%n%s"
-            .formatted(node.name(), condition, process.getLogFile(), process.readLogTail()));
   }
 
   private static void requireFreePorts(LocalNode node) throws IOException {

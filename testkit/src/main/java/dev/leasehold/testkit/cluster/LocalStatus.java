@@ -19,10 +19,11 @@ import java.util.concurrent.CompletableFuture;
 final class LocalStatus {
   private LocalStatus() {}
 
-  static JsonNode collect(LocalCluster cluster) throws IOException, InterruptedException {
+  static JsonNode collect(LocalCluster cluster, NodeProbes nodeProbes)
+      throws IOException, InterruptedException {
     List<LocalNode> nodes = cluster.getNodes();
     List<CompletableFuture<Boolean>> probes =
-        nodes.stream().map(node -> cluster.probe(node, "/healthz")).toList();
+        nodes.stream().map(node -> nodeProbes.probeNode(node, "/healthz")).toList();
     ObjectNode status = fetchReportedStatus(cluster);
     Map<String, ObjectNode> reportedNodes = new LinkedHashMap<>();
     for (JsonNode node : status.path("nodes")) {
@@ -33,7 +34,9 @@ final class LocalStatus {
       LocalNode node = nodes.get(index);
       ObjectNode reported = reportedNodes.remove(node.name());
       ObjectNode row = reported == null ? rows.objectNode() : reported;
-      boolean up = probes.get(index).join();
+      // Another cluster may answer on the port of a stopped node.
+      boolean up =
+          probes.get(index).join() && (cluster.hasProcess(node) || row.path("up").asBoolean());
       row.put("name", node.name())
           .put("role", node.role().getLabel())
           .put("up", up)

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.testkit.cluster.AdminClient;
 import dev.leasehold.testkit.cluster.AdminException;
+import dev.leasehold.testkit.concurrent.TaskGroup;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpRequest.BodyPublishers;

@@ -5,6 +5,7 @@ import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.testkit.cluster.AdminClient;
+import dev.leasehold.testkit.concurrent.TaskGroup;
 import dev.leasehold.testkit.data.ImportIndex.Entry;
 import java.io.IOException;
 import java.time.Duration;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.testkit.cluster.AdminClient;
+import dev.leasehold.testkit.concurrent.TaskGroup;
 import dev.leasehold.testkit.data.ImportIndex.Entry;
 import dev.leasehold.testkit.data.LineReader.NumberedLine;
 import dev.leasehold.worker.bulk.CheckedBatch;

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.testkit.cluster.AdminClient;
+import dev.leasehold.testkit.concurrent.TaskGroup;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Iterator;

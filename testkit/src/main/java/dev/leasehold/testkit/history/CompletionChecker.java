@@ -11,13 +11,16 @@ import java.util.function.Consumer;
  * all.
  */
 final class CompletionChecker {
+  /** The documented 10 minutes, less a margin for the delay before an ID's first attempt. */
+  private static final long MIN_CALL_ID_LIFETIME_MICROS = 9 * 60_000_000L;
+
   private CompletionChecker() {}
 
   static void check(History history, Consumer<String> violations) {
     for (Call call : history.getCalls()) {
       Operation operation = call.operation();
       for (Completion completion : call.listCompletions()) {
-        if (!isPermitted(operation, completion)) {
+        if (!isPermitted(call, completion)) {
           violations.accept(
               "%s %s on %s ended with %s"
                   .formatted(
@@ -42,11 +45,15 @@ final class CompletionChecker {
   }
 
   /** No handler of the test world fails, except the one that always refuses. */
-  private static boolean isPermitted(Operation operation, Completion completion) {
-    if (completion.isRetryable() || completion.code().equals("call_id_expired")) {
+  private static boolean isPermitted(Call call, Completion completion) {
+    if (completion.isRetryable()) {
       return true;
     }
-    return operation.method().equals("appendThenRefuse")
+    if (completion.code().equals("call_id_expired")) {
+      long firstAttemptMicros = call.attempts().getFirst().invocation().timeMicros();
+      return completion.timeMicros() - firstAttemptMicros >= MIN_CALL_ID_LIFETIME_MICROS;
+    }
+    return call.operation().method().equals("appendThenRefuse")
         ? completion.code().equals("refused")
         : completion.outcome() == Outcome.OK;
   }

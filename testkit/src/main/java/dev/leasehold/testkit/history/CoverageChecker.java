@@ -44,7 +44,7 @@ final class CoverageChecker {
     callsByMethod.forEach(
         (method, calls) -> {
           if (calls.size() >= SIGNIFICANT_CALL_COUNT
-              && calls.stream().noneMatch(call -> hasIntendedResult(history, call))) {
+              && calls.stream().noneMatch(call -> hasExpectedResult(history, call))) {
             violations.accept(
                 "none of %d calls of %s had its intended result".formatted(calls.size(), method));
           }
@@ -61,7 +61,7 @@ final class CoverageChecker {
         .count();
   }
 
-  private static boolean hasIntendedResult(History history, Call call) {
+  private static boolean hasExpectedResult(History history, Call call) {
     return switch (call.operation().method()) {
       case "appendThenRefuse" ->
           call.listCompletions().stream()

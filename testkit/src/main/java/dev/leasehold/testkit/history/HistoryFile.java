@@ -40,6 +40,14 @@ public final class HistoryFile implements AutoCloseable {
     }
   }
 
+  /** Replaces the content of {@code file} with {@code events}. */
+  public static void writeEvents(Path file, List<HistoryEvent> events) throws IOException {
+    Files.write(file, new byte[0]);
+    try (HistoryFile history = new HistoryFile(file)) {
+      events.forEach(history::append);
+    }
+  }
+
   /** Reads all events. The error for a malformed line names its number. */
   public static List<HistoryEvent> readEvents(Path file) throws IOException {
     List<HistoryEvent> events = new ArrayList<>();

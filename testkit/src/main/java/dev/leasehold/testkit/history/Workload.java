@@ -3,10 +3,10 @@ package dev.leasehold.testkit.history;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.leasehold.protocol.CallIds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -90,14 +90,11 @@ public final class Workload {
         };
     // The store retains UUIDv7 call IDs and other strings differently, so both are used.
     if (random.nextInt(4) > 0) {
-      UUID callId =
-          new UUID(
-              (wallClockMillis << 16) | 0x7000 | random.nextInt(0x1000),
-              (random.nextLong() >>> 2) | Long.MIN_VALUE);
+      String callId = CallIds.createUuidV7(wallClockMillis, random);
       operation =
           new Operation(
               operation.token(),
-              callId.toString(),
+              callId,
               operation.object(),
               operation.method(),
               operation.arguments());

@@ -277,6 +277,18 @@ class CheckReportTest {
   }
 
   @Test
+  void permitsCallIdExpiryOnlyAfterRetentionPeriod() {
+    long late = history.invokeOperation("late", COUNTER, "append", Map.of());
+    history.advanceMillis(600_000);
+    history.failAttempt(late, "call_id_expired");
+    assertThat(Check.P6.findViolations(new History(history.buildEvents()))).isEmpty();
+
+    history.failAttempt(
+        history.invokeOperation("early", COUNTER, "append", Map.of()), "call_id_expired");
+    assertViolation(Check.P6, "call_id_expired");
+  }
+
+  @Test
   void detectsPartlyAppliedTrade() {
     history.getDocument(SELLER).putObject("balances");
     assertViolation(Check.P6, "trader/a has 0 gold");

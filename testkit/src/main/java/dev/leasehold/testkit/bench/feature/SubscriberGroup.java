@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.testkit.bench.access.ClusterApi;
 import dev.leasehold.testkit.bench.load.Parallel;
 import dev.leasehold.testkit.cluster.AdminClient;
+import dev.leasehold.testkit.cluster.HttpClients;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -31,8 +32,7 @@ final class SubscriberGroup implements AutoCloseable {
   private static final int TIMEOUT_SECONDS = 30;
   private static final int CONNECT_CONCURRENCY = 32;
 
-  private final HttpClient http =
-      AdminClient.createHttpClientBuilder().executor(Runnable::run).build();
+  private final HttpClient http = HttpClients.createBuilder(null).executor(Runnable::run).build();
   private final ClusterApi api;
   private final String objectId;
   private final int subscriberCount;

@@ -1,0 +1,50 @@
+package dev.leasehold.testkit.chaos;
+
+import dev.leasehold.testkit.concurrent.TaskGroup;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.concurrent.Callable;
+
+/** Waits that fail a run if the cluster makes no progress. */
+final class Liveness {
+  /** How long a healthy cluster may take to finish any operation. */
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private static final int CONCURRENCY = 64;
+
+  /** A blocking operation on one element of a collection. */
+  @FunctionalInterface
+  interface ElementTask<T> {
+    void run(T element) throws Exception;
+  }
+
+  private Liveness() {}
+
+  static TaskGroup createTaskGroup(int concurrency) {
+    return TaskGroup.createVirtual(concurrency, TIMEOUT);
+  }
+
+  /** Runs {@code task} on all elements concurrently and waits for them. */
+  static <T> void runForEach(Collection<T> elements, ElementTask<T> task)
+      throws IOException, InterruptedException {
+    try (TaskGroup group = createTaskGroup(CONCURRENCY)) {
+      for (T element : elements) {
+        group.submitTask(element, () -> task.run(element));
+      }
+      group.awaitTasks();
+    }
+  }
+
+  /** Polls {@code condition}, and fails with {@code description} after {@link #TIMEOUT}. */
+  static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.call()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new AssertionError(
+            "timed out after %d s waiting until %s".formatted(TIMEOUT.toSeconds(), description));
+      }
+      Thread.sleep(200);
+    }
+  }
+}
