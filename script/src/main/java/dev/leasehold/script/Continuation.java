@@ -27,6 +27,9 @@ final class Continuation {
   /** Rejected promises that the handler may still await. */
   List<Object> unhandledRejections = List.of();
 
+  /** Where this handler's searches with module-level regular expressions continue. */
+  List<Object> patternIndexes = List.of();
+
   @Nullable SplittableRandom random;
 
   /** A call, creation, destruction or exchange that the handler began. */

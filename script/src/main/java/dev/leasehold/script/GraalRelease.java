@@ -3,12 +3,12 @@ package dev.leasehold.script;
 import static java.util.Objects.requireNonNull;
 
 import com.oracle.truffle.js.runtime.objects.JSObject;
-import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.ReleaseError;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.script.compiler.ScriptCompiler;
 import dev.leasehold.script.js.AbandonedStepError;
+import dev.leasehold.script.js.ArrayFunctions;
 import dev.leasehold.script.js.ContainerFunctions;
 import dev.leasehold.script.js.Execution;
 import dev.leasehold.script.js.ModuleLoader;
@@ -19,7 +19,6 @@ import dev.leasehold.script.js.ScriptJson;
 import dev.leasehold.script.js.SharedData;
 import dev.leasehold.script.js.Values;
 import dev.leasehold.script.js.ViewFactory;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -27,10 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,9 +36,6 @@ import org.slf4j.LoggerFactory;
 final class GraalRelease implements LoadedRelease {
   private static final Logger LOG = LoggerFactory.getLogger(GraalRelease.class);
   private static final int MAX_LOGGED_FUNCTION_COUNT = 50;
-  private static final Pattern TYPE_PATH = Pattern.compile("scripts/([^/]*)\\.js");
-  private static final ScriptLimits VALIDATION_LIMITS =
-      new ScriptLimits(Duration.ofSeconds(2), ScriptLimits.DEFAULT.allocatedBytes());
 
   final Realm realm;
   final ScriptJson json;
@@ -80,6 +74,7 @@ final class GraalRelease implements LoadedRelease {
       promises = new Promises(realm);
       compiler = new ScriptCompiler(realm, promises);
       viewFactory = new ViewFactory(realm);
+      ArrayFunctions.define(realm);
       contextObject = ContextObject.create(realm, this::getCurrentStep);
       List<Object> definitions = new ArrayList<>();
       ModuleLoader loader = new ModuleLoader(realm, promises, release.sources());
@@ -103,38 +98,6 @@ final class GraalRelease implements LoadedRelease {
     }
   }
 
-  /**
-   * Validates on a thread of its own, so that the caller's thread is never interrupted or stopped.
-   */
-  static ReleaseManifest validate(Map<String, String> sources) {
-    checkPaths(sources.keySet());
-    CompletableFuture<ReleaseManifest> outcome = new CompletableFuture<>();
-    Consumer<String> onUninterruptible =
-        path ->
-            outcome.completeExceptionally(
-                new InvalidReleaseException(
-                    List.of(
-                        new ReleaseError(
-                            path, 0, "", "The module's top-level code does not end"))));
-    try (Watchdog loadWatchdog = new Watchdog(VALIDATION_LIMITS, onUninterruptible)) {
-      Release candidate = new Release(0, sources, new ReleaseManifest(List.of()));
-      return outcome
-          .completeAsync(
-              () -> {
-                try (GraalRelease loaded =
-                    new GraalRelease(
-                        candidate, null, loadWatchdog, closed -> closed.realm.close())) {
-                  return new ReleaseManifest(
-                      loaded.types.values().stream().map(type -> type.manifest).toList());
-                }
-              },
-              task -> Thread.ofPlatform().name("script-validation").daemon().start(task))
-          .join();
-    } catch (java.util.concurrent.CompletionException error) {
-      throw error.getCause() instanceof InvalidReleaseException invalid ? invalid : error;
-    }
-  }
-
   private void logInterpretedFunctions() {
     List<String> functions = compiler.listInterpretedFunctions();
     if (!functions.isEmpty()) {
@@ -142,32 +105,6 @@ final class GraalRelease implements LoadedRelease {
           .addKeyValue("release", release.number())
           .addKeyValue("functions", functions.stream().limit(MAX_LOGGED_FUNCTION_COUNT).toList())
           .log("{} functions are interpreted", functions.size());
-    }
-  }
-
-  private static void checkPaths(Set<String> paths) {
-    List<ReleaseError> errors = new ArrayList<>();
-    for (String path : new TreeSet<>(paths)) {
-      Matcher typePath = TYPE_PATH.matcher(path);
-      if (!path.startsWith(ModuleLoader.SCRIPT_DIRECTORY) || !path.endsWith(".js")) {
-        errors.add(
-            new ReleaseError(path, 0, "", "A release can contain only .js files under scripts/"));
-      } else if (typePath.matches() && !ObjectIds.isValid(typePath.group(1) + "/key")) {
-        errors.add(
-            new ReleaseError(
-                path, 0, "", "A type's name can have only letters, digits, '_' and '-'"));
-      }
-    }
-    if (paths.stream().noneMatch(TYPE_PATH.asMatchPredicate())) {
-      errors.add(
-          new ReleaseError(
-              ModuleLoader.SCRIPT_DIRECTORY,
-              0,
-              "",
-              "The world defines no object type; add scripts/<type>.js"));
-    }
-    if (!errors.isEmpty()) {
-      throw new InvalidReleaseException(errors);
     }
   }
 
@@ -200,7 +137,7 @@ final class GraalRelease implements LoadedRelease {
       try {
         Object definition =
             Values.getProperty(loader.evaluateModule(path), new PropertyKey("default"));
-        Matcher typePath = TYPE_PATH.matcher(path);
+        Matcher typePath = ObjectType.PATH.matcher(path);
         if (typePath.matches() && definitions.contains(definition)) {
           types.put(typePath.group(1), new ObjectType(typePath.group(1), definition));
         } else if (typePath.matches()) {
@@ -246,6 +183,10 @@ final class GraalRelease implements LoadedRelease {
 
   @Nullable ObjectType findType(String name) {
     return types.get(name);
+  }
+
+  ReleaseManifest createManifest() {
+    return new ReleaseManifest(types.values().stream().map(type -> type.manifest).toList());
   }
 
   DeltaBuffer getEmptyDeltaBuffer() {

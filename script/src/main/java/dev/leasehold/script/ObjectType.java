@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * checked.
  */
 final class ObjectType {
+  /** The path of a module that defines a type. The group is the type's name. */
+  static final Pattern PATH = Pattern.compile("scripts/([^/]*)\\.js");
+
   private static final List<String> HOOKS =
       List.of("canGive", "canReceive", "onGiven", "onReceived");
 

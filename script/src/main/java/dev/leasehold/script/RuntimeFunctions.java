@@ -1,5 +1,6 @@
 package dev.leasehold.script;
 
+import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import dev.leasehold.script.js.NativeFunction;
 import dev.leasehold.script.js.Realm;
@@ -10,12 +11,21 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
-/** The Java parts of {@code Date}, {@code Math.random}, {@code console} and {@code refuse}. */
+/**
+ * The Java parts of {@code Date}, {@code Math.random}, {@code Symbol.for}, {@code console} and
+ * {@code refuse}.
+ */
 final class RuntimeFunctions {
   private RuntimeFunctions() {}
 
   static void define(
       Realm realm, JSObject natives, Supplier<Step> steps, BooleanSupplier isInStep) {
+    realm.defineFunction(
+        natives,
+        "isConstantSymbolKey",
+        arguments ->
+            !isInStep.getAsBoolean()
+                || isConstantSymbolKey(steps.get().release, (TruffleString) arguments.get(0)));
     realm.defineFunction(
         natives, "now", _ -> Values.fromLong(steps.get().hostAccess.getTimeMillis()));
     realm.defineFunction(natives, "random", _ -> getNextRandom(steps.get()));
@@ -50,6 +60,12 @@ final class RuntimeFunctions {
       parts.add(step.release.failures.formatValue(argument));
     }
     step.hostAccess.log(level, String.join(" ", parts));
+  }
+
+  private static boolean isConstantSymbolKey(GraalRelease release, TruffleString key) {
+    return release.realm.context.getSymbolRegistry().containsKey(key)
+        || release.getRelease().sources().values().stream()
+            .anyMatch(source -> source.contains(key.toString()));
   }
 
   private static double getNextRandom(Step step) {

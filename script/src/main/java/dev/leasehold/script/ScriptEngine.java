@@ -32,7 +32,7 @@ public interface ScriptEngine extends AutoCloseable {
    * @throws InvalidReleaseException with the file, line and source line of each error
    */
   static ReleaseManifest validate(Map<String, String> sources) {
-    return GraalRelease.validate(sources);
+    return ReleaseValidator.validateSources(sources);
   }
 
   /**

@@ -96,6 +96,7 @@ final class Step {
     release.enter(this);
     try {
       continuation.views.beginStep(transaction, readOnlyScope);
+      release.sharedData.setPatternIndexes(continuation.patternIndexes);
       runWatched();
     } catch (Execution.StoppedError error) {
       limitExceeded = true;
@@ -346,6 +347,9 @@ final class Step {
     continuation.views.flush();
     // No script code runs from here on, and the size limits bound the remaining work.
     release.endWatch();
+    if (!isHandlerFinished()) {
+      continuation.patternIndexes = release.sharedData.listPatternIndexes();
+    }
     String variable = release.sharedData.restore();
     if (variable != null) {
       throw new InvalidValueException(
@@ -354,7 +358,14 @@ final class Step {
     }
     StateImporter importer = new StateImporter(release.realm);
     long originalHeapBytes = tree.estimateHeapBytes();
-    changes = transaction.prepare(importer);
+    try {
+      changes = transaction.prepare(importer);
+    } finally {
+      // Also after a failure, because a SortedMap that the handler still holds keeps the copies.
+      if (!isHandlerFinished()) {
+        importer.freezeOriginals();
+      }
+    }
     if (!hostAccess.isReplay()) {
       checkMemory(tree.estimateHeapBytes() - originalHeapBytes);
     }
@@ -363,9 +374,6 @@ final class Step {
         throw Values.createTypeError(
             "A migration must change its argument in place, but returned a new object");
       }
-    }
-    if (!isHandlerFinished()) {
-      importer.freezeOriginals();
     }
   }
 

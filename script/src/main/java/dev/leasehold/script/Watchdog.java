@@ -3,6 +3,7 @@ package dev.leasehold.script;
 import dev.leasehold.script.js.Execution;
 import dev.leasehold.script.js.Realm;
 import dev.leasehold.script.js.ThreadStopper;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +25,7 @@ final class Watchdog implements AutoCloseable {
 
   private final ScriptLimits limits;
   private final Consumer<String> onUnstoppable;
-  private final java.util.concurrent.atomic.AtomicReference<@Nullable Watch> current =
-      new java.util.concurrent.atomic.AtomicReference<>();
+  private final AtomicReference<@Nullable Watch> current = new AtomicReference<>();
   private final Thread thread;
 
   private record Watch(Execution execution, String subject, boolean hasExtendedLimits) {}

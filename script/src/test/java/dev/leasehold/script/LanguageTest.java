@@ -226,7 +226,7 @@ class LanguageTest {
     }
   }
 
-  private static Class<?> getCodeClass(LoadedRelease loaded, String method) {
+  static Class<?> getCodeClass(LoadedRelease loaded, String method) {
     GraalRelease release = (GraalRelease) loaded;
     var invocation = new Invocation(HandlerKind.METHOD, method, new byte[0], null, null);
     return release

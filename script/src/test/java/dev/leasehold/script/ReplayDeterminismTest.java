@@ -9,7 +9,7 @@ class ReplayDeterminismTest {
   private static final String SOURCE =
       """
       export default defineObject({
-        init: () => ({ count: 0, target: { health: 1 }, records: Array.from({ length: 5000 }, (_, i) => ({ count: 0, ['k' + i]: 0 })) }),
+        init: () => ({ count: 0, target: { health: 1 }, records: Array.from({ length: 17000 }, (_, i) => ({ count: 0, ['k' + i]: 0 })) }),
         methods: {
           fillShapeCache: ({ state }) => state.records.filter((record) => record.count > 0),
           async addKey(ctx) {

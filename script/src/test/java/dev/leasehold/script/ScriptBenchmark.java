@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -97,16 +98,18 @@ public final class ScriptBenchmark {
     evictsCache = true;
     measureWorkload("mix with a cold cache", 2 * seconds, mix);
     evictsCache = false;
-    for (int swapCount = 0; swapCount < 3; swapCount++) {
-      double startSeconds = getProcessSeconds();
-      release = swapCount == 0 ? release : engine.loadRelease(release.getRelease());
-      double loadSeconds = getProcessSeconds() - startSeconds;
-      for (stepCount = 0; stepCount < 300_000; ) {
-        runBatch(mix);
+    measurePhase("100000 steps without a swap", () -> runSteps(mix, 100_000));
+    Map<String, String> sources = release.getRelease().sources();
+    for (int stateVersion = 2; stateVersion <= 3; stateVersion++) {
+      Release next = addMigrations(sources, stateVersion);
+      measurePhase(
+          "load release " + next.number(),
+          () -> release = CompletableFuture.supplyAsync(() -> engine.loadRelease(next)).join());
+      measurePhase(
+          "migrate the orcs", () -> orcs.forEach(orc -> orc.start(Invocation.MIGRATION, _ -> {})));
+      for (int count = 0; count < 3; count++) {
+        measurePhase("100000 steps", () -> runSteps(mix, 100_000));
       }
-      System.out.printf(
-          "swap %d: %.2f s of process CPU to load, %.2f s with 300000 steps%n",
-          swapCount, loadSeconds, getProcessSeconds() - startSeconds);
     }
     if (Boolean.getBoolean("leasehold.test.mixOnly")) {
       return;
@@ -121,6 +124,43 @@ public final class ScriptBenchmark {
         () -> startCall("room/" + random.nextInt(ROOM_COUNT), "describe", "{}"));
     measureWorkload("auction.search", seconds, this::startSearch);
     measureWorkload("auction.list and buyOut", seconds, this::startTrades);
+  }
+
+  /** Returns the release that {@code bench} deploys for its hot swap. */
+  private static Release addMigrations(Map<String, String> sources, int stateVersion) {
+    String migrations =
+        IntStream.rangeClosed(2, stateVersion)
+            .mapToObj(
+                version ->
+                    version + "(state) { state.migrationCount = (state.migrationCount ?? 0) + 1; }")
+            .collect(Collectors.joining(","));
+    Map<String, String> changed = new TreeMap<>(sources);
+    changed.put(
+        "scripts/orc.js",
+        sources
+            .get("scripts/orc.js")
+            .replace(
+                "defineObject({",
+                "defineObject({ stateVersion: %d, migrations: {%s},"
+                    .formatted(stateVersion, migrations)));
+    return new Release(stateVersion, changed, new ReleaseManifest(List.of()));
+  }
+
+  private static void measurePhase(String name, Runnable phase) {
+    double startSeconds = getProcessSeconds();
+    long startNanos = THREADS.getCurrentThreadCpuTime();
+    phase.run();
+    System.out.printf(
+        "%s: %.2f s of thread CPU, %.2f s of process CPU%n",
+        name,
+        (THREADS.getCurrentThreadCpuTime() - startNanos) / 1e9,
+        getProcessSeconds() - startSeconds);
+  }
+
+  private void runSteps(Runnable startHandler, int count) {
+    for (stepCount = 0; stepCount < count; ) {
+      runBatch(startHandler);
+    }
   }
 
   /** Starts handlers in about the proportions of the {@code bench} workload. */

@@ -3,6 +3,7 @@ package dev.leasehold.script.compiler;
 import com.oracle.js.parser.ir.FunctionNode;
 import com.oracle.js.parser.ir.IdentNode;
 import com.oracle.js.parser.ir.LexicalContext;
+import com.oracle.js.parser.ir.visitor.NodeVisitor;
 import com.oracle.truffle.api.source.Source;
 import com.oracle.truffle.api.source.SourceSection;
 import com.oracle.truffle.js.nodes.function.FunctionRootNode;
@@ -68,8 +69,7 @@ public final class ScriptCompiler {
       module
           .getBody()
           .accept(
-              new com.oracle.js.parser.ir.visitor.NodeVisitor<LexicalContext>(
-                  new LexicalContext()) {
+              new NodeVisitor<LexicalContext>(new LexicalContext()) {
                 @Override
                 public boolean enterFunctionNode(FunctionNode function) {
                   syntaxTrees.putIfAbsent(

@@ -4,7 +4,6 @@ import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.runtime.JSRuntime;
 import com.oracle.truffle.js.runtime.Strings;
 import com.oracle.truffle.js.runtime.builtins.JSProxyObject;
-import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.PropertyDescriptor;
 import com.oracle.truffle.js.runtime.objects.Undefined;
@@ -57,7 +56,7 @@ public final class DictionaryTraps {
 
   static JSObject createHandler(Realm realm) {
     JSObject handler = realm.createObject();
-    JSDynamicObject prototype = realm.jsRealm.getObjectPrototype();
+
     realm.defineFunction(
         handler,
         "get",
@@ -65,13 +64,14 @@ public final class DictionaryTraps {
           Object value = findValue(arguments);
           return value != null
               ? getView(arguments).views.toScriptValue(value)
-              : JSObject.get(prototype, arguments.get(1));
+              : JSObject.get(getView(arguments), arguments.get(1));
         });
     realm.defineFunction(
         handler,
         "has",
         arguments ->
-            findValue(arguments) != null || JSObject.hasProperty(prototype, arguments.get(1)));
+            findValue(arguments) != null
+                || JSObject.hasProperty(getView(arguments), arguments.get(1)));
     realm.defineFunction(
         handler,
         "set",

@@ -3,6 +3,8 @@ package dev.leasehold.script.js;
 import static java.util.Objects.requireNonNull;
 
 import com.oracle.truffle.api.ThreadLocalAction;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** One run of script code in a realm, which another thread can stop. */
@@ -47,7 +49,7 @@ public final class Execution {
         if (abandonment != null) {
           // An asynchronous error that is still pending is thrown here, and not in the caller's
           // cleanup.
-          java.util.concurrent.locks.LockSupport.parkNanos(1_000_000);
+          LockSupport.parkNanos(1_000_000);
           throw abandonment;
         }
       }
@@ -92,7 +94,7 @@ public final class Execution {
   }
 
   /** Returns a future that completes when the script next checks for a {@link #stop}. */
-  public java.util.concurrent.Future<?> watchNextPoll() {
+  public Future<?> watchNextPoll() {
     return realm
         .jsRealm
         .getEnv()

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.oracle.js.parser.ParserException;
+import com.oracle.js.parser.ir.Module;
 import com.oracle.truffle.api.exception.AbstractTruffleException;
 import com.oracle.truffle.api.source.Source;
 import com.oracle.truffle.api.strings.TruffleString;
@@ -203,7 +204,7 @@ public final class ModuleLoader {
       JSModuleRecord imported = resolveImport(path, specifier);
       checkImports(imported, visitedPaths);
       String name = entry.getImportName().toString();
-      if (!entry.getImportName().equals(com.oracle.js.parser.ir.Module.STAR_NAME)
+      if (!entry.getImportName().equals(Module.STAR_NAME)
           && !imported.getExportedNames().contains(entry.getImportName())) {
         throw createError(
             path,

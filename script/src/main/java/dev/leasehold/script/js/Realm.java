@@ -2,6 +2,7 @@ package dev.leasehold.script.js;
 
 import static java.util.Objects.requireNonNull;
 
+import com.oracle.truffle.api.TruffleSafepoint;
 import com.oracle.truffle.api.frame.VirtualFrame;
 import com.oracle.truffle.api.object.Shape;
 import com.oracle.truffle.api.strings.TruffleString;
@@ -34,6 +35,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.graalvm.polyglot.Context;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +72,7 @@ public final class Realm implements AutoCloseable {
           "regexp-static-result",
           "async-stack-traces");
 
-  private final org.graalvm.polyglot.Context polyglotContext;
+  private final Context polyglotContext;
   public final JSRealm jsRealm;
   public final JSContext context;
   public final PlainObjects plainObjects;
@@ -117,7 +119,7 @@ public final class Realm implements AutoCloseable {
   public Realm(Collection<String> sources) {
     plainObjects = new PlainObjects(this, sources);
     var builder =
-        org.graalvm.polyglot.Context.newBuilder("js")
+        Context.newBuilder("js")
             .allowExperimentalOptions(true)
             .option("engine.WarnInterpreterOnly", "false")
             .option("js.timezone", "UTC")
@@ -158,7 +160,7 @@ public final class Realm implements AutoCloseable {
 
   /** Runs the actions that another thread has submitted for this one. */
   public void pollSafepoint() {
-    com.oracle.truffle.api.TruffleSafepoint.poll(nodeParent);
+    TruffleSafepoint.poll(nodeParent);
   }
 
   public JSObject createObject() {
@@ -255,15 +257,19 @@ public final class Realm implements AutoCloseable {
 
   /** Defines a read-only property whose value is a frozen function. */
   public void defineFunction(JSObject owner, String name, NativeFunction.Body body) {
+    defineConstant(owner, name, createFunction(name, 0, body));
+  }
+
+  Object createFunction(String name, int length, NativeFunction.Body body) {
     TruffleString key = Strings.constant(name);
     NativeFunction code = new NativeFunction(body);
     JSFunctionData data =
-        JSFunctionData.createCallOnly(context, code.createCallTarget(context), 0, key);
+        JSFunctionData.createCallOnly(context, code.createCallTarget(context), length, key);
     JSFunctionObject function = JSFunction.create(jsRealm, data);
     function.setIntegrityLevel(true, true);
     shareObject(function);
     setCode(function, code);
-    defineConstant(owner, name, function);
+    return function;
   }
 
   public static void defineConstant(JSObject owner, String name, Object value) {

@@ -1,5 +1,6 @@
 package dev.leasehold.script.js;
 
+import com.oracle.truffle.api.RootCallTarget;
 import com.oracle.truffle.api.source.SourceSection;
 import com.oracle.truffle.js.runtime.GraalJSException;
 import com.oracle.truffle.js.runtime.JSRealm;
@@ -51,8 +52,7 @@ public final class ScriptErrors {
    */
   public static @Nullable String findLocation(Object function) {
     return (function instanceof JSFunctionObject object
-            && JSFunction.getCallTarget(object)
-                instanceof com.oracle.truffle.api.RootCallTarget target)
+            && JSFunction.getCallTarget(object) instanceof RootCallTarget target)
         ? formatLocation(target.getRootNode().getSourceSection())
         : null;
   }

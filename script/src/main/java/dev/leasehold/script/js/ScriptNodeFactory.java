@@ -1,7 +1,14 @@
 package dev.leasehold.script.js;
 
 import com.oracle.truffle.api.frame.VirtualFrame;
+import com.oracle.truffle.api.instrumentation.Tag;
 import com.oracle.truffle.js.nodes.JavaScriptNode;
+import com.oracle.truffle.js.nodes.NodeFactory;
+import com.oracle.truffle.js.nodes.NodeFactory.BinaryOperation;
+import com.oracle.truffle.js.nodes.NodeFactory.UnaryOperation;
+import com.oracle.truffle.js.nodes.access.JSConstantNode;
+import com.oracle.truffle.js.nodes.binary.JSEqualNode;
+import com.oracle.truffle.js.nodes.binary.JSIdenticalNode;
 import com.oracle.truffle.js.nodes.function.BlockScopeNode;
 import com.oracle.truffle.js.nodes.function.FunctionBodyNode;
 import com.oracle.truffle.js.runtime.JSContext;
@@ -15,7 +22,7 @@ import java.util.Set;
  * checks only in loops and when a function returns normally, and {@code function f() { try { f(); }
  * finally { f(); } }} does neither.
  */
-final class ScriptNodeFactory extends com.oracle.truffle.js.nodes.NodeFactory {
+final class ScriptNodeFactory extends NodeFactory {
   private final Realm realm;
 
   ScriptNodeFactory(Realm realm) {
@@ -51,6 +58,54 @@ final class ScriptNodeFactory extends com.oracle.truffle.js.nodes.NodeFactory {
     return super.createTryFinally(tryBlock, createExprBlock(new StopCheck(), finallyBlock));
   }
 
+  @Override
+  public JavaScriptNode createBinary(
+      JSContext context, BinaryOperation operation, JavaScriptNode left, JavaScriptNode right) {
+    if (left instanceof JSConstantNode || right instanceof JSConstantNode) {
+      return super.createBinary(context, operation, left, right);
+    }
+    return switch (operation) {
+      case IDENTICAL, EQUAL -> new Equality(operation == BinaryOperation.IDENTICAL, left, right);
+      case NOT_IDENTICAL, NOT_EQUAL ->
+          createUnary(
+              UnaryOperation.NOT,
+              new Equality(operation == BinaryOperation.NOT_IDENTICAL, left, right));
+      default -> super.createBinary(context, operation, left, right);
+    };
+  }
+
+  /** {@code ===} or {@code ==}, with the rule of {@link CopiedValues}. */
+  private static final class Equality extends JavaScriptNode {
+    @Child private JavaScriptNode left;
+    @Child private JavaScriptNode right;
+    @Child private JavaScriptNode comparison;
+
+    Equality(boolean isStrict, JavaScriptNode left, JavaScriptNode right) {
+      this.left = left;
+      this.right = right;
+      comparison =
+          isStrict ? JSIdenticalNode.createStrictEqualityComparison() : JSEqualNode.create();
+    }
+
+    @Override
+    public Object execute(VirtualFrame frame) {
+      Object first = left.execute(frame);
+      Object second = right.execute(frame);
+      return CopiedValues.areOriginalAndCopy(first, second)
+          || (comparison instanceof JSIdenticalNode strict
+              ? strict.executeBoolean(first, second)
+              : ((JSEqualNode) comparison).executeBoolean(first, second));
+    }
+
+    @Override
+    protected JavaScriptNode copyUninitialized(Set<Class<? extends Tag>> materializedTags) {
+      return new Equality(
+          comparison instanceof JSIdenticalNode,
+          cloneUninitialized(left, materializedTags),
+          cloneUninitialized(right, materializedTags));
+    }
+  }
+
   /** Serves calls from built-ins and from interpreted functions. */
   private final class CompiledCodeEntry extends JavaScriptNode {
     @Child private JavaScriptNode body;
@@ -70,8 +125,7 @@ final class ScriptNodeFactory extends com.oracle.truffle.js.nodes.NodeFactory {
     }
 
     @Override
-    protected JavaScriptNode copyUninitialized(
-        Set<Class<? extends com.oracle.truffle.api.instrumentation.Tag>> materializedTags) {
+    protected JavaScriptNode copyUninitialized(Set<Class<? extends Tag>> materializedTags) {
       return new CompiledCodeEntry(cloneUninitialized(body, materializedTags));
     }
   }
@@ -88,8 +142,7 @@ final class ScriptNodeFactory extends com.oracle.truffle.js.nodes.NodeFactory {
     }
 
     @Override
-    protected JavaScriptNode copyUninitialized(
-        Set<Class<? extends com.oracle.truffle.api.instrumentation.Tag>> materializedTags) {
+    protected JavaScriptNode copyUninitialized(Set<Class<? extends Tag>> materializedTags) {
       return new StopCheck();
     }
   }

@@ -106,6 +106,24 @@ public final class SharedData {
   }
 
   /**
+   * Returns the {@code lastIndex} of each shared regular expression, which {@link #restore} resets.
+   */
+  public List<Object> listPatternIndexes() {
+    return statefulPatterns.isEmpty()
+        ? List.of()
+        : statefulPatterns.stream()
+            .map(pattern -> JSObject.get(pattern, JSRegExp.LAST_INDEX))
+            .toList();
+  }
+
+  /** Takes an empty list, or a result of {@link #listPatternIndexes}. */
+  public void setPatternIndexes(List<Object> lastIndexes) {
+    for (int index = 0; index < lastIndexes.size(); index++) {
+      JSObject.set(statefulPatterns.get(index), JSRegExp.LAST_INDEX, lastIndexes.get(index));
+    }
+  }
+
+  /**
    * Excludes a module's scope from the search, so that its variables are reported under its own
    * path.
    */

@@ -17,8 +17,8 @@ import dev.leasehold.script.state.ArrayNode;
 import dev.leasehold.script.state.Constant;
 import dev.leasehold.script.state.InvalidValueException;
 import dev.leasehold.script.state.Node;
+import dev.leasehold.script.state.Numbers;
 import dev.leasehold.script.state.ObjectNode;
-import dev.leasehold.script.state.StateJsonReader;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -72,7 +72,7 @@ public final class StateImporter implements UnaryOperator<Object> {
     if (value instanceof TruffleString text) {
       return Strings.toJavaString(text);
     } else if (value instanceof Number number) {
-      return StateJsonReader.normalizeNumber(number.doubleValue());
+      return Numbers.boxFiniteNumber(number.doubleValue());
     } else if (value == Null.instance) {
       return Constant.NULL;
     } else if (value == Undefined.instance) {
@@ -93,10 +93,10 @@ public final class StateImporter implements UnaryOperator<Object> {
         && (copies == null || !copies.containsKey(object));
   }
 
-  /** Freezes the copied values, so that a later write to one throws instead of being lost. */
+  /** See {@link CopiedValues}. */
   public void freezeOriginals() {
     if (copies != null) {
-      copies.keySet().forEach(original -> original.setIntegrityLevel(true, true));
+      copies.forEach(CopiedValues::freezeOriginal);
     }
   }
 
@@ -154,7 +154,9 @@ public final class StateImporter implements UnaryOperator<Object> {
       keys[index] = Strings.toJavaString(key);
       values[index] = descriptor.getValue();
     }
-    return new ObjectNode(keys, values);
+    ObjectNode copy = new ObjectNode(keys, values);
+    copy.hasPrototype = object.getPrototypeOf() != Null.instance;
+    return copy;
   }
 
   private static Node copyArray(JSArrayObject array) {

@@ -13,8 +13,8 @@ import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.JSOrdinaryObject;
 import com.oracle.truffle.js.runtime.objects.Null;
 import com.oracle.truffle.js.runtime.objects.Undefined;
+import dev.leasehold.script.state.Numbers;
 import dev.leasehold.script.state.ObjectNode;
-import dev.leasehold.script.state.StateJsonReader;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,7 @@ public final class Values {
 
   /** Returns an {@code Integer} if that is exact. */
   public static Object fromDouble(double number) {
-    return StateJsonReader.boxNumber(number);
+    return Numbers.boxNumber(number);
   }
 
   public static boolean isAbsent(Object value) {

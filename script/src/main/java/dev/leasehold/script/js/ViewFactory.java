@@ -7,6 +7,7 @@ import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.JSObjectUtil;
 import com.oracle.truffle.js.runtime.objects.JSShape;
+import com.oracle.truffle.js.runtime.objects.Null;
 import dev.leasehold.script.state.ArrayNode;
 import dev.leasehold.script.state.KeyTable;
 import dev.leasehold.script.state.Node;
@@ -18,7 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates the views of state nodes in one realm, and caches their shapes. */
 public final class ViewFactory {
-  private static final int MAX_RECORD_SHAPE_COUNT = 4096;
+  /** Bounds the keys of all cached shapes together. */
+  private static final int MAX_CACHED_KEY_COUNT = 32_768;
+
+  /** A longer key is data, which no cache may retain. */
+  private static final int MAX_RECORD_KEY_LENGTH = 128;
 
   final Realm realm;
   final JSObject sortedMapPrototype;
@@ -26,9 +31,11 @@ public final class ViewFactory {
   private final JSDynamicObject objectPrototype;
   private final JSObject dictionaryHandler;
   private final Shape emptyShape;
+  private final Shape nullPrototypeShape;
   private final Shape sortedMapShape;
   private final Shape bytesShape;
   private final Map<KeyTable, Shape> recordShapes = new HashMap<>();
+  private int cachedKeyCount;
 
   public ViewFactory(Realm realm) {
     this.realm = realm;
@@ -37,6 +44,7 @@ public final class ViewFactory {
     sortedMapPrototype = realm.createObject();
     bytesPrototype = realm.createObject();
     emptyShape = createEmptyShape(objectPrototype, 0);
+    nullPrototypeShape = realm.context.makeEmptyShapeWithNullPrototype(JSOrdinary.BARE_INSTANCE);
     sortedMapShape = createEmptyShape(sortedMapPrototype, JSShape.NOT_EXTENSIBLE_FLAG);
     bytesShape = createEmptyShape(bytesPrototype, JSShape.NOT_EXTENSIBLE_FLAG);
   }
@@ -50,11 +58,14 @@ public final class ViewFactory {
 
   NodeView createView(Node node, ViewTable views) {
     if (node instanceof ObjectNode object) {
-      Shape shape = findCachedShape(object);
+      Shape shape = object.hasPrototype ? findCachedShape(object) : null;
       if (shape != null) {
         return new RecordView(shape, objectPrototype, object, views);
       }
-      NodeView target = new NodeView(emptyShape, objectPrototype, node, views);
+      NodeView target =
+          object.hasPrototype
+              ? new NodeView(emptyShape, objectPrototype, node, views)
+              : new NodeView(nullPrototypeShape, Null.instance, node, views);
       target.scriptObject = JSProxy.create(realm.context, realm.jsRealm, target, dictionaryHandler);
       return target;
     } else if (node instanceof ArrayNode array) {
@@ -74,31 +85,38 @@ public final class ViewFactory {
     return shape != null ? shape : RecordView.createShape(emptyShape, object);
   }
 
-  /** Returns null for a dictionary: a large object, or one with no key that any script names. */
+  /**
+   * Returns null for a dictionary: a large object, one with a long key, or one with no key that any
+   * script names.
+   */
   private @Nullable Shape findCachedShape(ObjectNode object) {
     KeyTable keys = object.getKeys();
     if (!keys.isShared()) {
       return null;
     }
     Shape shape = recordShapes.get(keys);
-    if (shape == null && hasKeyInSources(keys)) {
+    if (shape == null && isRecord(keys)) {
       // The kind of view affects the order in a delta, so it must not depend on the cache: replay
       // would diverge.
-      if (recordShapes.size() == MAX_RECORD_SHAPE_COUNT) {
+      if (cachedKeyCount >= MAX_CACHED_KEY_COUNT) {
         recordShapes.clear();
+        cachedKeyCount = 0;
       }
+      cachedKeyCount += keys.getSlotCount();
       shape = RecordView.createShape(emptyShape, object);
       recordShapes.put(keys, shape);
     }
     return shape;
   }
 
-  private boolean hasKeyInSources(KeyTable keys) {
+  private boolean isRecord(KeyTable keys) {
+    boolean hasKeyInSources = false;
     for (int slot = 0; slot < keys.getSlotCount(); slot++) {
-      if (realm.plainObjects.isInSources(keys.getKey(slot))) {
-        return true;
+      if (keys.getKey(slot).length() > MAX_RECORD_KEY_LENGTH) {
+        return false;
       }
+      hasKeyInSources = hasKeyInSources || realm.plainObjects.isInSources(keys.getKey(slot));
     }
-    return false;
+    return hasKeyInSources;
   }
 }

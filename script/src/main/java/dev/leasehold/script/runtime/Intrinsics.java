@@ -10,28 +10,23 @@ import com.oracle.truffle.js.runtime.builtins.JSArrayObject;
 import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
 import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
-import com.oracle.truffle.js.runtime.objects.Undefined;
-import dev.leasehold.script.js.ArrayBuilder;
 import dev.leasehold.script.js.FunctionCode;
 import dev.leasehold.script.js.PropertyKey;
 import dev.leasehold.script.js.Realm;
 import dev.leasehold.script.js.Values;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.DoubleBinaryOperator;
+import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Java versions of the common cases of much-used built-in functions, which the JVM can inline into
  * compiled code. Every other case goes to the built-in itself.
  */
-@SuppressWarnings("ReferenceEquality") // Script values have identity.
 public final class Intrinsics {
-  /** A longer array may be sparse, and the built-ins skip its holes. */
-  private static final int MAX_TRAVERSAL_LENGTH = 1 << 17;
-
   private final Realm realm;
   private final List<@Nullable Object> originalArrayProtocol;
 
@@ -41,73 +36,19 @@ public final class Intrinsics {
     @Nullable Object apply(Object thisValue, Object first, @Nullable Object second);
   }
 
-  private enum Traversal {
-    MAP,
-    FILTER,
-    FOR_EACH,
-    FIND,
-    FIND_INDEX,
-    SOME,
-    EVERY
-  }
-
   /** Registers the intrinsics. No script may have run yet. */
   public Intrinsics(Realm realm) {
     this.realm = realm;
     originalArrayProtocol = listArrayProtocol();
-    JSDynamicObject global = realm.jsRealm.getGlobalObject();
-    Object math = Values.getProperty(global, new PropertyKey("Math"));
-    register(
-        math,
-        "floor",
-        (_, value, _) ->
-            value instanceof Number number
-                ? Values.fromDouble(Math.floor(number.doubleValue()))
-                : null);
-    register(
-        math,
-        "ceil",
-        (_, value, _) ->
-            value instanceof Number number
-                ? Values.fromDouble(Math.ceil(number.doubleValue()))
-                : null);
-    register(
-        math,
-        "trunc",
-        (_, value, _) ->
-            value instanceof Number number
-                ? Values.fromDouble(ExactMath.truncate(number.doubleValue()))
-                : null);
-    register(
-        math,
-        "abs",
-        (_, value, _) ->
-            value instanceof Number number
-                ? Values.fromDouble(Math.abs(number.doubleValue()))
-                : null);
-    register(
-        math,
-        "sqrt",
-        (_, value, _) ->
-            value instanceof Number number
-                ? Values.fromDouble(Math.sqrt(number.doubleValue()))
-                : null);
-    register(
-        math,
-        "min",
-        (_, left, right) ->
-            (left instanceof Number a && right instanceof Number b)
-                ? Values.fromDouble(Math.min(a.doubleValue(), b.doubleValue()))
-                : null);
-    register(
-        math,
-        "max",
-        (_, left, right) ->
-            (left instanceof Number a && right instanceof Number b)
-                ? Values.fromDouble(Math.max(a.doubleValue(), b.doubleValue()))
-                : null);
-    register(
-        global,
+    registerUnaryMath("floor", Math::floor);
+    registerUnaryMath("ceil", Math::ceil);
+    registerUnaryMath("trunc", ExactMath::truncate);
+    registerUnaryMath("abs", Math::abs);
+    registerUnaryMath("sqrt", Math::sqrt);
+    registerBinaryMath("min", Math::min);
+    registerBinaryMath("max", Math::max);
+    registerFastPath(
+        realm.jsRealm.getGlobalObject(),
         "String",
         (_, value, _) ->
             value instanceof Integer
@@ -118,14 +59,10 @@ public final class Intrinsics {
     registerSearch("includes", String::contains);
     registerSearch("indexOf", String::indexOf);
     registerSearch("lastIndexOf", String::lastIndexOf);
-    register(realm.jsRealm.getStringPrototype(), "slice", Intrinsics::sliceString);
-    registerTraversal("map", Traversal.MAP);
-    registerTraversal("filter", Traversal.FILTER);
-    registerTraversal("forEach", Traversal.FOR_EACH);
-    registerTraversal("find", Traversal.FIND);
-    registerTraversal("findIndex", Traversal.FIND_INDEX);
-    registerTraversal("some", Traversal.SOME);
-    registerTraversal("every", Traversal.EVERY);
+    registerFastPath(realm.jsRealm.getStringPrototype(), "slice", Intrinsics::sliceString);
+    for (ArrayTraversal traversal : ArrayTraversal.values()) {
+      registerTraversal(traversal);
+    }
   }
 
   /**
@@ -146,7 +83,7 @@ public final class Intrinsics {
         JSDynamicObject.getOrNull(builtIns.getArrayConstructor(), Symbol.SYMBOL_SPECIES));
   }
 
-  private void register(Object owner, String name, FastPath fastPath) {
+  private void registerFastPath(Object owner, String name, FastPath fastPath) {
     realm.setCode(
         Values.getProperty(owner, new PropertyKey(name)),
         new FunctionCode() {
@@ -167,8 +104,32 @@ public final class Intrinsics {
         });
   }
 
+  private void registerUnaryMath(String name, DoubleUnaryOperator function) {
+    registerFastPath(
+        getMathObject(),
+        name,
+        (_, value, _) ->
+            value instanceof Number number
+                ? Values.fromDouble(function.applyAsDouble(number.doubleValue()))
+                : null);
+  }
+
+  private void registerBinaryMath(String name, DoubleBinaryOperator function) {
+    registerFastPath(
+        getMathObject(),
+        name,
+        (_, left, right) ->
+            (left instanceof Number a && right instanceof Number b)
+                ? Values.fromDouble(function.applyAsDouble(a.doubleValue(), b.doubleValue()))
+                : null);
+  }
+
+  private Object getMathObject() {
+    return Values.getProperty(realm.jsRealm.getGlobalObject(), new PropertyKey("Math"));
+  }
+
   private void registerSearch(String name, BiFunction<String, String, Object> search) {
-    register(
+    registerFastPath(
         realm.jsRealm.getStringPrototype(),
         name,
         (text, part, position) ->
@@ -200,68 +161,16 @@ public final class Intrinsics {
     return Strings.toJavaString((TruffleString) value);
   }
 
-  private void registerTraversal(String name, Traversal traversal) {
-    register(
+  private void registerTraversal(ArrayTraversal traversal) {
+    registerFastPath(
         realm.jsRealm.getArrayPrototype(),
-        name,
+        traversal.methodName,
         (array, callback, thisArgument) ->
             (thisArgument == null
                     && realm.isPlainArray(array)
                     && callback instanceof JSFunctionObject
-                    && JSArray.arrayGetLength((JSArrayObject) array) <= MAX_TRAVERSAL_LENGTH)
-                ? traverseArray(traversal, (JSArrayObject) array, callback)
+                    && JSArray.arrayGetLength((JSArrayObject) array) <= ArrayTraversal.MAX_LENGTH)
+                ? traversal.traverseArray(realm, (JSArrayObject) array, callback)
                 : null);
-  }
-
-  private Object traverseArray(Traversal traversal, JSArrayObject array, Object callback) {
-    FunctionCode code = realm.getCode(callback);
-    int length = (int) JSArray.arrayGetLength(array);
-    ArrayBuilder results = new ArrayBuilder();
-    BitSet holes = null;
-    for (int index = 0; index < length; index++) {
-      Object element = realm.getElement(array, index);
-      if (element == Undefined.instance
-          && traversal != Traversal.FIND
-          && traversal != Traversal.FIND_INDEX
-          && !array.hasProperty(index)) {
-        if (traversal == Traversal.MAP) {
-          holes = holes == null ? new BitSet() : holes;
-          holes.set(index);
-          results.add(element);
-        }
-        continue;
-      }
-      Object result = code.call(callback, Undefined.instance, element, index, array, null);
-      if (traversal == Traversal.MAP) {
-        results.add(result);
-      } else if (Operators.toBoolean(result) != (traversal == Traversal.EVERY)) {
-        switch (traversal) {
-          case FILTER -> results.add(element);
-          case FIND -> {
-            return element;
-          }
-          case FIND_INDEX -> {
-            return index;
-          }
-          case SOME, EVERY -> {
-            return traversal == Traversal.SOME;
-          }
-          case MAP, FOR_EACH -> {}
-        }
-      }
-    }
-    return switch (traversal) {
-      case MAP, FILTER -> deleteElements((JSObject) results.build(realm), holes);
-      case FOR_EACH, FIND -> Undefined.instance;
-      case FIND_INDEX -> -1;
-      case SOME, EVERY -> traversal == Traversal.EVERY;
-    };
-  }
-
-  private static Object deleteElements(JSObject array, @Nullable BitSet indexes) {
-    if (indexes != null) {
-      indexes.stream().forEach(index -> JSObject.delete(array, index));
-    }
-    return array;
   }
 }

@@ -14,6 +14,7 @@ import com.oracle.truffle.js.runtime.Strings;
 import com.oracle.truffle.js.runtime.builtins.JSNumber;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import dev.leasehold.script.js.ArrayBuilder;
+import dev.leasehold.script.js.CopiedValues;
 import dev.leasehold.script.js.ObjectBuilder;
 import dev.leasehold.script.js.Promises;
 import dev.leasehold.script.js.Realm;
@@ -194,13 +195,15 @@ public final class Operators {
     }
     return left == right
         || ((left instanceof TruffleString || left instanceof Boolean || left instanceof BigInt)
-            && left.equals(right));
+            && left.equals(right))
+        || CopiedValues.areOriginalAndCopy(left, right);
   }
 
   public boolean isLooselyEqual(Object left, Object right) {
     return Values.isAbsent(right)
         ? Values.isAbsent(left)
-        : (Boolean) applyBinary(BinaryOperation.EQUAL, left, right);
+        : ((Boolean) applyBinary(BinaryOperation.EQUAL, left, right)
+            || CopiedValues.areOriginalAndCopy(left, right));
   }
 
   public boolean isStrictlyUnequal(Object left, Object right) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
 public final class ArrayNode extends Node {
   public static final int MAX_LENGTH = 1 << 24;
+  private static final int MAX_IDLE_CAPACITY = 64;
   private static final int SET = 1;
   private static final int INSERT = 2;
   private static final int REMOVE = 3;
@@ -249,6 +250,14 @@ public final class ArrayNode extends Node {
         }
       }
       holeCount = 0;
+    }
+
+    /** Frees the space of removed elements, which the size of the state no longer counts. */
+    @Override
+    void finish() {
+      if (elements.length > 4 * size + MAX_IDLE_CAPACITY) {
+        replaceContents(Arrays.copyOfRange(elements, head, head + size));
+      }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.leasehold.script.state;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +61,6 @@ final class EntryCache {
   }
 
   private static int computeIndex(@Nullable Object[] table, String key, int probe) {
-    return (2 * (it.unimi.dsi.fastutil.HashCommon.mix(key.hashCode()) + probe))
-        & (table.length - 1);
+    return (2 * (HashCommon.mix(key.hashCode()) + probe)) & (table.length - 1);
   }
 }

@@ -3,6 +3,7 @@ package dev.leasehold.script.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -139,7 +140,9 @@ public abstract class JsonReader {
       }
       readDigits();
     }
-    if (position == integerEnd && position - start <= MAX_INT_DIGIT_COUNT) {
+    if (position == integerEnd
+        && position - start <= MAX_INT_DIGIT_COUNT
+        && (magnitude != 0 || !isNegative)) {
       return isNegative ? -magnitude : magnitude;
     }
     double number =
@@ -147,7 +150,7 @@ public abstract class JsonReader {
     if (Double.isInfinite(number)) {
       throw createError("a number within the range of a double");
     }
-    return StateJsonReader.normalizeNumber(number);
+    return Numbers.boxFiniteNumber(number);
   }
 
   /** The result overflows if there are more than {@link #MAX_INT_DIGIT_COUNT} digits. */
@@ -192,7 +195,7 @@ public abstract class JsonReader {
     }
     try {
       return UTF_8.newDecoder().decode(ByteBuffer.wrap(json, start, end - start)).toString();
-    } catch (java.nio.charset.CharacterCodingException error) {
+    } catch (CharacterCodingException error) {
       throw new IllegalArgumentException(
           "Invalid JSON: the string at byte " + start + " is not UTF-8", error);
     }

@@ -1,7 +1,9 @@
 package dev.leasehold.script.state;
 
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,10 +16,11 @@ public final class KeyTable {
   static final int MAX_SHARED_KEYS = 64;
 
   /**
-   * Direct-mapped, so objects used as dictionaries cannot make it grow. A miss costs only memory.
+   * Direct-mapped and weak, so objects used as dictionaries neither make it grow nor leave their
+   * keys in it. A miss costs only memory.
    */
-  private static final java.util.concurrent.atomic.AtomicReferenceArray<@Nullable KeyTable>
-      SHARED_TABLES = new java.util.concurrent.atomic.AtomicReferenceArray<>(1 << 14);
+  private static final AtomicReferenceArray<@Nullable WeakReference<KeyTable>> SHARED_TABLES =
+      new AtomicReferenceArray<>(1 << 14);
 
   private final boolean shared;
   private final int hash;
@@ -40,10 +43,11 @@ public final class KeyTable {
     }
     int hash = Arrays.hashCode(keys);
     int index = (hash ^ (hash >>> 14)) & (SHARED_TABLES.length() - 1);
-    KeyTable table = SHARED_TABLES.get(index);
+    WeakReference<KeyTable> reference = SHARED_TABLES.get(index);
+    KeyTable table = reference == null ? null : reference.get();
     if (table == null || !Arrays.equals(table.keys, keys)) {
       table = new KeyTable(keys, true, hash);
-      SHARED_TABLES.lazySet(index, table);
+      SHARED_TABLES.lazySet(index, new WeakReference<>(table));
     }
     return table;
   }

@@ -21,6 +21,9 @@ public final class ObjectNode extends Node {
   /** In {@link #values}, stands for the slot's element of {@link #numbers}. */
   private static final Object UNBOXED = new Object();
 
+  /** False for a result of {@code Object.create(null)}. Constant once the node is saved. */
+  public boolean hasPrototype = true;
+
   private KeyTable keys;
 
   /** By slot; null if the key was deleted. */
@@ -52,7 +55,7 @@ public final class ObjectNode extends Node {
 
   public @Nullable Object getSlot(int slot) {
     Object value = values[slot];
-    return value == UNBOXED ? StateJsonReader.boxNumber(requireNonNull(numbers)[slot]) : value;
+    return value == UNBOXED ? Numbers.boxNumber(requireNonNull(numbers)[slot]) : value;
   }
 
   /** Reads memory that is {@code level} pointers away, from 0 to 2, and returns any number. */
@@ -157,6 +160,7 @@ public final class ObjectNode extends Node {
   ObjectNode createShallowCopy() {
     ObjectNode copy =
         new ObjectNode(keys.isShared() ? keys : keys.createPrivateCopy(), values.clone());
+    copy.hasPrototype = hasPrototype;
     copy.numbers = numbers == null ? null : numbers.clone();
     return copy;
   }

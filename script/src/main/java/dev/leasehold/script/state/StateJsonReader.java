@@ -18,25 +18,6 @@ public final class StateJsonReader extends JsonReader {
     return new StateJsonReader(json).readDocument();
   }
 
-  /**
-   * Returns the state value of a number: an {@code Integer} if that is exact, else a finite {@code
-   * Double}.
-   */
-  public static Object normalizeNumber(double number) {
-    if (!Double.isFinite(number)) {
-      throw new InvalidValueException("is " + number + ", which cannot be saved");
-    }
-    return boxNumber(number);
-  }
-
-  /** Returns an {@code Integer} if that is exact, else a {@code Double}. */
-  public static Object boxNumber(double number) {
-    int integer = (int) number;
-    return Double.doubleToRawLongBits(integer) == Double.doubleToRawLongBits(number)
-        ? (Object) integer
-        : (Object) number;
-  }
-
   @Override
   protected Object createArray(Object[] elements) {
     return new ArrayNode(elements);

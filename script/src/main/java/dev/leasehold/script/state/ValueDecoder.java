@@ -93,10 +93,11 @@ final class ValueDecoder {
     long nodeId = readChildId();
     Node result =
         switch (tag) {
-          case ValueEncoder.OBJECT -> {
+          case ValueEncoder.OBJECT, ValueEncoder.OBJECT_WITHOUT_PROTOTYPE -> {
             KeyTable keys = readKeyTable();
             Object[] values = new Object[keys.getSlotCount()];
             ObjectNode object = (ObjectNode) registerNode(nodeId, new ObjectNode(keys, values));
+            object.hasPrototype = tag == ValueEncoder.OBJECT;
             object.replaceContents(keys, readValues(values));
             yield object;
           }

@@ -28,6 +28,8 @@ class ValueEncoder {
   /** The ID of a node that the reader already has. */
   static final int REFERENCE = 11;
 
+  static final int OBJECT_WITHOUT_PROTOTYPE = 12;
+
   /** This tag and all higher ones stand for the integer {@code tag - SMALL_INTEGER}. */
   static final int SMALL_INTEGER = 16;
 
@@ -94,17 +96,18 @@ class ValueEncoder {
 
   private void writeObjectHeader(long nodeId, ObjectNode object) {
     KeyTable keys = object.getKeys();
+    int tag = object.hasPrototype ? OBJECT : OBJECT_WITHOUT_PROTOTYPE;
     if (keys.isShared()) {
       if (keyTableNumbers == null) {
         keyTableNumbers = new HashMap<>();
       }
       Integer number = keyTableNumbers.putIfAbsent(keys, keyTableNumbers.size() + 1);
       if (number != null) {
-        writeHeaderFields(OBJECT, nodeId, number);
+        writeHeaderFields(tag, nodeId, number);
         return;
       }
     }
-    writeHeaderFields(OBJECT, nodeId, 0);
+    writeHeaderFields(tag, nodeId, 0);
     output.writeInt(object.size());
     for (int slot = 0; slot < keys.getSlotCount(); slot++) {
       if (object.getSlot(slot) != null) {

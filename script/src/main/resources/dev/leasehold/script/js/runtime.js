@@ -40,6 +40,26 @@ defineBuiltIn(Array.prototype, "unshift", function unshift(...elements) {
   return this.length;
 });
 
+// GraalJS's reduceRight can visit a hole at the end of an array.
+defineBuiltIn(Array.prototype, "reduceRight", function reduceRight(callback, ...accumulator) {
+  if (typeof callback !== "function") throw new TypeError("The callback of reduceRight must be a function");
+  const list = Object(this);
+  for (let index = Math.trunc(this.length) - 1; index >= 0; index--) {
+    if (!(index in list)) continue;
+    accumulator[0] = accumulator.length > 0 ? callback(accumulator[0], list[index], index, list) : list[index];
+  }
+  if (accumulator.length === 0) throw new TypeError("Reduce of empty array with no initial value");
+  return accumulator[0];
+});
+
+// A registered symbol stays in memory for as long as the release.
+const registerSymbol = Symbol.for;
+defineBuiltIn(Symbol, "for", (value) => {
+  const key = `${value}`;
+  if (natives.isConstantSymbolKey(key)) return registerSymbol(key);
+  throw new TypeError(`In a handler, the key of Symbol.for must occur in the scripts, but is "${key}"`);
+});
+
 function cloneValue(value, copies) {
   if (typeof value === "function" || typeof value === "symbol") {
     throw new TypeError(`structuredClone cannot copy a ${typeof value}`);
