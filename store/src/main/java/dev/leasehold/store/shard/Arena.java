@@ -18,12 +18,17 @@ final class Arena {
   private static final int PAGE_BYTES = 1 << 16;
   private static final int HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
+  private static final int CACHE_LINE_BYTES = 64;
+
   private final List<byte[]> pages = new ArrayList<>();
   private final ArrayDeque<byte[]> freePages = new ArrayDeque<>();
   private final byte[] headerBytes = new byte[HEADER_BYTES];
   private final ByteBuffer header = ByteBuffer.wrap(headerBytes);
   private long start = 1;
   private long end = 1;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the JIT from removing prefetching reads.
+  private long sink;
 
   record Fragment(long previous, long tag, byte[] data) {}
 
@@ -70,8 +75,11 @@ final class Arena {
       for (int index = 0; index < positions.length; index++) {
         long position = positions[index];
         int offset = (int) (position % PAGE_BYTES);
-        if (contains(position) && offset <= PAGE_BYTES - Long.BYTES) {
-          positions[index] = ByteBuffer.wrap(pages.get(getPageIndex(position))).getLong(offset);
+        if (contains(position) && offset <= PAGE_BYTES - 2 * CACHE_LINE_BYTES) {
+          byte[] page = pages.get(getPageIndex(position));
+          positions[index] = ByteBuffer.wrap(page).getLong(offset);
+          // A typical fragment extends into the next two cache lines.
+          sink += page[offset + CACHE_LINE_BYTES] + page[offset + 2 * CACHE_LINE_BYTES - 1];
           hasMore = true;
         }
       }

@@ -1,5 +1,6 @@
 package dev.leasehold.store.storage;
 
+import dev.leasehold.transport.machine.CpuAffinity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -54,6 +55,11 @@ public final class DatabaseOptions implements AutoCloseable {
     Env.getDefault()
         .incBackgroundThreadsIfNeeded(flushCount, Priority.HIGH)
         .incBackgroundThreadsIfNeeded(BACKGROUND_JOB_COUNT - flushCount, Priority.LOW);
+    // Compactions of all replicas tend to coincide, and would delay other nodes' loops. On a host
+    // of its own, a saturated node would starve them.
+    if (CpuAffinity.hasShare()) {
+      Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
+    }
   }
 
   Options createOptions() {

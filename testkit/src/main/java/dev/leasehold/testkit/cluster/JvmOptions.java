@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.transport.machine.CpuAffinity;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -44,6 +45,7 @@ record JvmOptions(int coreCount, long memoryMebibytes) {
         Math.clamp(Math.ceilDiv(2 * coreCount, peerCount), 2, Math.max(2, coreCount / 2));
 
     List<String> options = new ArrayList<>();
+    options.add("@" + Path.of(System.getProperty("leasehold.home", ""), "bin", "node.options"));
     options.add("--enable-native-access=ALL-UNNAMED");
     options.add("--sun-misc-unsafe-memory-access=allow");
     // A worker exits by itself, unless a script caused the error.
@@ -71,15 +73,6 @@ record JvmOptions(int coreCount, long memoryMebibytes) {
     if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       // A serial full collection of a larger heap could outlast a lease.
       options.add(heapMebibytes <= 384 ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
-      options.add("-XX:MaxGCPauseMillis=25");
-      // Turns write to old objects everywhere, so a young collection has a high fixed cost. Left
-      // alone, G1 shrinks the young generation and refines the same cards repeatedly.
-      options.add("-XX:+UnlockDiagnosticVMOptions");
-      options.add("-XX:+UnlockExperimentalVMOptions");
-      options.add("-XX:-G1UseConcRefinement");
-      options.add("-XX:G1NewSizePercent=35");
-      options.add("-XX:MaxTenuringThreshold=2");
-      options.add("-XX:GCCardSizeInBytes=128");
       if (dividesCores && overrides.stream().noneMatch(option -> option.startsWith("-Xm"))) {
         long youngMebibytes =
             Math.min(

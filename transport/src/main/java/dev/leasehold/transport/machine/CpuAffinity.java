@@ -56,6 +56,11 @@ public final class CpuAffinity {
     }
   }
 
+  /** Returns whether this node has a share of a machine with other nodes. */
+  public static boolean hasShare() {
+    return share != null;
+  }
+
   private static void setAffinity(@Nullable BitSet cpus) {
     if (cpus != null) {
       callNative("sched_setaffinity", cpus);

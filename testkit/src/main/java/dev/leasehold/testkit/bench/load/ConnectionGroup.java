@@ -24,6 +24,9 @@ final class ConnectionGroup implements SocketPool.Listener {
   private static final int CONCURRENT_HANDSHAKE_COUNT = 32;
   private static final long LIVENESS_INTERVAL_MILLIS = 250;
 
+  /** At high rates, commands are sent in batches to save CPU. Their latency includes the wait. */
+  private static final long BATCH_INTERVAL_NANOS = 1_000_000;
+
   private final EventLoop loop;
   private final RandomGenerator arrivalRandom;
   private final Violations violations;
@@ -101,7 +104,9 @@ final class ConnectionGroup implements SocketPool.Listener {
     arrivalTimer =
         loop.schedule(
             () -> generateArrivals(meanIntervalNanos, burstFactor, statistics),
-            nextDueNanos - System.nanoTime(),
+            Math.max(
+                nextDueNanos - System.nanoTime(),
+                meanIntervalNanos < BATCH_INTERVAL_NANOS / 5.0 ? BATCH_INTERVAL_NANOS : 0),
             TimeUnit.NANOSECONDS);
   }
 
