@@ -18,8 +18,8 @@ it, and the manual said so. Looking for the whole kind found three more ways to 
 | **One at a time if the hook read custody, or the type has `onGiven` or `onReceived`** | Chosen. The conflict uses the existing wait-die rule |
 
 Within one exchange, each leg is applied provisionally before the next is asked, and all are rolled back. Gives come
-first, so a full bag can now swap an item. `ctx.state` cannot follow in the same way, because `onReceived` may send
-messages and runs only after the decision.
+first, so a full bag can now swap an item. `ctx.state` did not follow at first, because `onReceived` may send
+messages and runs only after the decision. It [does now](caveat-review.md#a-capacity-counted-in-state).
 
 ## The retry herd
 

@@ -58,8 +58,8 @@ command useless under load. Shards now delay new calls and ticks while open work
 had open work before it or sent a message until after it. An endless chain of messages never drains; then the command fails,
 and `--omit-open-work` is the explicit choice. The time to drain at full load is not measured.
 
-The file still omits destroyed IDs and call IDs. Lines without `state` would break the format's readers, and `backup` is the
-exact copy.
+The file omitted destroyed IDs and call IDs, because lines without `state` would break the format's readers. They are now
+in a [second file](caveat-review.md#export-and-import).
 
 ## Restore
 

@@ -47,4 +47,4 @@ We reread the manual's warnings for wrong results under default settings. Beside
 - Players saw the text of script errors, which can quote state, and an operator's quarantine reason. They now get the code and
   the call ID.
 - Paging through an inventory started again when the last item of a page had left. An activation now remembers where its
-  last 256 pages ended. Storing that would make a query a write, so after a failover the restart remains.
+  last 256 pages ended. Storing that would make a query a write, so after a failover the restart remained until the [caveat review](caveat-review.md#inventory-paging).

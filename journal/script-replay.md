@@ -32,7 +32,7 @@ log that no worker can load loses the whole object.
 
 The count comes from the positions of log entries, so it survives a failover. Writing this exposed a second defect: after
 a blocked snapshot, the threshold for the next one was twice the log that remained, retained deltas included. It is now
-twice the snapshot itself.
+twice the snapshot itself. A shard's outage [no longer reaches the limit](caveat-review.md#the-log-limit-during-an-outage).
 
 ## Removed containers
 

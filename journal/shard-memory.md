@@ -21,5 +21,5 @@ does not expire; that is simpler than holding the watermark back for them.
 end plus bitmap words of the *missing* numbers, which is bounded by the number of outstanding messages.
 
 **Objects that never existed.** A message to an unknown ID leaves a header of about 40 bytes, because the lease raised
-its epoch. Deleting such headers needs a shard-wide epoch floor and lets dead-letter keys collide. Left as it is.
+its epoch. Deleting such headers needs a shard-wide epoch floor and lets dead-letter keys collide. That was [built later](caveat-review.md#headers-of-objects-that-never-existed).
 Queries and calls that may not create are answered without a lease and leave nothing.

@@ -19,6 +19,8 @@ export default defineObject({
       ctx.state.finishedCount += 1;
       ctx.send(ctx.id, "trade", { item, peer });
     },
+    destroy: (ctx) => ctx.destroy(),
+    announce: (ctx) => ctx.emit("announced", {}),
     stop(ctx) {
       ctx.state.isStopped = true;
     },

@@ -14,6 +14,7 @@ import dev.leasehold.testkit.data.DataClient;
 import dev.leasehold.testkit.data.DataRoute;
 import dev.leasehold.testkit.data.ImportSession;
 import dev.leasehold.testkit.data.ImportSource;
+import dev.leasehold.testkit.data.RuntimeFile;
 import dev.leasehold.testkit.history.CheckReport;
 import dev.leasehold.testkit.history.TestWorld;
 import dev.leasehold.worker.bulk.ImportBatch;
@@ -257,6 +258,8 @@ final class DataClusterTest {
   void exportRoundTripsIntoAnotherShardCount() throws Exception {
     Path first = directory.resolve("first.jsonl");
     Path second = directory.resolve("second.jsonl");
+    client.call("vault/gone", "destroy", Map.of(), null);
+    client.call("vault/speaker", "announce", Map.of(), "announcement-1");
     runCommand("export", first).requireSuccess();
     assertThat(runCommand("export", first).requireFailure()).contains("already exists");
     cluster.close();
@@ -264,12 +267,29 @@ final class DataClusterTest {
     client = cluster.createAdminClient();
     client.setTicksPaused(true);
 
+    byte[] runtimeBytes = Files.readAllBytes(RuntimeFile.getDefaultPath(first));
+    Path truncated =
+        Files.write(
+            directory.resolve("truncated"), Arrays.copyOf(runtimeBytes, runtimeBytes.length - 1));
+    assertThat(runCommand("import", first, "--runtime-file", truncated).requireFailure())
+        .contains("damaged");
     runCommand("import", first).requireSuccess();
     runCommand("export", second).requireSuccess();
 
     assertThat(Files.readAllLines(second))
         .isEqualTo(Files.readAllLines(first))
         .containsAll(Files.readAllLines(SAMPLE_FILE));
+    assertThat(runCommand("call", "vault/gone", "stop").requireFailure()).contains("not_found");
+    client.call("vault/speaker", "announce", Map.of(), "announcement-1");
+    try (var events =
+        client.openStream(
+            "GET", "/v1/objects/vault/speaker/events", BodyPublishers.noBody(), TIMEOUT)) {
+      assertThat(events.readNBytes(6)).as("the event count").asString(UTF_8).isEqualTo("id: 1\n");
+    }
+    assertThat(
+            runCommand("call", "vault/speaker", "stop", "--call-id", "announcement-1")
+                .requireFailure())
+        .contains("call_id_conflict");
     assertThat(client.inspect("vault/bank").path("inventory"))
         .map(JsonNode::asText)
         .containsExactly("vault/sword", "vault/bag", "vault/axe");

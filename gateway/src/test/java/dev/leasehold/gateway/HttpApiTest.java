@@ -158,7 +158,9 @@ class HttpApiTest {
     gateway.store.emitEvent("a\n\nid: 99", "{}");
     assertThat(client.readChunk() + client.readChunk() + client.readChunk())
         .isEqualTo(
-            "id: 0\n\nid: 2\nevent: gap\ndata: {\"from\":1,\"to\":2}\n\nid: 3\nevent: a  id: 99\ndata: {}\n\n");
+            "id: 0\n\nid: 2\nevent: gap\ndata: {\"from\":1,\"to\":2}\n\nid: 3\nevent: a%0A%0Aid: 99\ndata: {}\n\n");
+    gateway.store.emitEvent("gap", "{}");
+    assertThat(client.readChunk()).isEqualTo("id: 4\nevent: %67ap\ndata: {}\n\n");
     client.close();
     TestGateway.waitUntil(() -> gateway.readMetric("subscriptions") == 0);
   }

@@ -167,6 +167,17 @@ final class HostAccess {
     }
   }
 
+  /** Applies the mints and burns, instead of {@link #applyEffects}. */
+  void applyBalanceChanges() {
+    if (balanceChanges != null) {
+      balanceChanges.forEach(requireNonNull(host).getCustody()::adjustBalance);
+    }
+  }
+
+  void suppressOutput() {
+    logLineCount = MAX_LOG_LINE_COUNT + 1;
+  }
+
   void log(String level, String message) {
     if (host == null || logLineCount > MAX_LOG_LINE_COUNT) {
       return;

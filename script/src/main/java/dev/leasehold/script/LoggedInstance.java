@@ -11,6 +11,7 @@ import dev.leasehold.script.state.StateJsonReader;
 import dev.leasehold.script.state.StateJsonWriter;
 import dev.leasehold.script.state.StateTree;
 import dev.leasehold.script.state.Transaction;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -54,6 +55,9 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
   private long entryBytes;
 
   private @Nullable Snapshot snapshot;
+
+  /** The uncommitted steps of {@link #previewHook}, oldest first; null if there is none. */
+  private @Nullable List<Step> previews;
 
   /**
    * {@code firstLaterHandlerId} is the lowest ID of a handler that can be replayed from this
@@ -191,6 +195,32 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
           invocation.kind() == HandlerKind.INIT ? version : Math.max(version, stateVersion));
     }
     return createResult(step);
+  }
+
+  @Override
+  public StepResult previewHook(LoadedRelease release, Invocation invocation, ScriptHost host) {
+    restoreHandlers(host);
+    Handler handler = new Handler(release.getRelease().number(), invocation);
+    handler.continuation = new Continuation((GraalRelease) release);
+    Step step = new Step(this, getTree(), handler, StepInput.START, new HostAccess(host));
+    step.hostAccess.suppressOutput();
+    step.run();
+    if (!step.undone) {
+      if (previews == null) {
+        previews = new ArrayList<>();
+      }
+      previews.add(step);
+      step.hostAccess.applyBalanceChanges();
+    }
+    return createResult(step);
+  }
+
+  @Override
+  public void undoPreviews() {
+    if (previews != null) {
+      previews.reversed().forEach(Step::undo);
+      previews = null;
+    }
   }
 
   @Override

@@ -87,6 +87,15 @@ public interface ScriptInstance {
   StepResult start(LoadedRelease release, Invocation invocation, ScriptHost host);
 
   /**
+   * Runs a hook provisionally: its state changes last until {@link #undoPreviews}, before which
+   * only previews and read-only steps may run. Nothing is logged, and of its effects only mints and
+   * burns reach {@code host}.
+   */
+  StepResult previewHook(LoadedRelease release, Invocation invocation, ScriptHost host);
+
+  void undoPreviews();
+
+  /**
    * Fulfills an operation's promise and runs the handler's next step.
    *
    * @param result UTF-8 JSON. For an exchange it is {@code {exchangeId, moves, transfers}}, and

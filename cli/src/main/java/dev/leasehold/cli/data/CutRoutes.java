@@ -59,6 +59,14 @@ final class CutRoutes {
                     page.groupId(),
                     new ShardRequest.ReadCutObjects(
                         page.cutId(), new String(page.after(), UTF_8))));
+    DataRoutes.addBinaryRoute(
+        routes,
+        DataRoute.READ_RUNTIME_RECORDS,
+        page ->
+            (ShardResponse.RuntimeRecordPage)
+                readShard(
+                    page.groupId(),
+                    new ShardRequest.ReadCutRuntimeRecords(page.cutId(), page.after())));
     DataRoutes.addBinaryRoute(routes, DataRoute.READ_ENTRIES, this::readEntries);
   }
 

@@ -5,6 +5,7 @@ import dev.leasehold.cli.ClusterOptions;
 import dev.leasehold.cli.OutputOptions;
 import dev.leasehold.testkit.cluster.AdminClient;
 import dev.leasehold.testkit.data.Exporter;
+import dev.leasehold.testkit.data.RuntimeFile;
 import dev.leasehold.worker.audit.AuditReport;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
@@ -14,6 +15,7 @@ import java.io.PrintWriter;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,7 +30,8 @@ import picocli.CommandLine.Parameters;
 public final class ExportCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "FILE",
-      description = "The file to create. It appears only when it is complete.")
+      description =
+          "The file to create. It appears only when it is complete. Call IDs, destroyed IDs, dead letters and event numbers go to FILE.runtime.")
   private Path file = Path.of("");
 
   @Option(
@@ -48,7 +51,7 @@ public final class ExportCommand implements Callable<Integer> {
     }
     PrintWriter errors = output.getErrorWriter();
 
-    AuditReport report = CutRetries.runWithRetries(output, () -> writeFile(client));
+    AuditReport report = CutRetries.runWithRetries(output, () -> writeFiles(client));
     if (!report.ok()) {
       errors.println(
           "warning: the world has "
@@ -57,26 +60,40 @@ public final class ExportCommand implements Callable<Integer> {
     }
     output.print(
         JsonNodeFactory.instance.objectNode().put("objectCount", report.objectCount()),
-        "Exported " + report.objectCount() + " objects to " + file + ".");
+        "Exported "
+            + report.objectCount()
+            + " objects to "
+            + file
+            + ". Keep "
+            + RuntimeFile.getDefaultPath(file)
+            + " beside it.");
     return 0;
   }
 
-  private AuditReport writeFile(AdminClient client) throws IOException, InterruptedException {
+  private AuditReport writeFiles(AdminClient client) throws IOException, InterruptedException {
     Path partial =
         Files.createTempFile(
             file.toAbsolutePath().resolveSibling("").toRealPath(),
             "." + file.getFileName(),
             ".partial");
-    try (FileOutputStream stream = new FileOutputStream(partial.toFile())) {
+    Path partialRuntime =
+        Files.createTempFile(partial.resolveSibling(""), "." + file.getFileName(), ".partial");
+    try (FileOutputStream stream = new FileOutputStream(partial.toFile());
+        FileOutputStream runtimeStream = new FileOutputStream(partialRuntime.toFile())) {
       OutputStream buffered = new BufferedOutputStream(stream, 1 << 20);
       AuditReport report =
-          Exporter.exportWorld(client, omitsOpenWork, buffered, output.getErrorWriter()::println);
+          Exporter.exportWorld(
+              client, omitsOpenWork, buffered, runtimeStream, output.getErrorWriter()::println);
       buffered.flush();
       stream.getFD().sync();
+      runtimeStream.getFD().sync();
+      Files.move(
+          partialRuntime, RuntimeFile.getDefaultPath(file), StandardCopyOption.REPLACE_EXISTING);
       Files.move(partial, file);
       return report;
     } finally {
       Files.deleteIfExists(partial);
+      Files.deleteIfExists(partialRuntime);
     }
   }
 }

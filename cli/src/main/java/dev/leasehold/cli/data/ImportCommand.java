@@ -9,6 +9,7 @@ import dev.leasehold.testkit.data.ImportCanceller;
 import dev.leasehold.testkit.data.ImportSession;
 import dev.leasehold.testkit.data.ImportSource;
 import dev.leasehold.testkit.data.Importer;
+import dev.leasehold.testkit.data.RuntimeFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -41,6 +42,13 @@ public final class ImportCommand implements Callable<Integer> {
       description = "One object per line, or - for standard input.")
   private @Nullable Path file;
 
+  @Option(
+      names = "--runtime-file",
+      paramLabel = "PATH",
+      description =
+          "The call IDs, destroyed IDs, dead letters and event numbers of an export. Default: FILE.runtime, if it exists.")
+  private @Nullable Path runtimeFile;
+
   @Option(names = "--dry-run", description = "Check the file and write nothing.")
   private boolean isDryRun;
 
@@ -55,8 +63,14 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (cancelsImports ? (file != null || isDryRun) : file == null) {
+    if (cancelsImports ? (file != null || isDryRun || runtimeFile != null) : file == null) {
       throw new IllegalArgumentException("give either FILE [--dry-run] or --cancel");
+    }
+    if (runtimeFile == null && file != null && Files.exists(RuntimeFile.getDefaultPath(file))) {
+      runtimeFile = RuntimeFile.getDefaultPath(file);
+    }
+    if (runtimeFile != null) {
+      RuntimeFile.verifyFile(runtimeFile);
     }
     AdminClient client = cluster.createAdminClient();
     Consumer<String> progress = output.getErrorWriter()::println;
@@ -71,7 +85,8 @@ public final class ImportCommand implements Callable<Integer> {
           "The file has " + objectCount + " valid objects. Nothing was written.");
     } else {
       try (ImportSession session = new ImportSession(client)) {
-        printResult(runOnFile(file, sources -> session.importSources(sources, progress)));
+        printResult(
+            runOnFile(file, sources -> session.importSources(sources, runtimeFile, progress)));
       }
     }
     return 0;

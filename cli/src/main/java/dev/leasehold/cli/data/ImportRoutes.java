@@ -5,6 +5,7 @@ import dev.leasehold.gateway.admin.ClusterAccess;
 import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.testkit.data.DataRoute;
@@ -34,6 +35,14 @@ final class ImportRoutes {
         routes, DataRoute.CHECK_LINES, batch -> CheckedBatch.checkLines(batch, fetchManifest()));
     DataRoutes.addBinaryRoute(routes, DataRoute.FIND_OBJECTS, this::findObjects);
     DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_LINES, this::importLines);
+    DataRoutes.addBinaryRoute(
+        routes,
+        DataRoute.IMPORT_RUNTIME_RECORDS,
+        request -> {
+          shards.sendByObjectId(
+              request.records(), RuntimeRecord::objectId, ShardRequest.ImportRuntimeRecords::new);
+          return new ShardResponse.Done();
+        });
     DataRoutes.addBinaryRoute(
         routes,
         DataRoute.RESERVE_IDS,

@@ -93,10 +93,12 @@ final class DeadLetterRoutes {
    * make the letter succeed twice.
    */
   private void deliverOnce(DeadLetter letter) {
-    ObjectRequest retry =
-        new ObjectRequest.RetryDeadLetter(DeadLetterContent.CODEC.decode(letter.payload()));
+    DeadLetterContent content = DeadLetterContent.CODEC.decode(letter.payload());
+    ObjectRequest retry = new ObjectRequest.RetryDeadLetter(content);
     for (int attempt = 1; ; attempt++) {
-      String callId = "dead-letter-" + letter.version() + "-" + attempt;
+      // An import keeps call IDs but restarts versions, so the version alone is not unique.
+      String callId =
+          "dead-letter-%d-%d-%d".formatted(letter.version(), content.timeMillis(), attempt);
       boolean isEarlierAttempt = isCallIdUsed(letter.objectId(), callId);
       try {
         ClusterAccess.awaitResult(

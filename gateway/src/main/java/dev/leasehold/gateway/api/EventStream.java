@@ -50,7 +50,7 @@ final class EventStream implements Subscriber, HttpExchange.StreamListener {
 
   @Override
   public void onEvent(long number, ObjectEvent event) {
-    writeEvent(number, event.name(), new String(event.data(), UTF_8));
+    writeEvent(number, escapeName(event.name()), new String(event.data(), UTF_8));
   }
 
   @Override
@@ -90,19 +90,19 @@ final class EventStream implements Subscriber, HttpExchange.StreamListener {
   }
 
   private void writeEvent(long number, String name, String dataJson) {
-    writeText(
-        "id: "
-            + number
-            + "\nevent: "
-            + joinLines(name)
-            + "\ndata: "
-            + joinLines(dataJson)
-            + "\n\n");
+    writeText("id: " + number + "\nevent: " + name + "\ndata: " + joinLines(dataJson) + "\n\n");
   }
 
   /** A line break would end the field, and let the rest of the text forge another event. */
   private static String joinLines(String text) {
     return text.replace('\n', ' ').replace('\r', ' ');
+  }
+
+  /** Percent-encodes line breaks, and the name that a client would take for a real gap. */
+  private static String escapeName(String name) {
+    return name.equals("gap")
+        ? "%67ap"
+        : name.replace("%", "%25").replace("\n", "%0A").replace("\r", "%0D");
   }
 
   private void writeText(String text) {

@@ -19,4 +19,14 @@ public record ObjectHeader(
     long wakeTimeMillis,
     long eventCount,
     int failureCount,
-    @Nullable Quarantine quarantine) {}
+    @Nullable Quarantine quarantine) {
+  /** Returns whether the header records more than past leases of an ID without an object. */
+  public boolean hasContent() {
+    return flags != 0
+        || tickNumber != 0
+        || wakeTimeMillis != 0
+        || eventCount != 0
+        || failureCount != 0
+        || quarantine != null;
+  }
+}

@@ -6,16 +6,19 @@ package dev.leasehold.protocol.shard;
  *
  * @param handlerId the suspended handler that caused it, or 0. The next owner fails that handler,
  *     which would otherwise resume on its defective release
+ * @param isInferred the cause was not observed, but concluded from lease expiries; see {@link
+ *     ShardRequest.ReportSurvivedProbe}
  */
-public record Quarantine(int release, String reason, long handlerId) {
-  /**
-   * The one reason that is inferred, and not observed; see {@link
-   * ShardRequest.ReportSurvivedProbe}.
-   */
-  public static final String WORKER_DEATHS_REASON =
-      "Its worker died 4 times in a row while running it";
+public record Quarantine(int release, String reason, long handlerId, boolean isInferred) {
+  public Quarantine(int release, String reason, long handlerId) {
+    this(release, reason, handlerId, false);
+  }
 
   public Quarantine(int release, String reason) {
     this(release, reason, 0);
+  }
+
+  public static Quarantine inferFromWorkerDeaths(int release) {
+    return new Quarantine(release, "Its worker died 4 times in a row while running it", 0, true);
   }
 }

@@ -55,8 +55,8 @@ public sealed interface ShardRequest {
 
   /**
    * A worker lost the object's lease while {@link ObjectFlags#PROBING} was set, but is alive.
-   * Clears that flag, and a quarantine for {@link Quarantine#WORKER_DEATHS_REASON}. Answered with
-   * {@link ShardResponse.Done}.
+   * Clears that flag, and a quarantine that {@link Quarantine#isInferred}. Answered with {@link
+   * ShardResponse.Done}.
    */
   @Tag(25)
   record ReportSurvivedProbe(String objectId) implements ShardRequest {}
@@ -139,4 +139,18 @@ public sealed interface ShardRequest {
    */
   @Tag(22)
   record DelayNewWork(int delayMillis) implements ShardRequest {}
+
+  /**
+   * Reads on from the {@code lastKey} of the previous {@link ShardResponse.RuntimeRecordPage}, or
+   * from an empty key.
+   */
+  @Tag(23)
+  record ReadCutRuntimeRecords(long cutId, byte[] afterKey) implements ShardRequest {}
+
+  /**
+   * Stores the records of objects that never existed, so send them before {@link ImportObjects}.
+   * Answered with {@link ShardResponse.Done}.
+   */
+  @Tag(24)
+  record ImportRuntimeRecords(List<RuntimeRecord> records) implements ShardRequest {}
 }

@@ -68,4 +68,8 @@ public sealed interface ShardResponse {
 
   @Tag(7)
   record ImagePage(List<ObjectImage> objects) implements ShardResponse {}
+
+  /** The last page has an empty {@code lastKey}. Any page may have no records. */
+  @Tag(8)
+  record RuntimeRecordPage(List<RuntimeRecord> records, byte[] lastKey) implements ShardResponse {}
 }

@@ -9,7 +9,10 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** The state of one object. It is changed only through a {@link Transaction}, one at a time. */
+/**
+ * The state of one object. It is changed only through a {@link Transaction}, one at a time. Another
+ * may begin while one is only prepared, if both are rolled back, the later one first.
+ */
 public final class StateTree {
   public static final int MAX_BYTES = 96 << 20;
   public static final int MAX_DEPTH = 128;
@@ -98,6 +101,11 @@ public final class StateTree {
 
   public Object getState() {
     return cachedState != null ? cachedState : requireNonNull(root.getSlot(0));
+  }
+
+  /** A read-only transaction may have cached a state that an enclosing one has now undone. */
+  void refreshCachedState() {
+    cachedState = root.getSlot(0);
   }
 
   void cacheState() {

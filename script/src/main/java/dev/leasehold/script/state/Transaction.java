@@ -121,5 +121,6 @@ public final class Transaction {
     changes.forEach(Change::undo);
     changes.clear();
     tree.nextNodeId = originalNextNodeId;
+    tree.refreshCachedState();
   }
 }

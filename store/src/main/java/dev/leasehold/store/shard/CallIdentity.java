@@ -8,6 +8,10 @@ import dev.leasehold.protocol.shard.CallKey;
 record CallIdentity(String objectId, CallKey key) {
   private static final Codec<CallIdentity> CODEC = Codec.of(CallIdentity.class);
 
+  static CallIdentity fromStorageKey(byte[] key) {
+    return CODEC.decode(StorageKeys.decodeTimedKeySuffix(key));
+  }
+
   long getTimestampMillis() {
     return CallIds.getTimestampMillis(key.callId());
   }

@@ -6,6 +6,7 @@ import dev.leasehold.store.group.Checkpoint;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.group.StorageWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The calls that a shard has consumed, with their replies.
  *
  * <p>Keys start with the call ID's timestamp. Expiry is therefore one range deletion, and a new
- * UUIDv7 needs no read of storage, because it is later than all stored ones. A running call never
+ * UUIDv7 needs no read of storage, thanks to {@link StoredCallFilter}. A running call never
  * expires.
  */
 final class CallTable {
@@ -43,7 +44,8 @@ final class CallTable {
   private long capturedArenaEnd = arena.getEnd();
   private long watermarkMillis;
   private long latestTimestampMillis;
-  private long latestStoredTimestampMillis;
+  private StoredCallFilter storedCalls;
+  private long capturedBoundMillis;
   private long deletedBeforeMillis;
 
   /** A consumed call; {@code reply} is null while its handler runs. */
@@ -52,18 +54,18 @@ final class CallTable {
   }
 
   record Row(
-      long watermarkMillis, long latestTimestampMillis, Map<CallIdentity, Long> runningDigests) {}
+      long watermarkMillis, long filterBoundMillis, Map<CallIdentity, Long> runningDigests) {}
 
   CallTable(StorageView view, Row row) {
     this.view = view;
     runningDigests = new HashMap<>(row.runningDigests());
     watermarkMillis = row.watermarkMillis();
-    latestTimestampMillis = row.latestTimestampMillis();
-    latestStoredTimestampMillis = latestTimestampMillis;
+    storedCalls = StoredCallFilter.readFrom(view, row.filterBoundMillis());
+    capturedBoundMillis = storedCalls.getBoundMillis();
   }
 
   Row toRow() {
-    return new Row(watermarkMillis, latestTimestampMillis, new HashMap<>(runningDigests));
+    return new Row(watermarkMillis, capturedBoundMillis, new HashMap<>(runningDigests));
   }
 
   /** Returns the timestamp below which new attempts are refused. */
@@ -101,11 +103,8 @@ final class CallTable {
         position = fragment.previous();
       }
     }
-    long timestamp = StorageKeys.decodeTimedKeyTime(key);
     byte[] value =
-        timestamp > latestStoredTimestampMillis && timestamp != CallIds.PERMANENT
-            ? null
-            : view.get(key);
+        storedCalls.mayContain(StorageKeys.decodeTimedKeyTime(key), hash) ? view.get(key) : null;
     return value == null ? null : SavedCall.CODEC.decode(value);
   }
 
@@ -132,12 +131,19 @@ final class CallTable {
     return true;
   }
 
-  Checkpoint captureCheckpoint() {
+  /**
+   * {@code localTimeMillis} may differ between replicas: it decides which lookups read storage, and
+   * never their result.
+   */
+  Checkpoint captureCheckpoint(long localTimeMillis) {
     Int2LongOpenHashMap index = indexes.getLast();
     indexes.add(new Int2LongOpenHashMap(index.size()));
     Arena fragments = arena.createView(capturedArenaEnd);
     capturedArenaEnd = arena.getEnd();
-    long capturedTimestampMillis = latestTimestampMillis;
+    long boundMillis =
+        Math.max(capturedBoundMillis, Math.min(latestTimestampMillis, localTimeMillis));
+    capturedBoundMillis = boundMillis;
+    LongArrayList fingerprints = new LongArrayList();
     long expiryMillis = watermarkMillis - EXPIRY_MARGIN_MILLIS;
     boolean deletesExpired = expiryMillis >= deletedBeforeMillis + EXPIRY_MARGIN_MILLIS;
     if (deletesExpired) {
@@ -152,6 +158,7 @@ final class CallTable {
         for (long position : positions) {
           for (Arena.Fragment key : fragments.readChain(position, 0)) {
             writer.put(key.data(), fragments.read(key.tag()).data());
+            StoredCallFilter.collectFingerprint(key.data(), boundMillis, fingerprints);
           }
         }
         if (deletesExpired) {
@@ -164,14 +171,14 @@ final class CallTable {
       @Override
       public void complete(StorageView newView) {
         view = newView;
-        latestStoredTimestampMillis = capturedTimestampMillis;
+        storedCalls = storedCalls.extend(boundMillis, fingerprints);
         indexes.removeFirst();
         arena.discardBefore(fragments.getEnd());
       }
     };
   }
 
-  private static int hashKey(byte[] key) {
+  static int hashKey(byte[] key) {
     CRC32C checksum = new CRC32C();
     checksum.update(key);
     return (int) checksum.getValue();

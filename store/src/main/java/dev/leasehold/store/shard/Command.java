@@ -5,6 +5,7 @@ import dev.leasehold.protocol.codec.Tag;
 import dev.leasehold.protocol.shard.ChannelMessage;
 import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.Quarantine;
+import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.WorldSettings;
 import java.util.List;
@@ -77,4 +78,11 @@ sealed interface Command {
 
   @Tag(31)
   record ReserveIds(List<String> objectIds, boolean isReserved) implements Command {}
+
+  @Tag(32)
+  record ImportRuntimeRecords(List<RuntimeRecord> records) implements Command {
+    int estimateBytes() {
+      return ShardRequest.CODEC.encode(new ShardRequest.ImportRuntimeRecords(records)).length;
+    }
+  }
 }

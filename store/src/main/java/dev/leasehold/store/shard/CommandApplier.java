@@ -3,11 +3,8 @@ package dev.leasehold.store.shard;
 import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.Quarantine;
-import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.protocol.shard.WorldSettings;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +19,14 @@ final class CommandApplier {
   private final ShardObserver observer;
   private final LeaseApplier leases;
   private final BatchApplier batches;
+  private final ImportApplier imports;
 
   CommandApplier(ShardState state, ShardObserver observer) {
     this.state = state;
     this.observer = observer;
     leases = new LeaseApplier(state, observer);
     batches = new BatchApplier(state, leases, observer);
+    imports = new ImportApplier(state, leases, observer);
   }
 
   ShardResponse applyCommand(Command command) {
@@ -60,11 +59,13 @@ final class CommandApplier {
           state.deadLetters.delete(delete.objectId(), delete.version());
       case Command.SetImportPhase(long importId, ImportPhase phase) ->
           state.importPhases.compute(importId, (_, _) -> phase == ImportPhase.ENDED ? null : phase);
+      case Command.ImportRuntimeRecords imported ->
+          imports.importRuntimeRecords(imported.records());
       case Command.ReserveIds reserve -> {
-        return reserveIds(reserve);
+        return imports.reserveIds(reserve);
       }
       case Command.Import imported -> {
-        return importObjects(imported.objects());
+        return imports.importObjects(imported.objects());
       }
     }
     return DONE;
@@ -100,9 +101,7 @@ final class CommandApplier {
 
   private void resetProbes(StoredObject object) {
     Quarantine quarantine = object.quarantine;
-    if (quarantine == null
-        ? object.hasAnyFlag(ObjectFlags.PROBING)
-        : quarantine.reason().equals(Quarantine.WORKER_DEATHS_REASON)) {
+    if (quarantine == null ? object.hasAnyFlag(ObjectFlags.PROBING) : quarantine.isInferred()) {
       setQuarantine(object, null);
     } else {
       state.objects.evictIfUnused(object);
@@ -114,43 +113,5 @@ final class CommandApplier {
     object.failureCount = 0;
     object.flags &= ~ObjectFlags.PROBING;
     leases.revokeLease(object);
-  }
-
-  private ShardResponse reserveIds(Command.ReserveIds command) {
-    List<String> existingObjectIds = new ArrayList<>();
-    for (String objectId : command.objectIds()) {
-      StoredObject object = state.objects.load(objectId);
-      if (!object.isAbsent()) {
-        existingObjectIds.add(objectId);
-      } else if (object.hasAnyFlag(ObjectFlags.IMPORT_RESERVED) != command.isReserved()) {
-        object.flags ^= ObjectFlags.IMPORT_RESERVED;
-        leases.revokeLease(object);
-      }
-      state.objects.evictIfUnused(object);
-    }
-    return new ShardResponse.Imported(existingObjectIds);
-  }
-
-  private ShardResponse importObjects(List<ShardRequest.ImportedObject> objects) {
-    List<String> existingObjectIds = new ArrayList<>();
-    for (ShardRequest.ImportedObject imported : objects) {
-      StoredObject object = state.objects.load(imported.objectId());
-      if (!object.isAbsent()) {
-        existingObjectIds.add(object.id);
-        state.objects.evictIfUnused(object);
-        continue;
-      }
-      // The version changes without a turn, which invalidates reads under the old epoch.
-      object.epoch++;
-      object.version++;
-      object.release = 0;
-      object.tickNumber = imported.tickNumber();
-      object.wakeTimeMillis = imported.wakeTimeMillis();
-      state.setStatusFlags(object, imported.flags());
-      state.objects.appendLog(
-          object, imported.data(), ObjectFlags.BEGIN_SNAPSHOT | ObjectFlags.END_SNAPSHOT);
-      leases.revokeLease(object);
-    }
-    return new ShardResponse.Imported(existingObjectIds);
   }
 }

@@ -149,6 +149,16 @@ final class CutService {
         });
   }
 
+  void readRuntimeRecords(
+      ShardRequest.ReadCutRuntimeRecords request, Consumer<ShardResponse> callback) {
+    readCut(
+        request.cutId(),
+        callback,
+        view ->
+            RuntimeRecordReader.readPage(
+                view, term.context.shardCount(), request.afterKey(), PAGE_BYTES));
+  }
+
   private void readCut(
       long cutId, Consumer<ShardResponse> callback, Function<StorageView, ShardResponse> reader) {
     Cut cut = cuts.get(cutId);

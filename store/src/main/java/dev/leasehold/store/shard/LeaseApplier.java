@@ -20,7 +20,7 @@ final class LeaseApplier {
     for (String objectId : acquire.objectIds()) {
       StoredObject object = state.objects.load(objectId);
       if (object.owner == null && !object.hasAnyFlag(ObjectFlags.IMPORT_RESERVED)) {
-        object.epoch++;
+        raiseEpoch(object);
         registration.addObject(object);
         state.objects.markModified(object);
         state.objects.updateTimerIndex(object);
@@ -28,6 +28,15 @@ final class LeaseApplier {
         state.objects.evictIfUnused(object);
       }
     }
+  }
+
+  void raiseEpoch(StoredObject object) {
+    if (object.epoch == 0) {
+      // The ID may have had a header that was deleted.
+      object.epoch = state.maxDeletedEpoch;
+      object.version = state.maxDeletedVersion;
+    }
+    object.epoch++;
   }
 
   void expireRegistration(long registrationId) {
@@ -54,8 +63,25 @@ final class LeaseApplier {
     if (object.owner != null) {
       object.owner.removeObject(object);
     }
+    if (object.flags == 0 && !object.toHeader().hasContent()) {
+      deleteHeader(object);
+    }
     state.objects.markModified(object);
     state.objects.updateTimerIndex(object);
     observer.onUnowned(object);
+  }
+
+  /**
+   * Forgets an ID that a message reached without creating it. Players can choose such IDs, so their
+   * number has no bound.
+   */
+  private void deleteHeader(StoredObject object) {
+    state.maxDeletedEpoch = Math.max(state.maxDeletedEpoch, object.epoch);
+    state.maxDeletedVersion = Math.max(state.maxDeletedVersion, object.version);
+    object.epoch = 0;
+    object.version = 0;
+    object.release = 0;
+    state.objects.appendLog(
+        object, StorageKeys.EMPTY, ObjectFlags.BEGIN_SNAPSHOT | ObjectFlags.END_SNAPSHOT);
   }
 }

@@ -20,9 +20,12 @@ record ObjectChange(
     long previousTimerMillis,
     long timerMillis) {
   void writeHeader(StorageWriter writer) {
-    writer.put(
-        StorageKeys.encodeObjectKey(StorageKeys.HEADER, objectId),
-        StoredObject.Row.CODEC.encode(row));
+    byte[] key = StorageKeys.encodeObjectKey(StorageKeys.HEADER, objectId);
+    if (row.header().epoch() > 0 || row.header().hasContent()) {
+      writer.put(key, StoredObject.Row.CODEC.encode(row));
+    } else {
+      writer.delete(key);
+    }
   }
 
   void writeLog(StorageWriter writer, Arena arena) {

@@ -170,6 +170,7 @@ final class Proposer extends LeaderTerm.BufferedOutput {
         + switch (command) {
           case Command.Batch batch -> batch.records().length;
           case Command.ResentBatch resent -> resent.batch().records().length;
+          case Command.ImportRuntimeRecords imported -> imported.estimateBytes();
           case Command.ReserveIds reserve -> 64 * reserve.objectIds().size();
           case Command.Import imported ->
               imported.objects().stream().mapToInt(object -> 64 + object.data().length).sum();

@@ -3,6 +3,7 @@ package dev.leasehold.store.shard;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.protocol.shard.WorkerMessage;
@@ -62,6 +63,11 @@ final class RequestHandler {
               imported.objects().stream().map(ShardRequest.ImportedObject::objectId).toList(),
               new Command.Import(imported.objects()),
               callback);
+      case ShardRequest.ImportRuntimeRecords imported ->
+          proposeForObjects(
+              imported.records().stream().map(RuntimeRecord::objectId).toList(),
+              new Command.ImportRuntimeRecords(imported.records()),
+              callback);
       case ShardRequest.SetImportPhase set ->
           placement.getImportGate().setPhase(set.importId(), set.phase(), callback);
       case ShardRequest.ReserveIds reserve ->
@@ -79,6 +85,7 @@ final class RequestHandler {
       }
       case ShardRequest.ReadCutEntries read -> cuts.readEntries(read, callback);
       case ShardRequest.ReadCutObjects read -> cuts.readObjects(read, callback);
+      case ShardRequest.ReadCutRuntimeRecords read -> cuts.readRuntimeRecords(read, callback);
       case ShardRequest.ReleaseCut release -> callback.accept(cuts.releaseCut(release.cutId()));
     }
   }

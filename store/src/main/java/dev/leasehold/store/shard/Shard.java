@@ -40,7 +40,7 @@ public final class Shard implements StateMachine {
 
   @Override
   public Checkpoint captureCheckpoint() {
-    return state.captureCheckpoint();
+    return state.captureCheckpoint(context.loop().getTimeMillis());
   }
 
   @Override

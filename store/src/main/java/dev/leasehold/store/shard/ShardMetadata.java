@@ -4,6 +4,7 @@ import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.shard.ChannelMessage;
+import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.WorldSettings;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.group.StorageWriter;
@@ -21,6 +22,9 @@ record ShardMetadata(
     List<Registration.Row> registrations,
     long objectCount,
     long rejectedRecordCount,
+    long maxDeletedEpoch,
+    long maxDeletedVersion,
+    Map<Long, ImportPhase> importPhases,
     CallTable.Row calls,
     List<Outbox.Row> outboxes,
     List<ChannelMessage.SequenceSet> consumedSets) {
@@ -38,6 +42,9 @@ record ShardMetadata(
           List.of(),
           0,
           0,
+          0,
+          0,
+          Map.of(),
           new CallTable.Row(0, 0, Map.of()),
           Collections.nCopies(shardCount, new Outbox.Row(0, List.of())),
           Collections.nCopies(shardCount, new ChannelMessage.SequenceSet(0, List.of())));

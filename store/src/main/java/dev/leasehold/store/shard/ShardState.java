@@ -28,10 +28,7 @@ final class ShardState {
   /** Indexed by source shard. */
   final ConsumedSet[] consumedSets;
 
-  /**
-   * The running imports by ID. They are not checkpointed: each renews its entry every second, and
-   * no command reads it.
-   */
+  /** The running imports by ID. */
   final Map<Long, ImportPhase> importPhases = new LinkedHashMap<>();
 
   WorldSettings settings;
@@ -39,6 +36,10 @@ final class ShardState {
   long objectCount;
   long openWorkCount;
   long rejectedRecordCount;
+
+  // A new header counts on from these, so that no epoch or dead letter key of an ID is used twice.
+  long maxDeletedEpoch;
+  long maxDeletedVersion;
 
   /**
    * Recent events, tagged with their numbers. They are not checkpointed: a subscriber that misses
@@ -59,6 +60,9 @@ final class ShardState {
     lastRegistrationId = metadata.lastRegistrationId();
     objectCount = metadata.objectCount();
     rejectedRecordCount = metadata.rejectedRecordCount();
+    maxDeletedEpoch = metadata.maxDeletedEpoch();
+    maxDeletedVersion = metadata.maxDeletedVersion();
+    importPhases.putAll(metadata.importPhases());
     openWorkCount =
         objects.getCachedObjects().stream()
             .filter(object -> object.hasAnyFlag(ObjectFlags.OPEN_WORK))
@@ -102,7 +106,13 @@ final class ShardState {
         .toList();
   }
 
-  Checkpoint captureCheckpoint() {
+  Checkpoint captureCheckpoint(long localTimeMillis) {
+    // The call table's row describes its latest capture, so the tables come first.
+    List<Checkpoint> tables =
+        List.of(
+            objects.captureCheckpoint(),
+            calls.captureCheckpoint(localTimeMillis),
+            deadLetters.captureCheckpoint());
     ShardMetadata metadata =
         new ShardMetadata(
             settings,
@@ -110,14 +120,12 @@ final class ShardState {
             registrations.values().stream().map(Registration::toRow).toList(),
             objectCount,
             rejectedRecordCount,
+            maxDeletedEpoch,
+            maxDeletedVersion,
+            new LinkedHashMap<>(importPhases),
             calls.toRow(),
             Arrays.stream(outboxes).map(Outbox::toRow).toList(),
             Arrays.stream(consumedSets).map(ConsumedSet::toSequenceSet).toList());
-    List<Checkpoint> tables =
-        List.of(
-            objects.captureCheckpoint(),
-            calls.captureCheckpoint(),
-            deadLetters.captureCheckpoint());
     return new Checkpoint() {
       @Override
       public void writeTo(StorageWriter writer) {

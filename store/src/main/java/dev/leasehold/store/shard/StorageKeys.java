@@ -88,6 +88,10 @@ final class StorageKeys {
   }
 
   static String decodeTimedKeyId(byte[] key) {
-    return new String(key, 1 + Long.BYTES, key.length - 1 - Long.BYTES, UTF_8);
+    return new String(decodeTimedKeySuffix(key), UTF_8);
+  }
+
+  static byte[] decodeTimedKeySuffix(byte[] key) {
+    return Arrays.copyOfRange(key, 1 + Long.BYTES, key.length);
   }
 }

@@ -38,7 +38,14 @@ public final class DataClient {
   private final List<AdminClient> clients;
   private final AtomicInteger requestCount = new AtomicInteger();
 
+  private final Duration requestTimeout;
+
   DataClient(AdminClient client) {
+    this(client, REQUEST_TIMEOUT);
+  }
+
+  DataClient(AdminClient client, Duration requestTimeout) {
+    this.requestTimeout = requestTimeout;
     clients =
         IntStream.range(0, client.getUrls().size()).mapToObj(client::withPreferredWorker).toList();
   }
@@ -57,7 +64,7 @@ public final class DataClient {
                   "POST",
                   PATH_PREFIX + route.name(),
                   BodyPublishers.ofByteArray(body),
-                  REQUEST_TIMEOUT)) {
+                  requestTimeout)) {
             return route.responseCodec().decode(response.readAllBytes());
           }
         });

@@ -39,6 +39,15 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
   public static final DataRoute<PageRequest, ShardResponse.EntryPage> READ_ENTRIES =
       defineRoute("read-entries", PageRequest.class, ShardResponse.EntryPage.class);
 
+  public static final DataRoute<PageRequest, ShardResponse.RuntimeRecordPage> READ_RUNTIME_RECORDS =
+      defineRoute("read-runtime-records", PageRequest.class, ShardResponse.RuntimeRecordPage.class);
+  public static final DataRoute<ShardRequest.ImportRuntimeRecords, ShardResponse.Done>
+      IMPORT_RUNTIME_RECORDS =
+          defineRoute(
+              "import-runtime-records",
+              ShardRequest.ImportRuntimeRecords.class,
+              ShardResponse.Done.class);
+
   private static <Q, R> DataRoute<Q, R> defineRoute(
       String name, Class<Q> requestType, Class<R> responseType) {
     return new DataRoute<>(name, Codec.of(requestType), Codec.of(responseType));

@@ -46,17 +46,19 @@ public final class Exporter {
     this.progress = new Progress(progressListener, "Exported", "objects");
   }
 
-  /** Returns the audit of what it wrote. */
+  /** Writes the {@link RuntimeFile} to {@code runtimeOutput}. Returns the audit of the objects. */
   public static AuditReport exportWorld(
       AdminClient client,
       boolean allowsOpenWork,
       OutputStream output,
+      OutputStream runtimeOutput,
       Consumer<String> progressListener)
       throws IOException, InterruptedException {
     try (Spool spool = new Spool();
         WorldCut cut = new WorldCut(client, allowsOpenWork)) {
       Exporter exporter = new Exporter(output, spool, progressListener);
       exporter.mergeShards(cut);
+      RuntimeFile.writeRecords(cut, runtimeOutput);
       return exporter.writeDeferredObjects();
     }
   }

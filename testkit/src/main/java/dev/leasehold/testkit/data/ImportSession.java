@@ -4,12 +4,15 @@ import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.testkit.cluster.AdminClient;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,8 +23,12 @@ public final class ImportSession implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ImportSession.class);
   private static final long RENEWAL_INTERVAL_MILLIS = 1_000;
 
+  /** A renewal must reach another worker before the phase expires, if its first one is paused. */
+  private static final Duration RENEWAL_TIMEOUT = Duration.ofSeconds(2);
+
   private final AdminClient adminClient;
   private final DataClient client;
+  private final DataClient renewalClient;
   private final long importId = new SecureRandom().nextLong();
   private final ScheduledExecutorService renewals = Executors.newSingleThreadScheduledExecutor();
   private ImportPhase phase = ImportPhase.RESERVING;
@@ -34,6 +41,7 @@ public final class ImportSession implements AutoCloseable {
   public ImportSession(AdminClient adminClient) throws IOException, InterruptedException {
     this.adminClient = adminClient;
     client = new DataClient(adminClient);
+    renewalClient = new DataClient(adminClient, RENEWAL_TIMEOUT);
     setPhase(ImportPhase.RESERVING);
     renewals.scheduleWithFixedDelay(
         this::renewPhase, RENEWAL_INTERVAL_MILLIS, RENEWAL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -46,10 +54,23 @@ public final class ImportSession implements AutoCloseable {
   public Importer.Result importSources(
       List<ImportSource> sources, Consumer<String> progressListener)
       throws IOException, InterruptedException {
+    return importSources(sources, null, progressListener);
+  }
+
+  /** Also imports {@code runtimeFile}, which {@link RuntimeFile#verifyFile} has accepted. */
+  public Importer.Result importSources(
+      List<ImportSource> sources, @Nullable Path runtimeFile, Consumer<String> progressListener)
+      throws IOException, InterruptedException {
     Importer importer = new Importer(adminClient, sources, progressListener);
     importer.checkLines();
     try {
       importer.reserveIds();
+      if (runtimeFile != null) {
+        // No object can run or be created yet, so none does so without its records.
+        progressListener.accept("Importing " + runtimeFile);
+        RuntimeFile.readPages(
+            runtimeFile, page -> client.sendRequest(DataRoute.IMPORT_RUNTIME_RECORDS, page));
+      }
       setPhase(ImportPhase.WRITING);
       return importer.writeObjects();
     } catch (IOException error) {
@@ -66,7 +87,8 @@ public final class ImportSession implements AutoCloseable {
 
   private synchronized void renewPhase() {
     try {
-      setPhase(phase);
+      renewalClient.sendRequest(
+          DataRoute.SET_IMPORT_PHASE, new ShardRequest.SetImportPhase(importId, phase));
     } catch (IOException error) {
       LOGGER.warn("Cannot set import phase {} on every shard: {}", phase, error.getMessage());
     } catch (InterruptedException _) {

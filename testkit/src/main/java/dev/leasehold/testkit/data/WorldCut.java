@@ -99,6 +99,12 @@ final class WorldCut implements AutoCloseable {
         DataRoute.READ_ENTRIES, new DataRoute.PageRequest(cut.id(), groupId, afterKey));
   }
 
+  ShardResponse.RuntimeRecordPage readRuntimeRecords(int shardId, byte[] afterKey)
+      throws IOException, InterruptedException {
+    return client.sendRequest(
+        DataRoute.READ_RUNTIME_RECORDS, new DataRoute.PageRequest(cut.id(), shardId, afterKey));
+  }
+
   /** Runs {@code task} for all shards in parallel. */
   void runOnAllShards(ShardTask task) throws IOException, InterruptedException {
     try (TaskGroup tasks = new TaskGroup(getShardCount())) {

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +34,38 @@ final class ExchangeScriptsTest {
         methods: { countItems: (ctx) => ctx.inventory.size },
       });
       """;
+  private static final String CART_SCRIPT =
+      """
+      import { defineObject } from "leasehold";
+      const count = (ctx, difference) => {
+        ctx.state = { ...ctx.state, count: ctx.state.count + difference };
+        ctx.state.history.push({ difference });
+        ctx.balances.mint("hookRuns", 1);
+        ctx.send(ctx.id, "notify");
+        console.log("hook");
+      };
+      export default defineObject({
+        init: () => ({ count: 0, history: [], notificationCount: 0 }),
+        canReceive: (ctx) =>
+          ctx.state.count < 2 && ctx.balances.get("hookRuns") === ctx.state.history.length,
+        onReceived: (ctx) => count(ctx, 1),
+        onGiven: (ctx) => count(ctx, -1),
+        methods: {
+          notify: (ctx) => ++ctx.state.notificationCount,
+          describe: (ctx) => [ctx.inventory.size, ctx.state.count, ctx.state.history.length,
+            ctx.state.notificationCount, ctx.balances.get("hookRuns")],
+          async fill(ctx) {
+            for (const key of "abc") await ctx.create("box/" + key, {}, { holder: ctx.id });
+          },
+          createAndCall(ctx, holder) {
+            const creation = ctx.create("cart/new", {}, { holder }).catch((error) => error.reason);
+            ctx.send("cart/new", "notify");
+            return Promise.all([creation, ctx.call("cart/new", "notify")]);
+          },
+        },
+      });
+      """;
+
   private static SimulatedWorld world;
 
   private final SimulatedCluster cluster =
@@ -48,6 +81,8 @@ final class ExchangeScriptsTest {
                   Map.of(
                       "scripts/bag.js",
                       BAG_SCRIPT,
+                      "scripts/cart.js",
+                      CART_SCRIPT,
                       "scripts/box.js",
                       new String(source.readAllBytes(), UTF_8))));
     }
@@ -98,6 +133,51 @@ final class ExchangeScriptsTest {
         .filteredOn(ObjectReply.Success.class::isInstance)
         .hasSize(3);
     assertThat(callMethod("bag/1", "countItems", "{}").asInt()).isEqualTo(3);
+  }
+
+  @Test
+  void legsOfOneExchangeRespectACapacityThatHooksCountInState() throws IOException {
+    callMethod("cart/1", "describe", "{}");
+    for (String key : List.of("a", "b", "c")) {
+      callMethod("box/shop", "create", "{'id':'box/" + key + "','holder':'box/shop'}");
+    }
+    UnaryOperator<String> formatDelivery =
+        key -> "{'item':'box/" + key + "','from':'box/shop','to':'cart/1'}";
+    String twoDeliveries = formatDelivery.apply("a") + "," + formatDelivery.apply("b");
+
+    assertRefusal(
+        "box/shop",
+        "exchange",
+        "{'moves':[" + twoDeliveries + "," + formatDelivery.apply("c") + "]}",
+        "rejected");
+    assertObject("cart/1", "[0,0,0,0,0]");
+    callMethod("box/shop", "exchange", "{'moves':[" + twoDeliveries + "]}");
+    assertObject("cart/1", "[2,2,2,2,2]");
+    callMethod(
+        "box/shop",
+        "exchange",
+        "{'moves':["
+            + formatDelivery.apply("c")
+            + ",{'item':'box/a','from':'cart/1','to':'box/shop'}]}");
+    assertObject("cart/1", "[2,2,4,4,4]");
+    assertThat(cluster.getScriptLog()).hasSize(4);
+  }
+
+  @Test
+  void exchangeInTheTurnThatSettledAnotherSeesItsPendingHook() throws IOException {
+    assertRefusal("cart/1", "fill", "{}", "rejected");
+    assertObject("cart/1", "[2,2,2,2,2]");
+  }
+
+  @Test
+  void messagesWaitForAnUnawaitedCreationWithAHolder() throws IOException {
+    assertThat(callMethod("cart/1", "createAndCall", "'box/shop'")).hasToString("[\"cart/new\",2]");
+  }
+
+  @Test
+  void messagesProceedAfterARefusedCreation() throws IOException {
+    assertThat(callMethod("cart/1", "createAndCall", "'box/absent'"))
+        .hasToString("[\"no_such_object\",2]");
   }
 
   @Test

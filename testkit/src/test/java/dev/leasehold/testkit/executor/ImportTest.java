@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.worker.log.ObjectLog;
@@ -67,6 +69,84 @@ class ImportTest extends ExecutorTestBase {
   }
 
   @Test
+  void reservingPhaseSurvivesInACheckpoint() {
+    setPhase(ImportPhase.RESERVING);
+    // Each simulated checkpoint is flushed with probability 1/2, and only by the current leader.
+    for (int round = 0; round < 12; round++) {
+      takeCut(round);
+      cluster.runFor(Duration.ofMillis(300));
+      restartStores();
+    }
+    var clientCall = submitCall(LATE_ID, "append", "{'entry':'call'}");
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(clientCall).isNotDone();
+  }
+
+  @Test
+  void runtimeRecordsCarryCallIdsDeadLettersAndDestroyedIdsToAnotherCluster() {
+    call(LATE_ID, "append", "{'entry':'once'}");
+    call("actor/a", "send", "{'target':'actor/late','method':'missing','args':{}}");
+    cluster.waitUntilIdle();
+    takeCut(1);
+    List<RuntimeRecord> records =
+        ((ShardResponse.RuntimeRecordPage)
+                cluster.sendRequest(
+                    LATE_SHARD_ID, new ShardRequest.ReadCutRuntimeRecords(1, new byte[0])))
+            .records();
+
+    // The second cluster numbers its call IDs from 1 again, so this call is a retry.
+    ImportTest target = new ImportTest();
+    target.setReserved(true);
+    var retry = target.submitCall(LATE_ID, "append", "{'entry':'once'}");
+    target.cluster.runFor(Duration.ofSeconds(1));
+    target.cluster.sendRequest(LATE_SHARD_ID, new ShardRequest.ImportRuntimeRecords(records));
+    target.cluster.sendRequest(
+        ObjectIds.getShardId("actor/gone", SHARD_COUNT),
+        new ShardRequest.ImportRuntimeRecords(
+            List.of(new RuntimeRecord.DestroyedId("actor/gone"))));
+    target.importLateObject();
+
+    assertThat(target.awaitResult(retry).asInt()).isOne();
+    assertThat(target.getEntries(LATE_ID)).containsExactly("imported");
+    target.call("actor/a", "send", "{'target':'actor/late','method':'other','args':{}}");
+    target.cluster.waitUntilIdle();
+    assertThat(target.listDeadLetters())
+        .extracting(DeadLetterContent::method)
+        .containsExactly("missing", "other");
+    assertThat(
+            target
+                .awaitFailure(target.submitCall("actor/a", "createAndSend", "{'id':'actor/gone'}"))
+                .reason())
+        .isEqualTo("already_exists");
+    target.cluster.runFor(Duration.ofSeconds(5));
+    assertThat(
+            target.awaitFailure(target.submitCall("actor/gone", "append", "{'entry':'x'}")).code())
+        .isEqualTo(ErrorCode.NOT_FOUND);
+    target.checkForInternalErrors();
+  }
+
+  @Test
+  void messagesToAnAbsentObjectLeaveOnlyTheirDeadLetters() {
+    for (int round = 0; round < 2; round++) {
+      call("actor/a", "send", "{'target':'actor/late','method':'missing','args':{}}");
+      cluster.runFor(Duration.ofSeconds(3));
+      takeCut(round);
+      ShardResponse.EntryPage page =
+          (ShardResponse.EntryPage)
+              cluster.sendRequest(
+                  LATE_SHARD_ID, new ShardRequest.ReadCutEntries(round, new byte[0]));
+
+      assertThat(listDeadLetters()).hasSize(round + 1);
+      assertThat(page.entries())
+          .filteredOn(entry -> new String(entry.key(), UTF_8).contains(LATE_ID))
+          .hasSize(round + 1);
+      restartStores();
+      cluster.runFor(Duration.ofSeconds(3));
+    }
+  }
+
+  @Test
   void releasedIdIsCreatedByItsWaitingCall() {
     setReserved(true);
     var clientCall = submitCall(LATE_ID, "append", "{'entry':'call'}");
@@ -105,6 +185,16 @@ class ImportTest extends ExecutorTestBase {
     awaitResult(clientCall);
     cluster.runFor(Duration.ofSeconds(13));
     assertThat(getEntries("actor/b")).hasSizeGreaterThanOrEqualTo(10);
+  }
+
+  private void takeCut(long cutId) {
+    for (ShardRequest step :
+        List.of(
+            new ShardRequest.HoldChannels(cutId),
+            new ShardRequest.CaptureCut(cutId),
+            new ShardRequest.ResumeChannels(cutId))) {
+      assertThat(cluster.sendRequest(LATE_SHARD_ID, step)).isInstanceOf(ShardResponse.Done.class);
+    }
   }
 
   private void restartStores() {

@@ -15,6 +15,7 @@ import dev.leasehold.worker.custody.CustodyChange.SetHolder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,7 @@ public final class Custody implements CustodyView {
 
   // Collections are null until they are needed, because most objects hold nothing.
   private @Nullable Inventory inventory;
+  private @Nullable CursorTable cursors;
   private @Nullable Set<String> reservedItems;
   private @Nullable Map<String, Balance> balances;
   private @Nullable List<UnwrittenChange> unwrittenChanges;
@@ -140,15 +142,15 @@ public final class Custody implements CustodyView {
   /**
    * Lists items that are not reserved, oldest first.
    *
-   * @param after the last item of the previous page. If it is neither held nor the end of a page
-   *     that this activation listed recently, the list starts at the oldest item, so paging never
-   *     skips an item.
+   * @param after the last item of the previous page, which may have left since
+   * @throws IllegalArgumentException if the position of {@code after} is forgotten, and the page
+   *     depends on it
    */
   @Override
   public List<String> listItems(@Nullable String type, @Nullable String after, int limit) {
     List<String> items = new ArrayList<>();
     if (inventory != null) {
-      long sequence = after == null ? 0 : inventory.findCursorSequence(after);
+      long sequence = after == null ? 0 : findCursorSequence(after, type);
       for (PutItem entry : inventory.getEntriesAfter(sequence, type)) {
         if (items.size() >= limit) {
           break;
@@ -158,10 +160,38 @@ public final class Custody implements CustodyView {
         }
       }
       if (limit > 0 && items.size() == limit) {
-        inventory.rememberPageEnd(getEntry(items.getLast()));
+        getCursors()
+            .addPageEnd(items.getLast(), getEntry(items.getLast()).sequence(), inventory.size());
       }
     }
     return items;
+  }
+
+  private long findCursorSequence(String after, @Nullable String type) {
+    PutItem entry = findEntry(after);
+    if (entry != null) {
+      return entry.sequence();
+    }
+    Long sequence = getCursors().findSequence(after);
+    if (sequence != null) {
+      return sequence;
+    }
+    Iterator<PutItem> candidates = requireNonNull(inventory).getEntriesAfter(0, type).iterator();
+    if (candidates.hasNext()
+        && candidates.next().sequence() < getCursors().getMaxForgottenSequence()) {
+      throw new IllegalArgumentException(
+          "after ("
+              + after
+              + ") is neither in the inventory nor among the items that left it recently; list from the start again");
+    }
+    return 0;
+  }
+
+  private CursorTable getCursors() {
+    if (cursors == null) {
+      cursors = new CursorTable();
+    }
+    return cursors;
   }
 
   /** Lists the reserved items, oldest first. */
@@ -179,11 +209,14 @@ public final class Custody implements CustodyView {
     PutItem previous = findEntry(item);
     recordChange(
         new PutItem(item, lastSequence + 1, itemMoveCount),
-        previous == null ? new RemoveItem(item) : previous);
+        previous == null ? new RemoveItem(item, lastSequence + 1) : previous);
   }
 
   public void removeItem(String item) {
-    recordChange(new RemoveItem(item), getEntry(item));
+    PutItem entry = getEntry(item);
+    recordChange(new RemoveItem(item, entry.sequence()), entry);
+    // This need not be undone: the position of an item that is held comes from its entry.
+    getCursors().addDeparture(item, entry.sequence(), getItemCount());
   }
 
   public void setReserved(String item, boolean isReserved) {
@@ -311,19 +344,32 @@ public final class Custody implements CustodyView {
         CustodyChange.CODEC.write(output, unwritten.change());
       }
       unwrittenChanges = null;
+      if (inventory == null || inventory.size() == 0) {
+        // Every later item follows every earlier cursor.
+        cursors = null;
+      }
     }
   }
 
   /** Applies what one call of {@link #writeChanges} wrote. */
   public void loadChanges(ByteReader input) {
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      applyChange(CustodyChange.CODEC.read(input));
+      CustodyChange change = CustodyChange.CODEC.read(input);
+      applyChange(change);
+      if (change instanceof RemoveItem(String item, long sequence)) {
+        // The item count is unknown until the snapshot's last chunk.
+        getCursors().addDeparture(item, sequence, Integer.MAX_VALUE);
+        lastSequence = Math.max(lastSequence, sequence);
+      }
     }
   }
 
   /** Restates everything but the inventory in the unwritten changes. */
   public void beginSnapshot() {
     snapshotSequence = 0;
+    if (cursors != null) {
+      appendChange(cursors.takeSnapshot(), null);
+    }
     if (holder != null) {
       appendChange(new SetHolder(holder, moveCount), null);
     }
@@ -380,7 +426,9 @@ public final class Custody implements CustodyView {
         inventory.putEntry(entry);
         lastSequence = Math.max(lastSequence, entry.sequence());
       }
-      case RemoveItem(String item) -> {
+      case CustodyChange.AddDepartures departures ->
+          lastSequence = Math.max(lastSequence, getCursors().loadSnapshot(departures));
+      case RemoveItem(String item, _) -> {
         // The item is absent if it left before the snapshot reached it.
         if (inventory != null) {
           inventory.removeEntry(item);

@@ -3,6 +3,7 @@ package dev.leasehold.worker.custody;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
 import dev.leasehold.protocol.custody.MoveRecord;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ sealed interface CustodyChange {
   record PutItem(String item, long sequence, long moveCount) implements CustodyChange {}
 
   @Tag(1)
-  record RemoveItem(String item) implements CustodyChange {}
+  record RemoveItem(String item, long sequence) implements CustodyChange {}
 
   /** {@code total} includes reserved amounts. */
   @Tag(2)
@@ -28,4 +29,9 @@ sealed interface CustodyChange {
 
   @Tag(4)
   record AddMoveRecord(MoveRecord move) implements CustodyChange {}
+
+  /** Restates a {@link CursorTable} in a snapshot. */
+  @Tag(5)
+  record AddDepartures(Map<String, Long> sequences, long maxForgottenSequence)
+      implements CustodyChange {}
 }

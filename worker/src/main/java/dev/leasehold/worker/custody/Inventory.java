@@ -7,7 +7,6 @@ import dev.leasehold.worker.custody.CustodyChange.PutItem;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -19,37 +18,11 @@ import org.jspecify.annotations.Nullable;
  * need it.
  */
 final class Inventory {
-  private static final int MAX_PAGE_END_COUNT = 256;
   private static final Comparator<PutItem> BY_ARRIVAL = Comparator.comparingLong(PutItem::sequence);
 
   private final Map<String, PutItem> entries = new HashMap<>(2);
   private @Nullable NavigableSet<PutItem> arrivalIndex;
   private @Nullable Map<String, NavigableSet<PutItem>> typeIndex;
-
-  /** The sequences of the items that ended recent pages, oldest first. They are not stored. */
-  private @Nullable LinkedHashMap<String, Long> pageEnds;
-
-  /**
-   * Keeps the position of {@code entry} for {@link #findCursorSequence}, in case the item leaves.
-   */
-  void rememberPageEnd(PutItem entry) {
-    if (pageEnds == null) {
-      pageEnds = new LinkedHashMap<>(2);
-    }
-    pageEnds.putLast(entry.item(), entry.sequence());
-    if (pageEnds.size() > Math.min(entries.size(), MAX_PAGE_END_COUNT)) {
-      pageEnds.pollFirstEntry();
-    }
-  }
-
-  /** Returns the sequence of an item that is held or ended a recent page, and otherwise 0. */
-  long findCursorSequence(String item) {
-    PutItem entry = entries.get(item);
-    if (entry != null) {
-      return entry.sequence();
-    }
-    return pageEnds == null ? 0 : pageEnds.getOrDefault(item, 0L);
-  }
 
   int size() {
     return entries.size();

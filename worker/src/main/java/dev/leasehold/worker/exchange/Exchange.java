@@ -1,6 +1,7 @@
 package dev.leasehold.worker.exchange;
 
 import dev.leasehold.protocol.custody.Legs;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,11 @@ final class Exchange {
   /** Empty before SETTLING. */
   List<DecidedMove> decidedMoves = List.of();
 
+  /**
+   * The calls and sends to the new object of an undecided creation. They pass to the next attempt.
+   */
+  final List<byte[]> deferredMessages = new ArrayList<>(0);
+
   Exchange(Request request, int attempt, int planChangeCount, Legs legs) {
     this.request = request;
     this.attempt = attempt;
@@ -67,6 +73,11 @@ final class Exchange {
 
   ExchangeId getId() {
     return request.id();
+  }
+
+  /** Requires the kind CREATE. */
+  String getCreatedId() {
+    return legs.moves().getFirst().item();
   }
 
   long getSequence() {

@@ -10,6 +10,8 @@ import dev.leasehold.worker.exchange.ExchangeChange.AddWaiter;
 import dev.leasehold.worker.exchange.ExchangeChange.RemoveFirstHook;
 import dev.leasehold.worker.exchange.ExchangeChange.RemoveFirstReadyWaiter;
 import dev.leasehold.worker.exchange.ExchangeChange.SetImportPending;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +65,26 @@ public final class ExchangeAgent {
       @Nullable String holder,
       byte[] initRequest) {
     createInitiator(host).startCreate(operation, newObjectId, holder, initRequest);
+  }
+
+  /**
+   * Keeps a call or send for those of {@code targets} whose creation by this object still waits for
+   * their holder, because it would overtake the creation. Returns the other targets.
+   */
+  public List<String> deferUntilCreated(List<String> targets, byte[] payload) {
+    if (state == null || !state.hasUnsentCreation()) {
+      return targets;
+    }
+    List<String> otherTargets = new ArrayList<>();
+    for (String target : targets) {
+      Long sequence = state.findUnsentCreation(target);
+      if (sequence == null) {
+        otherTargets.add(target);
+      } else {
+        state.recordChange(new ExchangeChange.DeferMessage(sequence, payload));
+      }
+    }
+    return otherTargets;
   }
 
   /** Begins {@code ctx.destroy}. */

@@ -79,4 +79,11 @@ sealed interface ExchangeChange {
   /** Makes the ready waiters that are not queued wait for {@code blocker}. */
   @Tag(15)
   record BlockReadyLosers(ExchangeId blocker) implements ExchangeChange {}
+
+  /**
+   * Keeps a message to the object that exchange {@code sequence} creates, until that is decided or
+   * aborted.
+   */
+  @Tag(16)
+  record DeferMessage(long sequence, byte[] payload) implements ExchangeChange {}
 }

@@ -28,6 +28,9 @@ public interface ExchangeHost {
    */
   void sendStep(String target, byte[] step);
 
+  /** Sends a message that {@link ExchangeAgent#deferUntilCreated} has kept. */
+  void sendDeferredMessage(String target, byte[] payload);
+
   /**
    * Runs the read-only plan function. If it fails, the host rejects the promise with that error and
    * returns null.
@@ -49,6 +52,15 @@ public interface ExchangeHost {
    * what it threw. The host undoes and logs a failed {@code onGiven} or {@code onReceived}.
    */
   @Nullable Failure runHook(Hook hook, String legJson);
+
+  /**
+   * Runs {@code onGiven} or {@code onReceived} provisionally. Its changes of script state last
+   * until {@link #undoPreviews}, the caller rolls back its mints and burns, and it has no other
+   * effect.
+   */
+  void previewHook(Hook hook, String legJson);
+
+  void undoPreviews();
 
   /**
    * Creates this object from the {@code initRequest} of {@link ExchangeAgent#startCreate}. Returns

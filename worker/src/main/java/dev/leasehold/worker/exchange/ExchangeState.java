@@ -49,6 +49,9 @@ final class ExchangeState {
   /** The keys of {@link #exchanges} by handler ID. A hot object has thousands of each. */
   private final Map<Long, Set<Long>> sequencesByHandler = new HashMap<>(2);
 
+  /** By new object, the sequence of the creation that has not sent its {@link Step.Create} yet. */
+  private final Map<String, Long> unsentCreations = new HashMap<>(2);
+
   private final Map<ExchangeId, List<Step.Reserve>> reservations = new LinkedHashMap<>(2);
   private final Map<String, Integer> pinCounts = new HashMap<>(2);
   private final List<AddWaiter> blockedWaiters = new ArrayList<>();
@@ -135,6 +138,18 @@ final class ExchangeState {
     return deferredSettlements.values();
   }
 
+  boolean hasUnsentCreation() {
+    return !unsentCreations.isEmpty();
+  }
+
+  @Nullable Long findUnsentCreation(String newObjectId) {
+    return unsentCreations.get(newObjectId);
+  }
+
+  Collection<AddHook> getPendingHooks() {
+    return pendingHooks;
+  }
+
   @Nullable AddHook peekHook() {
     return pendingHooks.peekFirst();
   }
@@ -204,6 +219,8 @@ final class ExchangeState {
           (item, holder) -> changes.add(new AddPin(sequence, item, holder)));
       changes.add(new SetPhase(sequence, exchange.phase, exchange.pendingReplyCount));
       changes.add(new SetDecidedMoves(sequence, exchange.decidedMoves));
+      exchange.deferredMessages.forEach(
+          payload -> changes.add(new ExchangeChange.DeferMessage(sequence, payload)));
     }
     reservations
         .values()
@@ -222,6 +239,7 @@ final class ExchangeState {
       case Reset reset -> {
         List.copyOf(reservations.keySet()).forEach(this::endReservations);
         exchanges.clear();
+        unsentCreations.clear();
         sequencesByHandler.clear();
         blockedWaiters.clear();
         readyWaiters.clear();
@@ -230,8 +248,7 @@ final class ExchangeState {
         lastSequence = reset.lastSequence();
       }
       case BeginAttempt(Exchange.Request request, int attempt, int planChangeCount, Legs legs) -> {
-        exchanges.put(
-            request.id().sequence(), new Exchange(request, attempt, planChangeCount, legs));
+        putExchange(new Exchange(request, attempt, planChangeCount, legs));
         sequencesByHandler
             .computeIfAbsent(request.operation().handlerId(), _ -> new TreeSet<>())
             .add(request.id().sequence());
@@ -248,7 +265,13 @@ final class ExchangeState {
         Exchange exchange = getExchange(sequence);
         exchange.phase = phase;
         exchange.pendingReplyCount = pendingReplyCount;
+        if (phase == Exchange.Phase.CREATING) {
+          unsentCreations.remove(exchange.getCreatedId(), sequence);
+          exchange.deferredMessages.clear();
+        }
       }
+      case ExchangeChange.DeferMessage(long sequence, byte[] payload) ->
+          getExchange(sequence).deferredMessages.add(payload);
       case SetDecidedMoves(long sequence, List<DecidedMove> moves) ->
           getExchange(sequence).decidedMoves = moves;
       case EndExchange(long sequence) -> endExchange(sequence);
@@ -276,9 +299,21 @@ final class ExchangeState {
     }
   }
 
+  private void putExchange(Exchange exchange) {
+    Exchange previousAttempt = exchanges.put(exchange.getSequence(), exchange);
+    if (previousAttempt != null) {
+      exchange.deferredMessages.addAll(previousAttempt.deferredMessages);
+    } else if (exchange.request.kind() == Exchange.Kind.CREATE) {
+      unsentCreations.putIfAbsent(exchange.getCreatedId(), exchange.getSequence());
+    }
+  }
+
   private void endExchange(long sequence) {
     Exchange exchange = exchanges.remove(sequence);
     if (exchange != null) {
+      if (exchange.request.kind() == Exchange.Kind.CREATE) {
+        unsentCreations.remove(exchange.getCreatedId(), sequence);
+      }
       sequencesByHandler.computeIfPresent(
           exchange.request.operation().handlerId(),
           (_, sequences) -> {

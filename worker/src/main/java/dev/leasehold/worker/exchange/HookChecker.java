@@ -8,14 +8,17 @@ import dev.leasehold.worker.exchange.ReservationChecker.Available;
 import dev.leasehold.worker.exchange.ReservationChecker.Blocked;
 import dev.leasehold.worker.exchange.ReservationChecker.Impossible;
 import dev.leasehold.worker.exchange.ReservationChecker.Verdict;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Asks {@code canGive} and {@code canReceive} about one request that {@link ReservationChecker} has
  * admitted. It changes nothing.
  *
- * <p>The answers are those of a serial execution. Each leg sees custody as the request's earlier
- * legs leave it, and an answer that another open exchange could change does not count.
+ * <p>The answers are those of a serial execution. Each leg sees custody and script state as the
+ * request's earlier legs and their hooks leave them, and an answer that another open exchange could
+ * change does not count.
  */
 final class HookChecker {
   private static final Failure QUARANTINED =
@@ -26,6 +29,9 @@ final class HookChecker {
   private final ExchangeHost host;
   private final Step.Reserve request;
   private boolean hasRunHook;
+
+  /** The runs of {@code onGiven} and {@code onReceived} that the next question must see. */
+  private final List<ExchangeChange.AddHook> unpreviewedHooks = new ArrayList<>();
 
   HookChecker(String objectId, Custody custody, ExchangeHost host, Step.Reserve request) {
     this.objectId = objectId;
@@ -41,10 +47,13 @@ final class HookChecker {
   Verdict checkRequest(ExchangeState state) {
     int savepoint = custody.getSavepoint();
     int scriptReadCount = custody.getScriptReadCount();
+    // An exchange can begin in the turn that settled the previous one, before that one's hooks.
+    unpreviewedHooks.addAll(state.getPendingHooks());
     Failure failure = checkLegs(Hook.CAN_GIVE);
     if (failure == null) {
       failure = checkLegs(Hook.CAN_RECEIVE);
     }
+    host.undoPreviews();
     custody.rollBack(savepoint);
 
     // Another exchange can change custody, and through its hooks the script state.
@@ -69,12 +78,22 @@ final class HookChecker {
   private @Nullable Failure checkLegs(Hook hook) {
     boolean isGiving = hook == Hook.CAN_GIVE;
     boolean hasHook = host.hasHook(hook);
+    Hook settlementHook = isGiving ? Hook.ON_GIVEN : Hook.ON_RECEIVED;
+    boolean hasSettlementHook = host.hasHook(settlementHook);
     for (Move move : request.legs().moves()) {
       if (objectId.equals(isGiving ? move.from() : move.to())) {
         Failure failure =
-            hasHook ? askHook(hook, ExchangeJson.formatLeg(request.id(), move)) : null;
+            hasHook ? checkLeg(hook, ExchangeJson.formatLeg(request.id(), move)) : null;
         if (failure != null) {
           return failure;
+        }
+        if (hasSettlementHook) {
+          // A receiver learns the item's move count only from the settlement.
+          long moveCount = isGiving ? custody.getItemMoveCount(move.item()) + 1 : 0;
+          unpreviewedHooks.add(
+              new ExchangeChange.AddHook(
+                  settlementHook,
+                  ExchangeJson.formatLeg(request.id(), new DecidedMove(move, moveCount))));
         }
         if (isGiving) {
           custody.removeItem(move.item());
@@ -86,20 +105,35 @@ final class HookChecker {
     for (Transfer transfer : request.legs().transfers()) {
       if (objectId.equals(isGiving ? transfer.from() : transfer.to())) {
         Failure failure =
-            hasHook ? askHook(hook, ExchangeJson.formatLeg(request.id(), transfer)) : null;
+            hasHook ? checkLeg(hook, ExchangeJson.formatLeg(request.id(), transfer)) : null;
         if (failure != null) {
           return failure;
         }
+        if (hasSettlementHook) {
+          unpreviewedHooks.add(
+              new ExchangeChange.AddHook(
+                  settlementHook, ExchangeJson.formatLeg(request.id(), transfer)));
+        }
+        // A previewed hook may have burnt or minted since the amounts were checked.
+        String currency = transfer.currency();
         custody.adjustBalance(
-            transfer.currency(), isGiving ? -transfer.amount() : transfer.amount());
+            currency,
+            isGiving
+                ? -Math.min(transfer.amount(), custody.getBalance(currency))
+                : Math.min(transfer.amount(), custody.getBalanceCapacity(currency)));
       }
     }
     return null;
   }
 
-  private @Nullable Failure askHook(Hook hook, String legJson) {
-    hasRunHook |= host.canRunScript();
-    Failure failure = host.canRunScript() ? host.runHook(hook, legJson) : QUARANTINED;
+  private @Nullable Failure checkLeg(Hook hook, String legJson) {
+    Failure failure = QUARANTINED;
+    if (host.canRunScript()) {
+      hasRunHook = true;
+      unpreviewedHooks.forEach(earlier -> host.previewHook(earlier.hook(), earlier.legJson()));
+      unpreviewedHooks.clear();
+      failure = host.runHook(hook, legJson);
+    }
     return failure == null ? null : Refusals.rejectedByHook(objectId, hook, legJson, failure);
   }
 }

@@ -200,6 +200,7 @@ final class Initiator {
     if (ownShare != null
         && participant.checkRequest(createReserve(exchange, ownShare, List.of()))
             instanceof Impossible(Failure failure)) {
+      sendDeferredMessages(exchange);
       state.recordChange(new EndExchange(exchange.getSequence()));
       host.rejectOperation(exchange.request.operation(), failure);
       return;
@@ -351,9 +352,16 @@ final class Initiator {
       // The decision is the new item's, so here the initiator waits for it like any other receiver.
       state.recordChange(new AddReservation(ownRequest));
     }
-    state.recordChange(new SetPhase(exchange.getSequence(), Phase.CREATING, 1));
     sendStep(
         move.item(), new Step.Create(exchange.getId(), move.to(), exchange.request.initRequest()));
+    sendDeferredMessages(exchange);
+    state.recordChange(new SetPhase(exchange.getSequence(), Phase.CREATING, 1));
+  }
+
+  private void sendDeferredMessages(Exchange exchange) {
+    for (byte[] payload : exchange.deferredMessages) {
+      host.sendDeferredMessage(exchange.getCreatedId(), payload);
+    }
   }
 
   private void commitExchange(Exchange exchange, Legs legs) {
@@ -433,6 +441,7 @@ final class Initiator {
 
   private void abortExchange(Exchange exchange) {
     releaseParticipants(exchange, Set.of());
+    sendDeferredMessages(exchange);
     state.recordChange(new EndExchange(exchange.getSequence()));
   }
 

@@ -67,7 +67,7 @@ final class ReservationChecker {
       if (objectId.equals(move.to())) {
         if (custody.isReserved(move.item())) {
           // The item is returning, and its departure must settle first.
-          noteBlockers(other -> Plans.movesItem(other.legs(), move.item()));
+          recordBlockers(other -> Plans.movesItem(other.legs(), move.item()));
         }
         if (++itemCount > Custody.MAX_ITEM_COUNT) {
           return new Impossible(Refusals.inventoryFull(objectId));
@@ -88,19 +88,22 @@ final class ReservationChecker {
     return oldestBlocker == null ? AVAILABLE : new Blocked(oldestBlocker);
   }
 
-  /** Notes what blocks moving {@code item}, and returns whether it is here or may be arriving. */
+  /** Records what blocks moving {@code item}, and returns whether it is here or may be arriving. */
   private boolean checkExclusiveItem(String item) {
     if (custody.hasItem(item) && !state.isPinned(item)) {
       return true;
     }
-    return noteBlockers(other -> Plans.movesItem(other.legs(), item) || pinsItem(other, item))
+    return recordBlockers(other -> Plans.movesItem(other.legs(), item) || pinsItem(other, item))
         || custody.holdsItem(item);
   }
 
-  /** Notes what blocks pinning {@code item}, and returns whether it is here or may be arriving. */
+  /**
+   * Records what blocks pinning {@code item}, and returns whether it is here or may be arriving.
+   */
   private boolean checkSharedItem(String item) {
     if (!custody.hasItem(item)) {
-      return noteBlockers(other -> Plans.movesItem(other.legs(), item)) || custody.holdsItem(item);
+      return recordBlockers(other -> Plans.movesItem(other.legs(), item))
+          || custody.holdsItem(item);
     }
     // Overlapping pins would otherwise starve an older exchange that waits to move the item.
     for (AddWaiter waiter : state.getBlockedWaiters()) {
@@ -108,7 +111,7 @@ final class ReservationChecker {
       if (waiter.isQueued()
           && other.id().isOlderThan(request.id())
           && Plans.movesItem(other.legs(), item)) {
-        noteBlocker(other.id());
+        recordBlocker(other.id());
       }
     }
     return true;
@@ -134,7 +137,7 @@ final class ReservationChecker {
       if (amount > available) {
         long bestCase =
             available + custody.getReservedBalance(currency) + custody.getIncomingBalance(currency);
-        if (amount > bestCase || !noteBlockers(other -> transfersCurrency(other, currency))) {
+        if (amount > bestCase || !recordBlockers(other -> transfersCurrency(other, currency))) {
           return Refusals.insufficientFunds(objectId, currency, amount, available);
         }
       }
@@ -143,15 +146,15 @@ final class ReservationChecker {
   }
 
   /** Returns whether any other exchange's reservation matches {@code conflicts}. */
-  private boolean noteBlockers(Predicate<Step.Reserve> conflicts) {
+  private boolean recordBlockers(Predicate<Step.Reserve> conflicts) {
     ExchangeId blocker = state.findOldestReservation(request.id(), conflicts);
     if (blocker != null) {
-      noteBlocker(blocker);
+      recordBlocker(blocker);
     }
     return blocker != null;
   }
 
-  private void noteBlocker(ExchangeId blocker) {
+  private void recordBlocker(ExchangeId blocker) {
     if (oldestBlocker == null || blocker.isOlderThan(oldestBlocker)) {
       oldestBlocker = blocker;
     }

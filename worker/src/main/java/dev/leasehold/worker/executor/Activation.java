@@ -44,6 +44,12 @@ final class Activation {
   /** Whether a migration waits for suspended handlers, so that new work is held back. */
   boolean isAwaitingMigration;
 
+  /** Whether the log cannot be compacted during a shard's outage, so that all work is held back. */
+  boolean isAwaitingShard;
+
+  /** Until this time, the log may also grow by the work that was held back during an outage. */
+  long outageGraceEndNanos;
+
   /**
    * Whether a tick that began while the migration waited has suspended. Further ticks are then held
    * back too, because each could prolong the wait.
@@ -98,6 +104,7 @@ final class Activation {
     isTicking = (header.flags() & ObjectFlags.TICKING) != 0;
     isFreshImport = exists && release == 0;
     tickNotBeforeNanos = nowNanos;
+    outageGraceEndNanos = nowNanos;
     lastUseNanos = nowNanos;
     runnableSinceNanos = nowNanos;
   }

@@ -8,6 +8,7 @@ import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.js.AbandonedStepError;
 import dev.leasehold.worker.exchange.ExchangeAgent;
 import dev.leasehold.worker.log.ObjectLog;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +20,8 @@ final class ActivationDriver implements Scheduler.Tasks {
   private static final int MAX_TURNS_PER_VISIT = 32;
 
   private static final long SNAPSHOT_CHUNK_INTERVAL_MILLIS = 2;
+  private static final long OUTAGE_POLL_INTERVAL_MILLIS = 100;
+  private static final long OUTAGE_GRACE_NANOS = 60_000_000_000L;
 
   /** The idle timeout of an ID without an object, which a stray message has activated. */
   private static final long ABSENT_IDLE_TIMEOUT_MILLIS = 1_000;
@@ -33,8 +36,11 @@ final class ActivationDriver implements Scheduler.Tasks {
   private final InputRunner inputs;
   private final ScheduleRunner schedules;
   private final ReleaseBinder binder;
+  private final BooleanSupplier areAllShardsReachable;
 
-  ActivationDriver(ExecutorContext context, ExecutorServices services) {
+  ActivationDriver(
+      ExecutorContext context, ExecutorServices services, BooleanSupplier areAllShardsReachable) {
+    this.areAllShardsReachable = areAllShardsReachable;
     this.context = context;
     this.services = services;
     scheduler = services.scheduler();
@@ -133,7 +139,9 @@ final class ActivationDriver implements Scheduler.Tasks {
 
   /** Returns false if there was nothing to run. */
   private boolean runTurn(Activation activation, boolean isForInputs) {
-    if (activation.getScript().getRetainedLogBytes() > context.limits().maxRetainedLogBytes()) {
+    long retainedLogBytes = activation.getScript().getRetainedLogBytes();
+    updateOutageWait(activation, retainedLogBytes);
+    if (retainedLogBytes > getRetainedLogLimit(activation)) {
       turn.begin(activation);
       handlers.expireOldestHandler();
       turn.finish();
@@ -148,7 +156,32 @@ final class ActivationDriver implements Scheduler.Tasks {
       turn.finish();
       return true;
     }
-    return isForInputs ? runInput(activation) : schedules.runDueWork(activation);
+    return isForInputs
+        ? runInput(activation)
+        : (!activation.isAwaitingShard && schedules.runDueWork(activation));
+  }
+
+  /**
+   * Stops the growth of the log while its oldest handler may be waiting for an unreachable shard,
+   * so that an outage does not fail that handler. The wait ends with the outage, so it cannot
+   * deadlock.
+   */
+  private void updateOutageWait(Activation activation, long retainedLogBytes) {
+    if (retainedLogBytes > context.limits().maxRetainedLogBytes() / 2
+        && !areAllShardsReachable.getAsBoolean()) {
+      activation.isAwaitingShard = true;
+      activation.outageGraceEndNanos = clock.getNanoTime() + OUTAGE_GRACE_NANOS;
+    } else if (activation.isAwaitingShard) {
+      activation.isAwaitingShard = false;
+      activation.runnableSinceNanos = clock.getNanoTime();
+      activation.mailbox.restoreHeld();
+    }
+  }
+
+  /** After an outage, the inputs that were held back run before the delayed responses arrive. */
+  private long getRetainedLogLimit(Activation activation) {
+    boolean isInGracePeriod = clock.getNanoTime() - activation.outageGraceEndNanos < 0;
+    return context.limits().maxRetainedLogBytes() * (isInGracePeriod ? 2 : 1);
   }
 
   private boolean runInput(Activation activation) {
@@ -191,8 +224,11 @@ final class ActivationDriver implements Scheduler.Tasks {
     }
     long maintenanceDelayMillis =
         log.hasSnapshotChunk() ? SNAPSHOT_CHUNK_INTERVAL_MILLIS : idleDelayMillis;
-    scheduler.wakeAfter(
-        activation, Math.min(schedules.getDelayMillis(activation), maintenanceDelayMillis));
+    long workDelayMillis =
+        activation.isAwaitingShard
+            ? OUTAGE_POLL_INTERVAL_MILLIS
+            : schedules.getDelayMillis(activation);
+    scheduler.wakeAfter(activation, Math.min(workDelayMillis, maintenanceDelayMillis));
     if (activation.probe != null) {
       services.isolation().finishProbeIfDone(activation, activation.probe, turn);
     }

@@ -17,11 +17,11 @@ final class CircuitBreaker {
   private static final long SECOND_NANOS = 1_000_000_000L;
   private static final long INITIAL_BACKOFF_NANOS = 10 * SECOND_NANOS;
   private static final int MAX_BACKOFF_SHIFT = 6;
-  private static final long OVERRUN_MEMORY_NANOS = 60 * SECOND_NANOS;
+  private static final long OVERRUN_WINDOW_NANOS = 60 * SECOND_NANOS;
   private static final long OVERRUN_NANOS = SECOND_NANOS;
   private static final long ABANDONMENT_NANOS = 4 * SECOND_NANOS;
   private static final int TIME_SHARE_DIVISOR = 4;
-  private static final long MAX_DEBT_NANOS = 24 * OVERRUN_NANOS * TIME_SHARE_DIVISOR;
+  private static final long MAX_PENALTY_NANOS = 24 * OVERRUN_NANOS * TIME_SHARE_DIVISOR;
 
   enum Policy {
     /** An open breaker fails a call, so it opens late, and any completed call resets the count. */
@@ -49,10 +49,10 @@ final class CircuitBreaker {
   private long lastOverrunNanos;
 
   /** The time after the last overrun at which overruns are within their share again. */
-  private long debtNanos;
+  private long penaltyNanos;
 
-  /** The object that caused all of the debt, or null if several did. */
-  private @Nullable String soleDebtor;
+  /** The object that caused all of the penalty, or null if several did. */
+  private @Nullable String solePenalizedObjectId;
 
   CircuitBreaker(String functionName, Policy policy) {
     this.functionName = functionName;
@@ -69,15 +69,16 @@ final class CircuitBreaker {
   }
 
   private void recordStall(String objectId, long stallNanos, long nowNanos) {
-    long remainingDebtNanos = getDebtNanos(nowNanos);
-    soleDebtor = remainingDebtNanos == 0 || objectId.equals(soleDebtor) ? objectId : null;
-    debtNanos = remainingDebtNanos + stallNanos * TIME_SHARE_DIVISOR;
+    long remainingPenaltyNanos = getPenaltyNanos(nowNanos);
+    solePenalizedObjectId =
+        remainingPenaltyNanos == 0 || objectId.equals(solePenalizedObjectId) ? objectId : null;
+    penaltyNanos = remainingPenaltyNanos + stallNanos * TIME_SHARE_DIVISOR;
     Overruns previous = overrunsByObject.get(objectId);
     int count = previous == null ? 1 : previous.count() + 1;
     int shift = Math.min(count - policy.overrunsPerObject, MAX_BACKOFF_SHIFT);
     overrunsByObject.put(
         objectId, new Overruns(count, nowNanos + (shift < 0 ? 0 : INITIAL_BACKOFF_NANOS << shift)));
-    if (nowNanos - lastOverrunNanos > OVERRUN_MEMORY_NANOS) {
+    if (nowNanos - lastOverrunNanos > OVERRUN_WINDOW_NANOS) {
       recentObjectCount = 0;
     }
     recentObjectCount = Math.min(recentObjectCount + 1, overrunsByObject.size());
@@ -95,16 +96,16 @@ final class CircuitBreaker {
 
   /** Returns for how long the function may not run on the object; not positive if it may. */
   long getOpenNanos(String objectId, long nowNanos) {
-    if (debtNanos == 0) {
+    if (penaltyNanos == 0) {
       return 0;
     }
-    long excessDebtNanos = getDebtNanos(nowNanos) - MAX_DEBT_NANOS;
-    boolean isDebtor = soleDebtor == null || soleDebtor.equals(objectId);
-    return Math.max(isDebtor ? excessDebtNanos : 0, getBackoffNanos(objectId, nowNanos));
+    long excessPenaltyNanos = getPenaltyNanos(nowNanos) - MAX_PENALTY_NANOS;
+    boolean isPenalized = solePenalizedObjectId == null || solePenalizedObjectId.equals(objectId);
+    return Math.max(isPenalized ? excessPenaltyNanos : 0, getBackoffNanos(objectId, nowNanos));
   }
 
-  private long getDebtNanos(long nowNanos) {
-    return debtNanos == 0 ? 0 : Math.max(0, debtNanos - (nowNanos - lastOverrunNanos));
+  private long getPenaltyNanos(long nowNanos) {
+    return penaltyNanos == 0 ? 0 : Math.max(0, penaltyNanos - (nowNanos - lastOverrunNanos));
   }
 
   private long getBackoffNanos(String objectId, long nowNanos) {

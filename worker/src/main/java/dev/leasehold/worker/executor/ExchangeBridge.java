@@ -93,6 +93,24 @@ final class ExchangeBridge implements ExchangeHost {
   }
 
   @Override
+  public void previewHook(Hook hook, String legJson) {
+    MethodBinding function = findHook(hook);
+    if (function != null) {
+      handlers.previewHook(function, legJson.getBytes(UTF_8));
+    }
+  }
+
+  @Override
+  public void undoPreviews() {
+    turn.getActivation().getScript().undoPreviews();
+  }
+
+  @Override
+  public void sendDeferredMessage(String target, byte[] payload) {
+    turn.sendPayload(List.of(target), payload);
+  }
+
+  @Override
   public @Nullable Failure initObject(String creator, byte[] initRequest) {
     Activation activation = turn.getActivation();
     ObjectMessage.Request request = (ObjectMessage.Request) ObjectMessage.CODEC.decode(initRequest);

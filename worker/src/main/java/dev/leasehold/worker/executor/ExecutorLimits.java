@@ -9,7 +9,8 @@ package dev.leasehold.worker.executor;
  *     AdmissionControl}
  * @param maxPopulationGrowth see {@link MultiplicationLimit}
  * @param maxRetainedLogBytes a suspended handler fails once other handlers of its object have
- *     logged more, because the log cannot be cut past its start
+ *     logged more, because the log cannot be cut past its start. While a shard is unreachable, the
+ *     object holds back its inputs from half of this on
  */
 public record ExecutorLimits(
     long idleTimeoutMillis,

@@ -102,6 +102,33 @@ final class HandlerRunner {
     return result;
   }
 
+  /**
+   * See {@link ScriptInstance#previewHook}. A failure is reported only when the hook really runs.
+   */
+  void previewHook(MethodBinding hook, byte[] arguments) {
+    Activation activation = turn.getActivation();
+    if (hook.breaker.getOpenNanos(activation.objectId, clock.getNanoTime()) > 0) {
+      return;
+    }
+    TypeBinding type = requireNonNull(activation.type);
+    host.beginStep(
+        new HandlerContext(
+            ReplyAddress.NONE,
+            hook.name,
+            type.release,
+            createOwnChain(),
+            clock.getWallTimeMillis()),
+        false);
+    currentHandlerId = 0;
+    turn.chargeTo(hook);
+    updateBreaker(
+        hook,
+        activation
+            .getScript()
+            .previewHook(
+                type.scripts, new Invocation(hook.kind, hook.name, arguments, null, null), host));
+  }
+
   /** Creates the object by running {@code init}. Returns null on success. */
   @Nullable ScriptFailure initObject(byte[] arguments, @Nullable String caller, Chain chain) {
     Activation activation = turn.getActivation();

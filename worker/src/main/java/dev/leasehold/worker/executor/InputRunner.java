@@ -110,15 +110,20 @@ final class InputRunner {
     return null;
   }
 
+  private static boolean runsScript(ObjectRequest request) {
+    return request instanceof ObjectRequest.Invoke
+        || request instanceof ObjectRequest.RetryDeadLetter;
+  }
+
   private boolean mustHoldBack(Activation activation, Input input) {
+    if (activation.isAwaitingShard) {
+      return !(input instanceof Input.FromClient call) || runsScript(call.request());
+    }
     if (!activation.isAwaitingMigration && activation.blockingFailure == null) {
       return false;
     }
     return switch (input) {
-      case Input.FromClient call ->
-          activation.isAwaitingMigration
-              && (call.request() instanceof ObjectRequest.Invoke
-                  || call.request() instanceof ObjectRequest.RetryDeadLetter);
+      case Input.FromClient call -> activation.isAwaitingMigration && runsScript(call.request());
       case Input.FromObject message ->
           switch (message.message()) {
             case ObjectMessage.Request request ->

@@ -93,7 +93,7 @@ final class Isolation {
       delayProbe(activation, probe);
     }
     if (probe.stage == Stage.UNMARKED && failedProbeCount >= MAX_FAILED_PROBE_COUNT) {
-      quarantine(activation, new Quarantine(activeRelease, Quarantine.WORKER_DEATHS_REASON));
+      quarantine(activation, Quarantine.inferFromWorkerDeaths(activeRelease));
       return false;
     }
     if (probe.stage == Stage.UNMARKED && failedProbeCount > 0) {

@@ -62,7 +62,7 @@ public final class ObjectExecutor implements AutoCloseable {
           services
               .scheduler()
               .start(
-                  new ActivationDriver(context, services),
+                  new ActivationDriver(context, services, this::hasAllLeases),
                   () -> registrations.forEach(ShardRegistration::flush));
           publishStatus(loop.getNanoTime(), 0);
           evictUnusedEntries();
@@ -90,8 +90,11 @@ public final class ObjectExecutor implements AutoCloseable {
    * is one.
    */
   public boolean isReady() {
-    return hasLoadedRelease
-        && IntStream.range(0, registrations.size()).allMatch(this::hasValidLease);
+    return hasLoadedRelease && hasAllLeases();
+  }
+
+  private boolean hasAllLeases() {
+    return IntStream.range(0, registrations.size()).allMatch(this::hasValidLease);
   }
 
   public ExecutorStatus getStatus() {

@@ -79,7 +79,18 @@ final class Turn {
 
   void sendMessage(List<String> targets, ObjectMessage message) {
     ObjectMessage.CODEC.write(scratch, message);
-    messages.add(new TurnRecord.OutgoingMessage(targets, takeScratch()));
+    byte[] payload = takeScratch();
+    sendPayload(
+        message instanceof ObjectMessage.Request
+            ? getActivation().getLog().getExchanges().deferUntilCreated(targets, payload)
+            : targets,
+        payload);
+  }
+
+  void sendPayload(List<String> targets, byte[] payload) {
+    if (!targets.isEmpty()) {
+      messages.add(new TurnRecord.OutgoingMessage(targets, payload));
+    }
   }
 
   /** Sends after the deferred actions, so that a send to a new object follows its creation. */

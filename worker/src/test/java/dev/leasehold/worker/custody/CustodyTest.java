@@ -1,11 +1,14 @@
 package dev.leasehold.worker.custody;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class CustodyTest {
   private final Custody custody = new Custody();
@@ -32,6 +35,35 @@ final class CustodyTest {
     custody.removeItem(lastItem);
 
     assertThat(custody.listItems(null, lastItem, 2)).containsExactly("ring/3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesAfterADepartedItemOnAnotherWorker(boolean loadsSnapshot) {
+    List.of("ring/1", "ring/2", "ring/3", "ring/4").forEach(item -> custody.addItem(item, 0));
+    custody.removeItem("ring/2");
+    custody.removeItem("ring/4");
+    Custody loaded = loadsSnapshot ? loadSnapshot() : loadChanges();
+    loaded.addItem("ring/5", 0);
+
+    assertThat(loaded.listItems(null, "ring/2", 9)).containsExactly("ring/3", "ring/5");
+    assertThat(loaded.listItems(null, "ring/4", 9)).containsExactly("ring/5");
+  }
+
+  @Test
+  void forgottenCursorFailsOnlyIfThePageDependsOnIt() {
+    custody.addItem("ring/old", 0);
+    for (int index = 0; index < 300; index++) {
+      custody.addItem("coin/" + index, 0);
+      custody.removeItem("coin/" + index);
+    }
+    custody.addItem("coin/new", 0);
+    Custody loaded = loadSnapshot();
+
+    assertThat(loaded.listItems("coin", "coin/0", 9)).containsExactly("coin/new");
+    assertThatThrownBy(() -> loaded.listItems(null, "coin/0", 9))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("after (coin/0)");
   }
 
   @Test
@@ -65,6 +97,19 @@ final class CustodyTest {
 
     assertThat(custody.mint("gold", Custody.MAX_BALANCE - 4)).isFalse();
     assertThat(custody.mint("gold", Custody.MAX_BALANCE - 5)).isTrue();
+  }
+
+  private Custody loadSnapshot() {
+    writeChanges();
+    custody.beginSnapshot();
+    assertThat(custody.continueSnapshot(65_536)).isTrue();
+    return loadChanges();
+  }
+
+  private Custody loadChanges() {
+    Custody loaded = new Custody();
+    loaded.loadChanges(new ByteReader(writeChanges()));
+    return loaded;
   }
 
   private byte[] writeChanges() {

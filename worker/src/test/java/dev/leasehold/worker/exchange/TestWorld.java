@@ -151,6 +151,17 @@ final class TestWorld {
     }
 
     @Override
+    public void previewHook(Hook hook, String legJson) {}
+
+    @Override
+    public void undoPreviews() {}
+
+    @Override
+    public void sendDeferredMessage(String target, byte[] payload) {
+      throw new UnsupportedOperationException("This world has no calls or sends");
+    }
+
+    @Override
     public boolean hasHook(Hook hook) {
       return hooks.containsKey(hook);
     }

@@ -1,0 +1,74 @@
+package dev.leasehold.testkit.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.worker.executor.ExecutorLimits;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ShardOutageTest {
+  private static final String SCRIPT =
+      """
+      import { defineObject } from "leasehold";
+      export default defineObject({
+        init: () => ({ count: 0 }),
+        methods: {
+          write(ctx) {
+            ctx.state.padding = String(ctx.state.count % 10).repeat(100000);
+            return ++ctx.state.count;
+          },
+          relay: (ctx, target) => ctx.call(target, "write"),
+        },
+      });
+      """;
+  private static final int SHARD_COUNT = 2;
+  private static final ExecutorLimits LIMITS =
+      new ExecutorLimits(30_000, 1_000_000, 5_000, 20_000, 1 << 20);
+
+  @Test
+  void handlerOfABusyObjectOutlastsAnOutageOfItsCalleesShard() {
+    try (SimulatedWorld world = new SimulatedWorld(List.of(Map.of("scripts/orc.js", SCRIPT)))) {
+      SimulatedCluster cluster =
+          new SimulatedCluster(
+              1, world, new SimulatedCluster.Options(3, SHARD_COUNT, 1, 500_000, LIMITS));
+      String caller = findObjectId(0);
+      long endNanos = cluster.scheduler.getNanoTime() + 6 * Scheduler.SECOND;
+      cluster.scheduler.scheduleWhile(
+          Scheduler.MILLISECOND / 10,
+          () -> {
+            cluster.shards.get(1).deposeLeader(Scheduler.MILLISECOND);
+            return cluster.scheduler.getNanoTime() < endNanos;
+          });
+      var relay = cluster.submitCall(caller, "relay", '"' + findObjectId(1) + '"');
+      cluster.runFor(Duration.ofSeconds(2));
+
+      // These would log twice the limit.
+      var writes =
+          IntStream.range(0, 20).mapToObj(_ -> cluster.submitCall(caller, "write", "{}")).toList();
+
+      assertThat(readResult(cluster.waitFor(relay))).isOne();
+      assertThat(cluster.scheduler.getNanoTime()).isGreaterThan(endNanos);
+      assertThat(writes.stream().map(write -> readResult(cluster.waitFor(write))))
+          .isEqualTo(IntStream.rangeClosed(1, 20).boxed().toList());
+    }
+  }
+
+  private static int readResult(ObjectReply reply) {
+    assertThat(reply).isInstanceOf(ObjectReply.Success.class);
+    return Integer.parseInt(new String(((ObjectReply.Success) reply).result(), UTF_8));
+  }
+
+  private static String findObjectId(int shardId) {
+    return IntStream.range(0, 100)
+        .mapToObj(index -> "orc/" + index)
+        .filter(id -> ObjectIds.getShardId(id, SHARD_COUNT) == shardId)
+        .findFirst()
+        .orElseThrow();
+  }
+}
