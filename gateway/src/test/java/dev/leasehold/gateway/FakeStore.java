@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** One in-memory shard leader that answers the methods of {@link TestWorlds} itself. */
 public final class FakeStore implements Network, Connection {
@@ -41,12 +40,6 @@ public final class FakeStore implements Network, Connection {
     loop.execute(() -> listener.onOpened(this));
     sendToGateway(new LinkMessage.Welcome(Frame.PROTOCOL_VERSION, "test", 1, List.of(address)));
     sendToGateway(new LinkMessage.LeaderAnnouncement(1));
-  }
-
-  @Override
-  public AutoCloseable listen(
-      String address, EventLoop serverLoop, Supplier<Connection.Listener> factory) {
-    throw new UnsupportedOperationException();
   }
 
   /** Emits the next event of {@code orc/1}, and returns once it has its number. */

@@ -7,7 +7,6 @@ import dev.leasehold.store.group.StateMachine;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.group.StoreServer;
 import dev.leasehold.store.node.DataDirectory;
-import dev.leasehold.store.node.MaintenanceListener;
 import dev.leasehold.store.node.MaintenanceRequest;
 import dev.leasehold.store.node.NodeCoordinator;
 import dev.leasehold.store.node.NodeResources;
@@ -153,8 +152,7 @@ public final class StoreNode implements AutoCloseable {
       case PeerMessage.SERVICE_ID ->
           new NettyNetwork.Service(resources.getPeerLoop(), coordinator::createPeerListener);
       case MaintenanceRequest.SERVICE_ID ->
-          new NettyNetwork.Service(
-              resources.getPeerLoop(), () -> new MaintenanceListener(coordinator));
+          new NettyNetwork.Service(resources.getPeerLoop(), coordinator::createMaintenanceListener);
       default -> null;
     };
   }

@@ -54,7 +54,7 @@ public final class DataRoutes {
             throw new ApiException(
                 ErrorCode.INVALID_REQUEST, "invalid request body: " + error.getMessage(), error);
           }
-          return new RouteResponse.Complete(
+          return new RouteResponse(
               200, "application/octet-stream", route.responseCodec().encode(handler.apply(body)));
         });
   }

@@ -106,7 +106,7 @@ public final class GameRoutes {
         String type =
             Objects.requireNonNullElse(
                 URLConnection.guessContentTypeFromName(name), "application/octet-stream");
-        return new RouteResponse.Complete(
+        return new RouteResponse(
             200,
             type.startsWith("text/") ? type + "; charset=utf-8" : type,
             Files.readAllBytes(file));

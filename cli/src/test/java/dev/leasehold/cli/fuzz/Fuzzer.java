@@ -9,6 +9,7 @@ import dev.leasehold.store.replication.EntryTarget;
 import dev.leasehold.store.replication.SnapshotTarget;
 import dev.leasehold.store.storage.DurableFiles;
 import dev.leasehold.testkit.data.ImportTarget;
+import dev.leasehold.testkit.simulation.ShardTarget;
 import dev.leasehold.transport.netty.FrameTarget;
 import dev.leasehold.transport.netty.HandshakeTarget;
 import java.lang.management.ManagementFactory;

@@ -33,31 +33,21 @@ public final class FrameTarget implements FuzzTarget {
 
   @Override
   public boolean decodeInput(byte[] input) {
-    Peer client = new Peer();
-    Peer server = new Peer();
+    EmbeddedChannel channel = new EmbeddedChannel();
+    List<byte[]> frames = new ArrayList<>();
     runOnLoop(
-        () -> {
-          new FramedConnection(client.channel, loop, client, credentials, true).start();
-          new FramedConnection(server.channel, loop, server, credentials, false).start();
-        });
-    while (!server.isOpen) {
-      runOnLoop(
-          () -> {
-            client.receiveFrom(server);
-            server.receiveFrom(client);
-          });
-    }
+        new FramedConnection(channel, loop, new FrameCollector(frames), credentials, false)::start);
+    runOnLoop(() -> authenticateClient(channel));
     runOnLoop(
         () -> {
           int split = input.length == 0 ? 0 : (input[input.length - 1] & 0xFF) % input.length;
-          server.channel.writeInbound(
+          channel.writeInbound(
               Unpooled.wrappedBuffer(input, 0, split),
               Unpooled.wrappedBuffer(input, split, input.length - split));
-          client.channel.finishAndReleaseAll();
-          server.channel.finishAndReleaseAll();
+          channel.finishAndReleaseAll();
         });
     ByteBuf stream = Unpooled.wrappedBuffer(input);
-    for (byte[] frame : server.frames) {
+    for (byte[] frame : frames) {
       while (stream.getInt(stream.readerIndex()) == -1) {
         stream.skipBytes(8);
       }
@@ -65,7 +55,7 @@ public final class FrameTarget implements FuzzTarget {
       assertThat(stream.readInt()).isEqualTo(computeChecksum(frame));
       assertThat(ByteBufUtil.getBytes(stream.readSlice(frame.length))).isEqualTo(frame);
     }
-    return !server.frames.isEmpty();
+    return !frames.isEmpty();
   }
 
   static ByteBuf encodeFrame(byte[] frame) {
@@ -73,6 +63,16 @@ public final class FrameTarget implements FuzzTarget {
         .writeInt(frame.length)
         .writeInt(computeChecksum(frame))
         .writeBytes(frame);
+  }
+
+  private void authenticateClient(EmbeddedChannel channel) {
+    ByteBuf firstFrame = channel.readOutbound();
+    byte[] serverNonce = ByteBufUtil.getBytes(firstFrame.skipBytes(8));
+    firstFrame.release();
+    byte[] clientNonce = new byte[serverNonce.length];
+    channel.writeInbound(
+        encodeFrame(clientNonce),
+        encodeFrame(credentials.computeProof(true, clientNonce, serverNonce)));
   }
 
   private void runOnLoop(Runnable task) {
@@ -85,21 +85,9 @@ public final class FrameTarget implements FuzzTarget {
     return (int) checksum.getValue();
   }
 
-  private static final class Peer implements Connection.Listener {
-    final EmbeddedChannel channel = new EmbeddedChannel();
-    final List<byte[]> frames = new ArrayList<>();
-    boolean isOpen;
-
-    void receiveFrom(Peer sender) {
-      while (!sender.channel.outboundMessages().isEmpty()) {
-        channel.writeInbound(sender.channel.outboundMessages().remove());
-      }
-    }
-
+  private record FrameCollector(List<byte[]> frames) implements Connection.Listener {
     @Override
-    public void onOpened(Connection connection) {
-      isOpen = true;
-    }
+    public void onOpened(Connection connection) {}
 
     @Override
     public void onFrame(byte[] frame) {

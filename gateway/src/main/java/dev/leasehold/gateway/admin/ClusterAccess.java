@@ -123,14 +123,14 @@ public final class ClusterAccess {
   private static <T> T awaitResult(CompletableFuture<T> future, ErrorCode timeoutCode) {
     try {
       return future.join();
-    } catch (CompletionException e) {
-      throw switch (requireNonNull(e.getCause())) {
+    } catch (CompletionException error) {
+      throw switch (requireNonNull(error.getCause())) {
         case ApiException cause -> cause;
         case ControlException cause ->
-            new ApiException(cause.getCode(), String.valueOf(cause.getMessage()), e);
+            new ApiException(cause.getCode(), String.valueOf(cause.getMessage()), error);
         case TimeoutException cause ->
-            new ApiException(timeoutCode, String.valueOf(cause.getMessage()), e);
-        default -> e;
+            new ApiException(timeoutCode, String.valueOf(cause.getMessage()), error);
+        default -> error;
       };
     }
   }

@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The operations that nodes execute themselves: costs, script logs and drain. */
@@ -57,7 +56,7 @@ final class NodeRoutes {
     ControlResponse.NodeResults answers =
         cluster.runOnNodes(null, new NodeCommand.ReadCosts(limit), READ_TIMEOUT);
     List<ObjectCost> objects = new ArrayList<>();
-    Map<String, CostEntry> methods = new TreeMap<>();
+    List<CostEntry> methods = new ArrayList<>();
     answers
         .results()
         .forEach(
@@ -73,9 +72,7 @@ final class NodeRoutes {
                                     worker,
                                     cost.turnsPerSecond(),
                                     cost.cpuMillisPerSecond())));
-                report
-                    .methods()
-                    .forEach(cost -> methods.merge(cost.name(), cost, NodeRoutes::addCosts));
+                methods.addAll(report.methods());
               }
             });
     return RouteResponse.json(
@@ -85,19 +82,8 @@ final class NodeRoutes {
                     .sorted(Comparator.comparingDouble(ObjectCost::cpuMillisPerSecond).reversed())
                     .limit(limit)
                     .toList(),
-            "methods",
-                methods.values().stream()
-                    .sorted(Comparator.comparingDouble(CostEntry::cpuMillisPerSecond).reversed())
-                    .limit(limit)
-                    .toList(),
+            "methods", CostEntry.mergeEntries(methods.stream(), limit),
             "silentWorkers", answers.silentNodes()));
-  }
-
-  private static CostEntry addCosts(CostEntry left, CostEntry right) {
-    return new CostEntry(
-        left.name(),
-        left.turnsPerSecond() + right.turnsPerSecond(),
-        left.cpuMillisPerSecond() + right.cpuMillisPerSecond());
   }
 
   private RouteResponse listLogs(RouteRequest request) {

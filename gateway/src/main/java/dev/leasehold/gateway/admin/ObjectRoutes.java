@@ -127,8 +127,8 @@ final class ObjectRoutes {
             JSON.readTree(ClusterAccess.awaitResult(reply.getValue()).result())) {
           rows.addObject().put("object", reply.getKey()).setAll((ObjectNode) handler);
         }
-      } catch (ApiException e) {
-        rows.addObject().put("object", reply.getKey()).put("error", e.getMessage());
+      } catch (ApiException error) {
+        rows.addObject().put("object", reply.getKey()).put("error", error.getMessage());
       }
     }
     return RouteResponse.json(listing);

@@ -118,8 +118,8 @@ final class TokenRoutes {
   private static Role parseRole(@Nullable String name, String field) {
     try {
       return Role.parse(RequestChecks.requireField(name, field));
-    } catch (IllegalArgumentException e) {
-      throw new ApiException(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()), e);
+    } catch (IllegalArgumentException error) {
+      throw new ApiException(ErrorCode.INVALID_REQUEST, String.valueOf(error.getMessage()), error);
     }
   }
 

@@ -78,7 +78,7 @@ public final class ApiEndpoint implements Endpoint {
         body ->
             api.submitCall(
                 principal,
-                new Invocation(
+                new InvocationRequest(
                     objectId,
                     method,
                     Arguments.parse(body),
@@ -156,9 +156,9 @@ public final class ApiEndpoint implements Endpoint {
     String value = headers.get(name);
     try {
       return value == null || value.isEmpty() ? defaultValue : Long.parseLong(value);
-    } catch (NumberFormatException e) {
+    } catch (NumberFormatException error) {
       throw new ApiException(
-          ErrorCode.INVALID_REQUEST, name + " (" + value + ") must be an integer", e);
+          ErrorCode.INVALID_REQUEST, name + " (" + value + ") must be an integer", error);
     }
   }
 }

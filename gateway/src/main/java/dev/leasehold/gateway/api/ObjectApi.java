@@ -58,7 +58,7 @@ public final class ObjectApi {
       CallMode mode,
       @Nullable String callId,
       Consumer<ObjectReply> replyConsumer) {
-    Invocation.validateObjectId(objectId);
+    InvocationRequest.validateObjectId(objectId);
     CallKey key = new CallKey(OPERATOR, callId == null ? createCallId() : callId);
     long digest = Arrays.hashCode(ObjectRequest.CODEC.encode(request));
     forwarder.submitCall(
@@ -68,7 +68,8 @@ public final class ObjectApi {
   }
 
   /** Either throws an {@link ApiException} or passes one reply to {@code replyConsumer}. */
-  void submitCall(Principal principal, Invocation invocation, Consumer<ObjectReply> replyConsumer) {
+  void submitCall(
+      Principal principal, InvocationRequest invocation, Consumer<ObjectReply> replyConsumer) {
     long startNanos = loop.getNanoTime();
     admitRequest(principal, invocation.arguments().json().length, startNanos);
     String caller = invocation.caller() == null ? principal.subject() : invocation.caller();
@@ -115,7 +116,7 @@ public final class ObjectApi {
    */
   Subscription createSubscription(
       Principal principal, String objectId, long afterNumber, Subscriber subscriber) {
-    Invocation.validateObjectId(objectId);
+    InvocationRequest.validateObjectId(objectId);
     if (afterNumber < 0) {
       throw JsonInput.createError("the last event ID (" + afterNumber + ") must not be negative");
     }

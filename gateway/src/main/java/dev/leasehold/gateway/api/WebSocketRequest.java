@@ -49,8 +49,8 @@ final class WebSocketRequest {
     return idJson == null ? NULL_JSON : idJson;
   }
 
-  Invocation toInvocation() {
-    return new Invocation(
+  InvocationRequest toInvocation() {
+    return new InvocationRequest(
         requireMember("object", objectId),
         requireMember("method", method),
         arguments,

@@ -57,8 +57,8 @@ public final class Tokens {
                 .build());
     try {
       token.sign(new MACSigner(key.secret()));
-    } catch (JOSEException e) {
-      throw new IllegalStateException("cannot sign with key " + key.id(), e);
+    } catch (JOSEException error) {
+      throw new IllegalStateException("cannot sign with key " + key.id(), error);
     }
     return token.serialize();
   }
@@ -83,12 +83,12 @@ public final class Tokens {
         throw createError("token is not signed by a current key of this cluster");
       }
       return readClaims(jwt.getJWTClaimsSet(), key, now);
-    } catch (ApiException e) {
-      throw e;
-    } catch (ParseException | JOSEException | RuntimeException e) {
+    } catch (ApiException error) {
+      throw error;
+    } catch (ParseException | JOSEException | RuntimeException error) {
       // The parser's message may quote the token. It also throws unchecked exceptions on bad input.
       throw new ApiException(
-          ErrorCode.UNAUTHENTICATED, "token is not a well-formed JWT with a known role", e);
+          ErrorCode.UNAUTHENTICATED, "token is not a well-formed JWT with a known role", error);
     }
   }
 

@@ -69,10 +69,6 @@ public final class Subscription {
     }
   }
 
-  boolean isStarted() {
-    return phase == Phase.STARTED;
-  }
-
   boolean isEnded() {
     return phase == Phase.ENDED;
   }

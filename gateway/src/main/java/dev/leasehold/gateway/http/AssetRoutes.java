@@ -36,7 +36,7 @@ public final class AssetRoutes {
       try (InputStream input =
           AssetRoutes.class.getResourceAsStream(RESOURCE_ROOT + directory + name)) {
         if (input != null) {
-          return new RouteResponse.Complete(200, contentType, input.readAllBytes());
+          return new RouteResponse(200, contentType, input.readAllBytes());
         }
       }
     }

@@ -116,9 +116,11 @@ public final class HttpExchange {
       return allBits < 0x80
           ? new String(bytes, 0, length, UTF_8)
           : UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, 0, length)).toString();
-    } catch (CharacterCodingException | IllegalArgumentException | IndexOutOfBoundsException e) {
+    } catch (CharacterCodingException
+        | IllegalArgumentException
+        | IndexOutOfBoundsException error) {
       throw new ApiException(
-          ErrorCode.INVALID_REQUEST, "'" + text + "' is not percent-encoded UTF-8", e);
+          ErrorCode.INVALID_REQUEST, "'" + text + "' is not percent-encoded UTF-8", error);
     }
   }
 

@@ -85,9 +85,9 @@ public final class HttpServer implements AutoCloseable {
       HttpServer server = new HttpServer(address, sslContext, List.of(reactor));
       server.closeOwnLoop = loop::close;
       return server;
-    } catch (IOException e) {
+    } catch (IOException error) {
       loop.close();
-      throw e;
+      throw error;
     }
   }
 

@@ -28,9 +28,7 @@ public final class ProbeRoutes {
         });
     routes.addPublic(
         "/metrics",
-        _ ->
-            new RouteResponse.Complete(
-                200, PROMETHEUS_TEXT, scrapeMetrics(registry).getBytes(UTF_8)));
+        _ -> new RouteResponse(200, PROMETHEUS_TEXT, scrapeMetrics(registry).getBytes(UTF_8)));
   }
 
   /**

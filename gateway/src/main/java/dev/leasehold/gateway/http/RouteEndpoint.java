@@ -2,17 +2,12 @@ package dev.leasehold.gateway.http;
 
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.protocol.ErrorCode;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import java.io.BufferedOutputStream;
-import java.io.IOException;
-import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -24,7 +19,6 @@ import org.slf4j.LoggerFactory;
 /** Serves a {@link Routes} table, each request on a virtual thread. */
 public final class RouteEndpoint implements Endpoint {
   private static final Logger LOGGER = LoggerFactory.getLogger(RouteEndpoint.class);
-  private static final int CHUNK_BYTES = 64 << 10;
 
   private final Routes routes;
   private final Consumer<HttpExchange> adminCheck;
@@ -63,37 +57,26 @@ public final class RouteEndpoint implements Endpoint {
   private static Map<String, List<String>> decodeQuery(QueryStringDecoder target) {
     try {
       return target.parameters();
-    } catch (IllegalArgumentException e) {
-      throw new ApiException(ErrorCode.INVALID_REQUEST, "malformed query string", e);
+    } catch (IllegalArgumentException error) {
+      throw new ApiException(ErrorCode.INVALID_REQUEST, "malformed query string", error);
     }
   }
 
   private static void serveRequest(
       Routes.Route route, RouteRequest request, HttpExchange exchange) {
     Executor loop = exchange.getConnection().getChannel().eventLoop();
-    ChunkedOutput output = null;
     try {
-      switch (route.handler().handle(request)) {
-        case RouteResponse.Complete(int status, String contentType, byte[] body) ->
-            loop.execute(
-                () -> exchange.sendResponse(status, contentType, Unpooled.wrappedBuffer(body)));
-        case RouteResponse.Streamed(String contentType, RouteResponse.BodyWriter writer) -> {
-          output = new ChunkedOutput(exchange, loop, contentType);
-          OutputStream buffered = new BufferedOutputStream(output, CHUNK_BYTES);
-          writer.writeTo(buffered);
-          buffered.flush();
-          output.beginResponse();
-          loop.execute(exchange::endStream);
-        }
-      }
+      RouteResponse response = route.handler().handle(request);
+      loop.execute(
+          () ->
+              exchange.sendResponse(
+                  response.status(),
+                  response.contentType(),
+                  Unpooled.wrappedBuffer(response.body())));
     } catch (Throwable error) {
       if (exchange.getConnection().getChannel().isActive()) {
         ApiException problem = convertError(route, error);
-        boolean isTruncated = output != null && output.hasBegun;
-        loop.execute(
-            isTruncated
-                ? exchange.getConnection()::close
-                : () -> exchange.sendProblem(problem.getFailure()));
+        loop.execute(() -> exchange.sendProblem(problem.getFailure()));
       }
     }
   }
@@ -114,49 +97,5 @@ public final class RouteEndpoint implements Endpoint {
         route.adminOnly() && error.getMessage() != null
             ? error.getMessage()
             : "the request failed; see the node's log");
-  }
-
-  /** Keeps one chunk in flight, so a slow client blocks only the handler's thread. */
-  private static final class ChunkedOutput extends OutputStream {
-    private final HttpExchange exchange;
-    private final Executor loop;
-    private final String contentType;
-    private boolean hasBegun;
-
-    ChunkedOutput(HttpExchange exchange, Executor loop, String contentType) {
-      this.exchange = exchange;
-      this.loop = loop;
-      this.contentType = contentType;
-    }
-
-    @Override
-    public void write(int value) throws IOException {
-      write(new byte[] {(byte) value}, 0, 1);
-    }
-
-    @Override
-    public void write(byte[] source, int offset, int length) throws IOException {
-      beginResponse();
-      for (int start = 0; start < length; start += CHUNK_BYTES) {
-        ByteBuf chunk =
-            Unpooled.wrappedBuffer(source, offset + start, Math.min(CHUNK_BYTES, length - start));
-        CompletableFuture<Boolean> isSent = new CompletableFuture<>();
-        loop.execute(
-            () ->
-                exchange
-                    .writeChunk(chunk)
-                    .addListener(result -> isSent.complete(result.isSuccess())));
-        if (!isSent.join()) {
-          throw new IOException("the client disconnected");
-        }
-      }
-    }
-
-    void beginResponse() {
-      if (!hasBegun) {
-        hasBegun = true;
-        loop.execute(() -> exchange.beginStream(contentType));
-      }
-    }
   }
 }

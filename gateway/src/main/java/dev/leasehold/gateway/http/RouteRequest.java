@@ -35,9 +35,9 @@ public record RouteRequest(
     String value = getQueryParameter(name);
     try {
       return value == null ? defaultValue : Long.parseLong(value);
-    } catch (NumberFormatException e) {
+    } catch (NumberFormatException error) {
       throw new ApiException(
-          ErrorCode.INVALID_REQUEST, "%s (%s) must be an integer".formatted(name, value), e);
+          ErrorCode.INVALID_REQUEST, "%s (%s) must be an integer".formatted(name, value), error);
     }
   }
 
@@ -49,11 +49,11 @@ public record RouteRequest(
         throw new ApiException(ErrorCode.INVALID_REQUEST, "request body must not be null");
       }
       return value;
-    } catch (JsonProcessingException e) {
+    } catch (JsonProcessingException error) {
       throw new ApiException(
-          ErrorCode.INVALID_REQUEST, "invalid request body: " + e.getOriginalMessage(), e);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+          ErrorCode.INVALID_REQUEST, "invalid request body: " + error.getOriginalMessage(), error);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
     }
   }
 }

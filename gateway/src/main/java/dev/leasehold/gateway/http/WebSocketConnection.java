@@ -91,8 +91,8 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
     try {
       new WebSocketServerHandshaker13(head.uri(), null, DECODER_CONFIG)
           .handshake(exchange.getConnection().getChannel(), request);
-    } catch (WebSocketHandshakeException e) {
-      throw new ApiException(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()), e);
+    } catch (WebSocketHandshakeException error) {
+      throw new ApiException(ErrorCode.INVALID_REQUEST, String.valueOf(error.getMessage()), error);
     }
     exchange.switchProtocol(new WebSocketConnection(exchange.getConnection(), listenerFactory));
   }

@@ -123,10 +123,7 @@ public sealed interface WorkerMessage extends Message {
    */
   record Answer(long deliveryId, long epoch, long version, byte @Nullable [] reply) {}
 
-  /**
-   * Executor to leader. A call may be answered this way only if it ran no script and changed
-   * nothing; the reply is not saved.
-   */
+  /** Executor to leader. A call is answered this way only to reject it; no reply is saved. */
   @Tag(22)
   record Answers(List<Answer> answers) implements WorkerMessage {}
 

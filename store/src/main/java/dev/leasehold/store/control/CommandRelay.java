@@ -14,18 +14,18 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Sends a command to nodes and gathers their results, so that workers need no connections to each
+ * Sends a command to nodes and collects their results, so that workers need no connections to each
  * other.
  */
 final class CommandRelay {
-  private record Gathering(
+  private record PendingCommand(
       Set<String> silentNodes,
       Map<ClientSession, String> names,
       Map<String, NodeResult> results,
       Consumer<ControlResponse> responder) {}
 
   private final EventLoop loop;
-  private final Map<Long, Gathering> gatherings = new HashMap<>();
+  private final Map<Long, PendingCommand> pendingCommands = new HashMap<>();
 
   CommandRelay(EventLoop loop) {
     this.loop = loop;
@@ -39,12 +39,13 @@ final class CommandRelay {
       ControlRequest.RunOnNodes request,
       Map<String, ClientSession> targets,
       Consumer<ControlResponse> responder) {
-    Gathering gathering =
-        new Gathering(new TreeSet<>(targets.keySet()), new HashMap<>(), new TreeMap<>(), responder);
-    gatherings.put(commandId, gathering);
+    PendingCommand pending =
+        new PendingCommand(
+            new TreeSet<>(targets.keySet()), new HashMap<>(), new TreeMap<>(), responder);
+    pendingCommands.put(commandId, pending);
     targets.forEach(
         (name, session) -> {
-          gathering.names().put(session, name);
+          pending.names().put(session, name);
           session.sendCommand(commandId, request.command());
         });
     long timeoutNanos =
@@ -53,44 +54,44 @@ final class CommandRelay {
   }
 
   void acceptResult(ClientSession session, ControlRequest.ReportResult report) {
-    Gathering gathering = gatherings.get(report.commandId());
-    if (gathering == null) {
+    PendingCommand pending = pendingCommands.get(report.commandId());
+    if (pending == null) {
       return;
     }
-    String name = gathering.names().remove(session);
+    String name = pending.names().remove(session);
     if (name != null) {
-      gathering.silentNodes().remove(name);
-      gathering.results().put(name, report.result());
+      pending.silentNodes().remove(name);
+      pending.results().put(name, report.result());
     }
-    if (gathering.names().isEmpty()) {
+    if (pending.names().isEmpty()) {
       finishCommand(report.commandId());
     }
   }
 
   /** Stops waiting for a node whose link has closed. */
   void removeSession(ClientSession session) {
-    new TreeMap<>(gatherings)
+    new TreeMap<>(pendingCommands)
         .forEach(
-            (commandId, gathering) -> {
-              gathering.names().remove(session);
-              if (gathering.names().isEmpty()) {
+            (commandId, pending) -> {
+              pending.names().remove(session);
+              if (pending.names().isEmpty()) {
                 finishCommand(commandId);
               }
             });
   }
 
   void stop() {
-    gatherings.clear();
+    pendingCommands.clear();
   }
 
   private void finishCommand(long commandId) {
-    Gathering gathering = gatherings.remove(commandId);
-    if (gathering != null) {
-      gathering
+    PendingCommand pending = pendingCommands.remove(commandId);
+    if (pending != null) {
+      pending
           .responder()
           .accept(
               new ControlResponse.NodeResults(
-                  gathering.results(), List.copyOf(gathering.silentNodes())));
+                  pending.results(), List.copyOf(pending.silentNodes())));
     }
   }
 }

@@ -16,9 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Routes the frames of a store node's client connections to its groups. Pass {@link
- * #createListener} to {@code Network.listen} with the same loop. The other methods are callable
- * from any thread.
+ * Routes the frames of a store node's client connections to its groups. The listeners from {@link
+ * #createListener} must run on the server's loop. The other methods are callable from any thread.
  */
 public final class StoreServer {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreServer.class);

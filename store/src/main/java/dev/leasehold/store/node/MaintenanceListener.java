@@ -3,16 +3,40 @@ package dev.leasehold.store.node;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.store.peer.PeerMessage.NodeStatus;
+import dev.leasehold.store.peer.PeerTransport;
+import dev.leasehold.store.peer.ReplicaStatus;
+import dev.leasehold.store.peer.StoreMember;
+import dev.leasehold.store.replication.Replica;
 import dev.leasehold.transport.Connection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the {@link MaintenanceRequest}s of one connection, on the coordinator's loop. */
-public final class MaintenanceListener implements Connection.Listener {
-  private final NodeCoordinator coordinator;
+final class MaintenanceListener implements Connection.Listener {
+  private final String nodeName;
+  private final Supplier<NodeStatus> localStatus;
+  private final PeerTransport transport;
+  private final Membership membership;
+  private final ReplicaReconciler reconciler;
+  private final Map<Integer, ReplicaSupervisor> supervisors;
   private @Nullable Connection connection;
 
-  public MaintenanceListener(NodeCoordinator coordinator) {
-    this.coordinator = coordinator;
+  MaintenanceListener(
+      String nodeName,
+      Supplier<NodeStatus> localStatus,
+      PeerTransport transport,
+      Membership membership,
+      ReplicaReconciler reconciler,
+      Map<Integer, ReplicaSupervisor> supervisors) {
+    this.nodeName = nodeName;
+    this.localStatus = localStatus;
+    this.transport = transport;
+    this.membership = membership;
+    this.reconciler = reconciler;
+    this.supervisors = supervisors;
   }
 
   @Override
@@ -27,9 +51,9 @@ public final class MaintenanceListener implements Connection.Listener {
     try {
       switch (MaintenanceRequest.CODEC.decode(frame)) {
         case MaintenanceRequest.GetStatus _ -> {}
-        case MaintenanceRequest.RemoveMember removal -> coordinator.removeMember(removal.name());
+        case MaintenanceRequest.RemoveMember removal -> removeMember(removal.name());
         case MaintenanceRequest.RebuildReplica rebuild ->
-            isAccepted = coordinator.rebuildReplica(rebuild.groupId());
+            isAccepted = rebuildReplica(rebuild.groupId());
       }
     } catch (IllegalArgumentException | DecodingException error) {
       isAccepted = false;
@@ -39,12 +63,64 @@ public final class MaintenanceListener implements Connection.Listener {
         .send(
             MaintenanceRequest.Result.CODEC.encode(
                 new MaintenanceRequest.Result(
-                    isAccepted,
-                    errorMessage,
-                    coordinator.getLocalStatus(),
-                    coordinator.listPeers())));
+                    isAccepted, errorMessage, localStatus.get(), transport.listStatuses())));
   }
 
   @Override
   public void onClosed() {}
+
+  /** Marks a store node as removed, after which leaders move its replicas to other nodes. */
+  private void removeMember(String name) {
+    List<String> activeNames =
+        membership.listMembers().stream()
+            .filter(member -> !member.isRemoved())
+            .map(StoreMember::name)
+            .toList();
+    if (membership.isRemoved(name)) {
+      return;
+    }
+    if (!activeNames.contains(name)) {
+      throw new IllegalArgumentException(
+          "'%s' is not one of the store nodes %s".formatted(name, activeNames));
+    }
+    long remainingCount =
+        activeNames.stream()
+            .filter(
+                other ->
+                    !other.equals(name)
+                        && (other.equals(nodeName) || transport.findStatus(other) != null))
+            .count();
+    if (remainingCount < ReplicaPlacement.REPLICA_COUNT) {
+      throw new IllegalArgumentException(
+          "Removing %s would leave %d running store nodes; %d are required, so add one first"
+              .formatted(name, remainingCount, ReplicaPlacement.REPLICA_COUNT));
+    }
+    membership.removeMember(name);
+  }
+
+  /**
+   * Deletes the local replica so that it is copied again. Returns false, having at most handed over
+   * leadership, unless at least two other voters exist and all of them are up to date.
+   */
+  private boolean rebuildReplica(int groupId) {
+    ReplicaSupervisor supervisor = supervisors.get(groupId);
+    if (supervisor == null) {
+      throw new IllegalArgumentException("groupId " + groupId + " does not exist");
+    }
+    if (reconciler.getPlacement().getReplicaNames(groupId).size()
+        < ReplicaPlacement.REPLICA_COUNT) {
+      throw new IllegalArgumentException("Rebuilding a replica needs at least 3 store nodes");
+    }
+    Replica replica = supervisor.getReplica();
+    if (replica != null && replica.getStatus().isLeader()) {
+      replica.getLeadership().resignLeadership();
+      return false;
+    }
+    ReplicaStatus leader = transport.findLeader(groupId);
+    return leader != null
+        && leader.voters().size() >= ReplicaPlacement.REPLICA_COUNT
+        && leader.voters().stream()
+            .allMatch(name -> name.equals(nodeName) || transport.hasCurrentReplica(name, groupId))
+        && supervisor.deleteReplica();
+  }
 }

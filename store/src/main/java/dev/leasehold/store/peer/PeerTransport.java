@@ -102,6 +102,14 @@ public final class PeerTransport {
     return ReplicaStatus.findLeader(listStatuses(), groupId);
   }
 
+  /**
+   * Returns whether the peer is running and has an up-to-date replica of the group. Thread-safe.
+   */
+  public boolean hasCurrentReplica(String peerName, int groupId) {
+    NodeStatus peer = findStatus(peerName);
+    return peer != null && peer.hasCurrentReplica(groupId);
+  }
+
   /** Returns whether the connection that carries the peer's requests is open. Thread-safe. */
   public boolean isConnected(String peerName) {
     return statuses.containsKey(peerName);

@@ -145,13 +145,13 @@ final class LeaderLog implements ReplicatedLog {
 
   @Override
   public long getMajorityTimeMillis() {
-    return replica.getMajorityTimeMillis();
+    return replica.getLeadership().getMajorityTimeMillis();
   }
 
   @Override
   public void transferLeadership() {
     if (isActive) {
-      replica.resignLeadership();
+      replica.getLeadership().resignLeadership();
     }
   }
 

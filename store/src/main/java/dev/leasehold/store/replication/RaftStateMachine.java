@@ -135,12 +135,12 @@ final class RaftStateMachine extends StateMachineAdapter {
 
   @Override
   public void onLeaderStart(long term) {
-    replica.executeOnGroupLoop(() -> replica.startLeading(term));
+    replica.executeOnGroupLoop(() -> replica.getLeadership().startLeading(term));
   }
 
   @Override
   public void onLeaderStop(Status status) {
-    replica.executeOnGroupLoop(replica::stopLeading);
+    replica.executeOnGroupLoop(replica.getLeadership()::stopLeading);
   }
 
   @Override

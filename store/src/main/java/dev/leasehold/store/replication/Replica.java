@@ -2,31 +2,24 @@ package dev.leasehold.store.replication;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
-import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.google.protobuf.Message;
 import dev.leasehold.store.group.GroupHost;
 import dev.leasehold.store.group.StorageView;
-import dev.leasehold.store.peer.PeerMessage;
 import dev.leasehold.store.peer.PeerTransport;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.storage.CorruptDataException;
 import dev.leasehold.transport.machine.CpuAffinity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Replica implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
-  private static final long RESIGNATION_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final int groupId;
   private final ReplicaContext context;
@@ -49,15 +41,14 @@ public final class Replica implements AutoCloseable {
   private final Checkpointer checkpointer;
   private final RaftStateMachine stateMachine;
   private final NodeImpl node;
+  private final ReplicaLeadership leadership;
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private volatile boolean isStopped;
 
   /** Set once the JRaft node runs. */
   private volatile @Nullable RaftEndpoint endpoint;
 
-  private volatile boolean isSavingSnapshot;
-  private volatile boolean isChangingVoters;
-  private volatile long resignedUntilNanos = System.nanoTime();
+  private volatile boolean isWritingCheckpoint;
 
   // Written on the transport's loop.
   private ReplicaRecovery recovery;
@@ -65,8 +56,6 @@ public final class Replica implements AutoCloseable {
 
   // Written on the group's loop.
   private final CheckpointSchedule checkpointSchedule;
-  private volatile @Nullable LeaderLog leaderLog;
-  private volatile boolean isDiskSlow;
 
   /**
    * Opens the files in {@code directory}, which may take seconds.
@@ -82,7 +71,12 @@ public final class Replica implements AutoCloseable {
     files =
         new ReplicaFiles(
             directory, context.databaseOptions(), context.blockingExecutor(), this::reportFailure);
-    initialReport = files.createReport();
+    try {
+      initialReport = files.createReport();
+    } catch (IOException error) {
+      files.close();
+      throw error;
+    }
     recovery =
         createRecovery(
             merged -> context.blockingExecutor().execute(() -> startUnlessStopped(merged)));
@@ -94,6 +88,7 @@ public final class Replica implements AutoCloseable {
     node =
         new NodeImpl(
             RaftTaskRouter.registerGroup(groupId, context), PeerIds.toPeerId(context.nodeName()));
+    leadership = new ReplicaLeadership(this, context, host, node);
   }
 
   public static boolean isRecoveryQuery(Message request) {
@@ -229,177 +224,32 @@ public final class Replica implements AutoCloseable {
 
   private void maintainGroup() {
     RaftEndpoint current = endpoint;
-    LeaderLog log = leaderLog;
     long nowNanos = System.nanoTime();
-    isDiskSlow = log != null && log.isDiskSlow(nowNanos);
-    if (log != null) {
-      log.retryPendingWork();
-    }
-    if (current == null || isSavingSnapshot) {
+    leadership.runMaintenance(nowNanos);
+    if (current == null || isWritingCheckpoint) {
       return;
     }
     switch (checkpointSchedule.takeDueAction(
-        stateMachine.getAppliedBytes(), nowNanos, getPeerState(current))) {
+        stateMachine.getAppliedBytes(), nowNanos, leadership.getPeerState(current))) {
       case NONE -> {}
       case CHECKPOINT -> {
-        isSavingSnapshot = true;
-        checkpointer.writeCheckpoint(StorageView::close, _ -> isSavingSnapshot = false);
+        isWritingCheckpoint = true;
+        checkpointer.writeCheckpoint(StorageView::close, _ -> isWritingCheckpoint = false);
       }
       case SNAPSHOT -> {
-        isSavingSnapshot = true;
-        context.blockingExecutor().execute(() -> node.snapshot(_ -> isSavingSnapshot = false));
+        isWritingCheckpoint = true;
+        context.blockingExecutor().execute(() -> node.snapshot(_ -> isWritingCheckpoint = false));
       }
     }
   }
 
-  private CheckpointSchedule.PeerState getPeerState(RaftEndpoint current) {
-    List<String> peerNames = leaderLog == null ? List.of() : getVoters();
-    boolean isCatchingUp = current.isSendingSnapshot() || isChangingVoters;
-    boolean isUnreachable = false;
-    for (String name : peerNames) {
-      PeerMessage.NodeStatus status = context.transport().findStatus(name);
-      isCatchingUp |= status != null && !status.hasCurrentReplica(groupId);
-      isUnreachable |= status == null && !name.equals(context.nodeName());
-    }
-    if (isCatchingUp) {
-      return CheckpointSchedule.PeerState.CATCHING_UP;
-    }
-    return isUnreachable
-        ? CheckpointSchedule.PeerState.UNREACHABLE
-        : CheckpointSchedule.PeerState.CURRENT;
-  }
-
-  void startLeading(long term) {
-    stopLeading();
-    LeaderLog log = new LeaderLog(this, node, term);
-    leaderLog = log;
-    LOGGER.info("Leading group {} in term {}", groupId, term);
-    host.startLeading(term, log);
-  }
-
-  void stopLeading() {
-    LeaderLog log = leaderLog;
-    if (log != null) {
-      leaderLog = null;
-      log.deactivate();
-      LOGGER.info("Stopped leading group {} in term {}", groupId, log.getTerm());
-      host.stopLeading();
-    }
-  }
-
-  /**
-   * Hands leadership to {@code preferredName}, or to any voter if that is null, provided that it
-   * can lead.
-   */
-  public void transferLeadership(@Nullable String preferredName) {
-    transferToAny(name -> preferredName == null || name.equals(preferredName));
-  }
-
-  private void transferToAny(Predicate<String> successorFilter) {
-    executeOnGroupLoop(
-        () -> {
-          LeaderLog log = leaderLog;
-          if (log == null || isChangingVoters) {
-            return;
-          }
-          List<String> successors = findSuccessors().stream().filter(successorFilter).toList();
-          if (successors.isEmpty()) {
-            return;
-          }
-          PeerId successor = PeerIds.toPeerId(successors.get(groupId % successors.size()));
-          stopLeading();
-          // JRaft rejects proposals during a transfer and resumes the same term if it fails. The
-          // barrier
-          // commits all proposals of this period first, so none is skipped or applied in the next.
-          node.apply(
-              new Task(
-                  ByteBuffer.allocate(0),
-                  status -> {
-                    if (status.isOk()
-                        && !node.transferLeadershipTo(successor).isOk()
-                        && node.isLeader()
-                        && getTerm() == log.getTerm()) {
-                      stateMachine.onLeaderStart(log.getTerm());
-                    }
-                  },
-                  log.getTerm()));
-        });
-  }
-
-  /**
-   * Returns the other voters that are up to date and accept leadership. Call it on a leader only.
-   */
-  public List<String> findSuccessors() {
-    return getVoters().stream()
-        .filter(
-            name -> {
-              PeerMessage.NodeStatus status = context.transport().findStatus(name);
-              ReplicaStatus replica =
-                  status == null || !status.acceptsLeadership()
-                      ? null
-                      : status.findReplica(groupId);
-              // A status from an earlier term may be the last one of a leader that has just failed.
-              return replica != null && replica.isCurrent() && replica.term() == getTerm();
-            })
-        .toList();
-  }
-
-  /** Returns whether the peer recently gave up this group's leadership. */
-  public boolean hasPeerResigned(String peerName) {
-    PeerMessage.NodeStatus status = context.transport().findStatus(peerName);
-    ReplicaStatus replica = status == null ? null : status.findReplica(groupId);
-    return replica != null && replica.hasResigned();
-  }
-
-  /** Hands leadership to any voter, and keeps leader balancing from returning it for 30 s. */
-  public void resignLeadership() {
-    resignedUntilNanos = System.nanoTime() + RESIGNATION_NANOS;
-    transferToAny(name -> !hasPeerResigned(name));
-  }
-
-  /**
-   * Starts a configuration change on a leader. A new voter first catches up. Failures leave the
-   * voters unchanged.
-   */
-  public void changeVoters(List<String> voters) {
-    isChangingVoters = true;
-    context
-        .blockingExecutor()
-        .execute(
-            () ->
-                node.changePeers(
-                    PeerIds.toConfiguration(voters),
-                    status -> {
-                      LOGGER.info(
-                          "Changing the voters of group {} to {}: {}", groupId, voters, status);
-                      isChangingVoters = false;
-                    }));
-  }
-
-  private List<String> getVoters() {
-    return PeerIds.toNames(node.getCurrentConf().getPeers());
-  }
-
-  long getMajorityTimeMillis() {
-    List<PeerId> voters = node.getCurrentConf().getPeers();
-    long[] times = new long[voters.size()];
-    for (int index = 0; index < times.length; index++) {
-      String name = voters.get(index).getIp();
-      PeerMessage.NodeStatus status = context.transport().findStatus(name);
-      if (name.equals(context.nodeName())) {
-        times[index] = host.getLoop().getTimeMillis();
-      } else if (status != null) {
-        times[index] = status.timeMillis();
-      }
-    }
-    Arrays.sort(times);
-    return times[(times.length - 1) / 2];
+  public ReplicaLeadership getLeadership() {
+    return leadership;
   }
 
   public ReplicaStatus getStatus() {
     RaftEndpoint current = endpoint;
-    LeaderLog log = leaderLog;
-    boolean isLeader = !isStopped && log != null && log.getTerm() == getTerm();
+    boolean isLeader = !isStopped && leadership.isLeading();
     boolean isCurrent =
         !isStopped && current != null && (node.isLeader(false) || current.isCurrentFollower());
     return new ReplicaStatus(
@@ -407,14 +257,9 @@ public final class Replica implements AutoCloseable {
         getTerm(),
         isLeader,
         isCurrent,
-        System.nanoTime() - resignedUntilNanos < 0,
+        leadership.hasResigned(),
         getSyncedIndex(),
-        isLeader && !isChangingVoters ? getVoters() : List.of());
-  }
-
-  /** Returns whether this replica leads while its disk is far behind those of its followers. */
-  public boolean isDiskSlow() {
-    return isDiskSlow;
+        isLeader && !leadership.isChangingVoters() ? leadership.getVoters() : List.of());
   }
 
   /** Returns the error that stopped this replica, if any. */
@@ -456,7 +301,7 @@ public final class Replica implements AutoCloseable {
       failure.compareAndSet(
           null, error instanceof UncheckedIOException unchecked ? unchecked.getCause() : error);
       isStopped = true;
-      host.getLoop().execute(this::stopLeading);
+      host.getLoop().execute(leadership::stopLeading);
     }
   }
 
@@ -467,7 +312,7 @@ public final class Replica implements AutoCloseable {
     CompletableFuture<?> release =
         CompletableFuture.supplyAsync(
                 () -> {
-                  stopLeading();
+                  leadership.stopLeading();
                   return checkpointer.releaseDatabase();
                 },
                 host.getLoop())

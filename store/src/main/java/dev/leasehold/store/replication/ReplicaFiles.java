@@ -61,13 +61,17 @@ public final class ReplicaFiles implements AutoCloseable {
       }
     }
     log = SegmentLog.open(directory.resolve("log"), backgroundExecutor);
-    if (log.getFirstIndex() > snapshots.getLastSnapshotIndex() + 1) {
+    try {
+      if (log.getFirstIndex() > snapshots.getLastSnapshotIndex() + 1) {
+        throw new CorruptDataException(
+            "%s has a gap: the snapshot ends at index %d and the log starts at %d"
+                .formatted(directory, snapshots.getLastSnapshotIndex(), log.getFirstIndex()));
+      }
+      logStorage = new RaftLogStorage(log, errorHandler);
+    } catch (IOException error) {
       log.close();
-      throw new CorruptDataException(
-          "%s has a gap: the snapshot ends at index %d and the log starts at %d"
-              .formatted(directory, snapshots.getLastSnapshotIndex(), log.getFirstIndex()));
+      throw error;
     }
-    logStorage = new RaftLogStorage(log, errorHandler);
   }
 
   /**

@@ -12,7 +12,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A shard's replicated data, and its checkpoints. {@link CommandApplier} makes all changes. */
+/**
+ * A shard's replicated data, and its checkpoints. All changes go through {@link CommandApplier}.
+ */
 final class ShardState {
   private static final long RETAINED_EVENT_BYTES = 16 << 20;
   private static final long MAX_REPLAYED_EVENT_BYTES = 512 << 10;

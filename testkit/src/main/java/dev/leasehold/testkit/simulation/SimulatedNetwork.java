@@ -90,11 +90,9 @@ final class SimulatedNetwork implements Network {
         .forEach(Endpoint::close);
   }
 
-  @Override
-  public AutoCloseable listen(
-      String address, EventLoop loop, Supplier<Connection.Listener> listenerFactory) {
-    servers.put(address, new Server((SimulatedProcess) loop, listenerFactory));
-    return () -> servers.remove(address);
+  void listen(
+      String address, SimulatedProcess process, Supplier<Connection.Listener> listenerFactory) {
+    servers.put(address, new Server(process, listenerFactory));
   }
 
   @Override

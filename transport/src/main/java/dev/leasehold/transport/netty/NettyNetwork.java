@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 public final class NettyNetwork implements Network {
-  /** The service that the methods of {@link Network} connect to and provide. */
+  /** The service that {@link Network#connect} connects to. */
   public static final int DEFAULT_SERVICE_ID = 0;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class);
@@ -127,14 +127,6 @@ public final class NettyNetwork implements Network {
             loop.execute(listener::onClosed);
           }
         });
-  }
-
-  @Override
-  public AutoCloseable listen(
-      String address, EventLoop loop, Supplier<Connection.Listener> listenerFactory) {
-    Service service = new Service((NettyEventLoop) loop, listenerFactory);
-    return listenForServices(
-        address, service.loop(), serviceId -> serviceId == DEFAULT_SERVICE_ID ? service : null);
   }
 
   /**

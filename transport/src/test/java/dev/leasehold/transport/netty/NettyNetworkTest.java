@@ -124,7 +124,7 @@ class NettyNetworkTest {
 
   private void assertRefused(NettyNetwork serverNetwork, NettyNetwork clientNetwork)
       throws Exception {
-    serverNetwork.listen(address, serverLoop, () -> server);
+    startServer(serverNetwork);
     clientNetwork.connect(address, clientLoop, client);
     client.closed.get(20, TimeUnit.SECONDS);
     assertThat(client.opened).isNotDone();
@@ -134,7 +134,7 @@ class NettyNetworkTest {
   @ParameterizedTest
   @ValueSource(ints = {32, -5, 1 << 20, Integer.MAX_VALUE})
   void closesAfterInvalidChecksumOrLength(int length) throws Exception {
-    new NettyNetwork().listen(address, serverLoop, () -> server);
+    startServer(new NettyNetwork());
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
       byte[] input = new byte[48];
       ByteBuffer.wrap(input)
@@ -154,8 +154,13 @@ class NettyNetworkTest {
 
   @Test
   void reportsAddressInUse() {
-    new NettyNetwork().listen(address, serverLoop, () -> server);
-    assertThatThrownBy(() -> new NettyNetwork().listen(address, serverLoop, () -> server))
+    startServer(new NettyNetwork());
+    assertThatThrownBy(() -> startServer(new NettyNetwork()))
         .hasMessageContaining("Cannot listen on " + address);
+  }
+
+  private void startServer(NettyNetwork network) {
+    network.listenForServices(
+        address, serverLoop, _ -> new NettyNetwork.Service(serverLoop, () -> server));
   }
 }

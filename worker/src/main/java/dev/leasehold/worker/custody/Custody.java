@@ -270,26 +270,6 @@ public final class Custody implements CustodyView {
     return collectAmounts(balance -> balance.reserved);
   }
 
-  /** Adds {@code amount}, or returns false if it exceeds {@link #getBalanceCapacity}. */
-  public boolean mint(String currency, long amount) {
-    checkAmount(amount);
-    if (amount > getBalanceCapacity(currency)) {
-      return false;
-    }
-    adjustBalance(currency, amount);
-    return true;
-  }
-
-  /** Removes {@code amount}, or returns false if it exceeds {@link #getBalance}. */
-  public boolean burn(String currency, long amount) {
-    checkAmount(amount);
-    if (amount > getBalance(currency)) {
-      return false;
-    }
-    adjustBalance(currency, -amount);
-    return true;
-  }
-
   /** Adds {@code difference}, which the caller has checked against the balance and its capacity. */
   @Override
   public void adjustBalance(String currency, long difference) {
@@ -498,11 +478,5 @@ public final class Custody implements CustodyView {
       amounts.values().removeIf(amount -> amount == 0);
     }
     return amounts;
-  }
-
-  private static void checkAmount(long amount) {
-    if (amount < 0) {
-      throw new IllegalArgumentException("amount (" + amount + ") must not be negative");
-    }
   }
 }

@@ -97,7 +97,7 @@ public final class ExchangeAgent {
    */
   public void abortExchanges(ExchangeHost host, long handlerId) {
     if (state != null) {
-      createInitiator(host).abortExchanges(handlerId);
+      createCompleter(host).abortExchanges(handlerId);
     }
   }
 
@@ -122,8 +122,8 @@ public final class ExchangeAgent {
       }
       case Step.Retried(ExchangeId id) -> createParticipant(host).handleRetried(id);
       case Step.Vote vote -> createInitiator(host).handleVote(sender, vote);
-      case Step.Settled acknowledgement -> createInitiator(host).handleSettled(acknowledgement);
-      case Step.CreateResult result -> createInitiator(host).handleCreateResult(result);
+      case Step.Settled acknowledgement -> createCompleter(host).handleSettled(acknowledgement);
+      case Step.CreateResult result -> createCompleter(host).handleCreateResult(result);
     }
   }
 
@@ -274,6 +274,11 @@ public final class ExchangeAgent {
 
   private Initiator createInitiator(ExchangeHost host) {
     return new Initiator(objectId, custody, getOrCreateState(), host);
+  }
+
+  private ExchangeCompleter createCompleter(ExchangeHost host) {
+    return new ExchangeCompleter(
+        objectId, custody, getOrCreateState(), host, createParticipant(host));
   }
 
   private Participant createParticipant(ExchangeHost host) {

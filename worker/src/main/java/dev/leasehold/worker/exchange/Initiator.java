@@ -1,7 +1,5 @@
 package dev.leasehold.worker.exchange;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.custody.Legs;
 import dev.leasehold.protocol.custody.Move;
@@ -13,23 +11,20 @@ import dev.leasehold.worker.exchange.ExchangeChange.AddReservation;
 import dev.leasehold.worker.exchange.ExchangeChange.AddVote;
 import dev.leasehold.worker.exchange.ExchangeChange.BeginAttempt;
 import dev.leasehold.worker.exchange.ExchangeChange.EndExchange;
-import dev.leasehold.worker.exchange.ExchangeChange.SetDecidedMoves;
 import dev.leasehold.worker.exchange.ExchangeChange.SetPhase;
 import dev.leasehold.worker.exchange.ReservationChecker.Available;
 import dev.leasehold.worker.exchange.ReservationChecker.Blocked;
 import dev.leasehold.worker.exchange.ReservationChecker.Impossible;
 import dev.leasehold.worker.exchange.ReservationChecker.OutdatedHolder;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An object's role as the coordinator of its own exchanges, for the length of one turn.
+ * An object's role as the coordinator of its own exchanges, for the length of one turn: it requests
+ * reservations, retries and decides. {@link ExchangeCompleter} executes the decision.
  *
  * <p>The initiator reserves nothing of its own. It checks and applies its share in the deciding
  * turn, so the plan's second run sees the same inventory and balances as its first, and its own
@@ -49,6 +44,7 @@ final class Initiator {
   private final ExchangeState state;
   private final ExchangeHost host;
   private final Participant participant;
+  private final ExchangeCompleter completer;
 
   Initiator(String objectId, Custody custody, ExchangeState state, ExchangeHost host) {
     this.objectId = objectId;
@@ -56,6 +52,7 @@ final class Initiator {
     this.state = state;
     this.host = host;
     this.participant = new Participant(objectId, custody, state, host);
+    this.completer = new ExchangeCompleter(objectId, custody, state, host, participant);
   }
 
   /** Starts an exchange of kind PLAN or DESTROY. */
@@ -76,20 +73,6 @@ final class Initiator {
     }
     Legs legs = new Legs(List.of(new Move(item, null, holder, null)), List.of(), List.of());
     beginAttempt(new BeginAttempt(createRequest(operation, Kind.CREATE, initRequest), 1, 0, legs));
-  }
-
-  void abortExchanges(long handlerId) {
-    for (Exchange exchange : state.listExchanges(handlerId)) {
-      if (!exchange.isDecided()) {
-        rejectExchange(
-            exchange,
-            new Failure(
-                ErrorCode.SCRIPT_ERROR,
-                null,
-                "The exchange was aborted because its handler failed or was cancelled",
-                null));
-      }
-    }
   }
 
   void handleVote(String sender, Step.Vote vote) {
@@ -119,20 +102,6 @@ final class Initiator {
     } else if (exchange != null && exchange.phase == Phase.RELEASED) {
       retryExchange(exchange);
     }
-  }
-
-  void handleCreateResult(Step.CreateResult result) {
-    Exchange exchange = state.getExchange(result.sequence());
-    if (result.failure() != null) {
-      rejectExchange(exchange, result.failure());
-    } else {
-      commitExchange(exchange, exchange.legs);
-    }
-  }
-
-  void handleSettled(Step.Settled acknowledgement) {
-    Exchange exchange = state.getExchange(acknowledgement.sequence());
-    awaitSettlement(exchange, exchange.pendingReplyCount - 1);
   }
 
   private Exchange.Request createRequest(OperationId operation, Kind kind, byte[] initRequest) {
@@ -174,7 +143,7 @@ final class Initiator {
   private @Nullable Legs recomputeLegs(Exchange exchange) {
     Legs legs = computeLegs(exchange.request, exchange.legs);
     if (legs == null) {
-      abortExchange(exchange);
+      completer.abortExchange(exchange);
     }
     return legs;
   }
@@ -200,12 +169,13 @@ final class Initiator {
     if (ownShare != null
         && participant.checkRequest(createReserve(exchange, ownShare, List.of()))
             instanceof Impossible(Failure failure)) {
-      sendDeferredMessages(exchange);
+      completer.sendDeferredMessages(exchange);
       state.recordChange(new EndExchange(exchange.getSequence()));
       host.rejectOperation(exchange.request.operation(), failure);
       return;
     }
-    shares.forEach((target, share) -> sendStep(target, createReserve(exchange, share, List.of())));
+    shares.forEach(
+        (target, share) -> participant.sendStep(target, createReserve(exchange, share, List.of())));
     int pendingCount = shares.size();
     if (ownShare != null
         && Plans.receivesExistingItem(ownShare, objectId)
@@ -233,7 +203,7 @@ final class Initiator {
     if (holder.equals(objectId)) {
       return requestPin(exchange, objectId, custody.getHolder());
     }
-    sendStep(holder, createReserve(exchange, Plans.NO_LEGS, List.of(item)));
+    participant.sendStep(holder, createReserve(exchange, Plans.NO_LEGS, List.of(item)));
     return true;
   }
 
@@ -254,7 +224,7 @@ final class Initiator {
   private void handleRefused(Exchange exchange, Failure failure) {
     Legs legs = recomputeLegs(exchange);
     if (exchange.legs.equals(legs)) {
-      rejectExchange(exchange, failure);
+      completer.rejectExchange(exchange, failure);
     } else if (legs != null) {
       restartExchange(exchange, legs);
     }
@@ -264,7 +234,7 @@ final class Initiator {
     long ageMillis = host.getWallTimeMillis() - exchange.getId().startTimeMillis();
     if (exchange.attempt > OUTDATED_HOLDER_ATTEMPT_LIMIT
         && ageMillis > OUTDATED_HOLDER_TIMEOUT_MILLIS) {
-      rejectExchange(
+      completer.rejectExchange(
           exchange,
           Refusals.invalidMove(
               holder, holder + " does not list an item that names it as its holder; run audit"));
@@ -287,10 +257,10 @@ final class Initiator {
           "The exchange's plan changed its legs more than "
               + MAX_PLAN_CHANGE_COUNT
               + " times; a plan must not depend on time or random numbers";
-      rejectExchange(exchange, new Failure(ErrorCode.SCRIPT_ERROR, null, message, null));
+      completer.rejectExchange(exchange, new Failure(ErrorCode.SCRIPT_ERROR, null, message, null));
       return;
     }
-    releaseParticipants(exchange, Set.of());
+    completer.releaseParticipants(exchange, Set.of());
     beginAttempt(new BeginAttempt(exchange.request, exchange.attempt + 1, planChangeCount, legs));
   }
 
@@ -324,7 +294,7 @@ final class Initiator {
             Plans.splitByParticipant(legs).getOrDefault(objectId, Plans.NO_LEGS),
             ownPins);
     switch (participant.evaluateRequest(ownRequest)) {
-      case Impossible(Failure failure) -> rejectExchange(exchange, failure);
+      case Impossible(Failure failure) -> completer.rejectExchange(exchange, failure);
       case OutdatedHolder _ -> handleOutdatedHolder(exchange, objectId);
       case Blocked(ExchangeId blocker) -> {
         if (participant.addWaiter(ownRequest, blocker)) {
@@ -336,11 +306,11 @@ final class Initiator {
       case Available _ -> {
         String cycleItem = Plans.findCycle(legs.moves(), exchange.pinnedHolders);
         if (cycleItem != null) {
-          rejectExchange(exchange, Refusals.containmentCycle(cycleItem));
+          completer.rejectExchange(exchange, Refusals.containmentCycle(cycleItem));
         } else if (exchange.request.kind() == Kind.CREATE) {
           sendCreate(exchange, ownRequest);
         } else {
-          commitExchange(exchange, legs);
+          completer.commitExchange(exchange, legs);
         }
       }
     }
@@ -352,127 +322,19 @@ final class Initiator {
       // The decision is the new item's, so here the initiator waits for it like any other receiver.
       state.recordChange(new AddReservation(ownRequest));
     }
-    sendStep(
+    participant.sendStep(
         move.item(), new Step.Create(exchange.getId(), move.to(), exchange.request.initRequest()));
-    sendDeferredMessages(exchange);
+    completer.sendDeferredMessages(exchange);
     state.recordChange(new SetPhase(exchange.getSequence(), Phase.CREATING, 1));
   }
 
-  private void sendDeferredMessages(Exchange exchange) {
-    for (byte[] payload : exchange.deferredMessages) {
-      host.sendDeferredMessage(exchange.getCreatedId(), payload);
-    }
-  }
-
-  private void commitExchange(Exchange exchange, Legs legs) {
-    List<DecidedMove> moves = assignMoveCounts(exchange, legs.moves());
-    Map<String, Step.Settle> settlements =
-        Plans.splitSettlement(
-            new Step.Settle(exchange.getId(), host.getWallTimeMillis(), moves, legs.transfers()));
-    Step.Settle ownSettlement = settlements.remove(objectId);
-    int savepoint = custody.getSavepoint();
-    if (ownSettlement != null) {
-      Participant.applyLegs(objectId, custody, ownSettlement);
-    }
-    if (exchange.request.kind() == Kind.PLAN && !host.runCommit(exchange.request.operation())) {
-      custody.rollBack(savepoint);
-      abortExchange(exchange);
-      return;
-    }
-    if (ownSettlement != null) {
-      participant.recordSettlement(ownSettlement);
-    }
-    if (exchange.request.kind() == Kind.DESTROY) {
-      host.destroyObject();
-    }
-    settlements.forEach(this::sendStep);
-    releaseParticipants(exchange, settlements.keySet());
-    state.recordChange(new SetDecidedMoves(exchange.getSequence(), moves));
-    awaitSettlement(exchange, settlements.size());
-  }
-
-  private List<DecidedMove> assignMoveCounts(Exchange exchange, List<Move> moves) {
-    List<DecidedMove> decided = new ArrayList<>(moves.size());
-    Map<String, Iterator<Long>> countsByGiver = new HashMap<>();
-    for (Move move : moves) {
-      long moveCount = 0;
-      if (objectId.equals(move.from())) {
-        moveCount = custody.getItemMoveCount(move.item()) + 1;
-      } else if (move.from() != null) {
-        moveCount =
-            countsByGiver
-                    .computeIfAbsent(
-                        move.from(),
-                        giver -> requireNonNull(exchange.votes.get(giver)).moveCounts().iterator())
-                    .next()
-                + 1;
-      }
-      decided.add(new DecidedMove(move, moveCount));
-    }
-    return decided;
-  }
-
-  private void awaitSettlement(Exchange exchange, int pendingCount) {
-    if (pendingCount > 0) {
-      state.recordChange(new SetPhase(exchange.getSequence(), Phase.SETTLING, pendingCount));
-      return;
-    }
-    state.recordChange(new EndExchange(exchange.getSequence()));
-    String resultJson =
-        switch (exchange.request.kind()) {
-          case PLAN ->
-              ExchangeJson.formatResult(
-                  exchange.getId(), exchange.decidedMoves, exchange.legs.transfers());
-          case CREATE -> ExchangeJson.formatString(exchange.legs.moves().getFirst().item());
-          case DESTROY -> "null";
-        };
-    host.resolveOperation(exchange.request.operation(), resultJson);
-  }
-
   private void releaseUntilRetry(Exchange exchange) {
-    releaseParticipants(exchange, Set.of());
+    completer.releaseParticipants(exchange, Set.of());
     state.recordChange(new SetPhase(exchange.getSequence(), Phase.RELEASED, 0));
-  }
-
-  private void rejectExchange(Exchange exchange, Failure failure) {
-    abortExchange(exchange);
-    host.rejectOperation(exchange.request.operation(), failure);
-  }
-
-  private void abortExchange(Exchange exchange) {
-    releaseParticipants(exchange, Set.of());
-    sendDeferredMessages(exchange);
-    state.recordChange(new EndExchange(exchange.getSequence()));
-  }
-
-  /**
-   * Ends the attempt's reservations here, and at every object that it asked except those in {@code
-   * settled}.
-   */
-  private void releaseParticipants(Exchange exchange, Set<String> settled) {
-    if (exchange.phase == Phase.RELEASED) {
-      return;
-    }
-    participant.endReservations(exchange.getId());
-    // A settlement follows the last vote, so then the voters are all who were asked.
-    Set<String> targets = exchange.votes.keySet();
-    if (settled.isEmpty()) {
-      targets = new LinkedHashSet<>(Plans.splitByParticipant(exchange.legs).keySet());
-      targets.addAll(exchange.pinnedHolders.values());
-    }
-    for (String target : targets) {
-      if (!target.equals(objectId) && !settled.contains(target)) {
-        sendStep(target, new Step.Release(exchange.getId()));
-      }
-    }
   }
 
   private static Step.Reserve createReserve(
       Exchange exchange, Legs share, List<String> pinnedItems) {
     return new Step.Reserve(exchange.getId(), exchange.attempt, share, pinnedItems);
-  }
-
-  private void sendStep(String target, Step step) {
-    host.sendStep(target, Step.CODEC.encode(step));
   }
 }

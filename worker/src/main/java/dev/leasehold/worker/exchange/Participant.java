@@ -250,7 +250,11 @@ final class Participant {
         !host.hasHook(Hook.CAN_RECEIVE));
   }
 
+  void sendStep(String target, Step step) {
+    host.sendStep(target, Step.CODEC.encode(step));
+  }
+
   private void sendReply(ExchangeId id, Step reply) {
-    host.sendStep(id.initiator(), Step.CODEC.encode(reply));
+    sendStep(id.initiator(), reply);
   }
 }

@@ -6,8 +6,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Builds the reports of which objects and functions use the executors' time. */
 public final class CostReports {
@@ -16,8 +14,10 @@ public final class CostReports {
   /** Sums the entries of equal name, and keeps the {@code limit} largest of each kind. */
   public static CostReport mergeReports(List<CostReport> reports, int limit) {
     return new CostReport(
-        mergeEntries(reports.stream().flatMap(report -> report.objects().stream()), limit),
-        mergeEntries(reports.stream().flatMap(report -> report.methods().stream()), limit));
+        CostEntry.mergeEntries(
+            reports.stream().flatMap(report -> report.objects().stream()), limit),
+        CostEntry.mergeEntries(
+            reports.stream().flatMap(report -> report.methods().stream()), limit));
   }
 
   /** Returns one executor's report. Runs on its loop. */
@@ -51,22 +51,5 @@ public final class CostReports {
             .filter(method -> method.cost.getRecentNanos(uptimeMillis) > 0)
             .map(method -> method.cost.createEntry(method.qualifiedName, uptimeMillis))
             .toList());
-  }
-
-  private static List<CostEntry> mergeEntries(Stream<CostEntry> entries, int limit) {
-    return entries
-        .collect(Collectors.toMap(CostEntry::name, entry -> entry, CostReports::sumEntries))
-        .values()
-        .stream()
-        .sorted(Comparator.comparingDouble(CostEntry::cpuMillisPerSecond).reversed())
-        .limit(limit)
-        .toList();
-  }
-
-  private static CostEntry sumEntries(CostEntry first, CostEntry second) {
-    return new CostEntry(
-        first.name(),
-        first.turnsPerSecond() + second.turnsPerSecond(),
-        first.cpuMillisPerSecond() + second.cpuMillisPerSecond());
   }
 }

@@ -26,7 +26,7 @@ public final class WorkerMetrics {
 
   public WorkerMetrics(MeterRegistry registry) {
     this.registry = registry;
-    turns = registerCounter("leasehold.turns", "Turn records written and reads answered");
+    turns = registerCounter("leasehold.turns", "Turns run, including reads");
     ticks = registerCounter("leasehold.ticks", "Ticks run");
     objectMessages =
         registerCounter(

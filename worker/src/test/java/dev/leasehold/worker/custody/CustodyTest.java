@@ -95,8 +95,11 @@ final class CustodyTest {
   void mintLeavesRoomForAgreedTransfers() {
     custody.adjustReservedBalance("gold", 0, 5);
 
-    assertThat(custody.mint("gold", Custody.MAX_BALANCE - 4)).isFalse();
-    assertThat(custody.mint("gold", Custody.MAX_BALANCE - 5)).isTrue();
+    assertThat(custody.getBalanceCapacity("gold")).isEqualTo(Custody.MAX_BALANCE - 5);
+    assertThatThrownBy(() -> custody.adjustBalance("gold", Custody.MAX_BALANCE - 4))
+        .isInstanceOf(IllegalStateException.class);
+    custody.adjustBalance("gold", Custody.MAX_BALANCE - 5);
+    assertThat(custody.getBalanceCapacity("gold")).isZero();
   }
 
   private Custody loadSnapshot() {

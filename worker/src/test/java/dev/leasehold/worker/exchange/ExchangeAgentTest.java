@@ -174,7 +174,11 @@ final class ExchangeAgentTest {
     world.addItem("sword/2", shop.id);
     Operation sale = new Operation();
     sale.plan = () -> createSale("sword/1", 7);
-    sale.commit = () -> !shop.getCustody().burn("gold", 7);
+    sale.commit =
+        () -> {
+          shop.getCustody().adjustBalance("gold", -7);
+          return false;
+        };
     world.startExchange(shop.id, sale);
     world.runUntilIdle();
 
@@ -192,7 +196,7 @@ final class ExchangeAgentTest {
     Operation second = world.startExchange(shop.id, () -> createSale("sword/1", 10));
     world.deliverStep(shop.id, buyer.id);
     assertThat(buyer.getCustody().getReservedBalance("gold")).isEqualTo(10);
-    assertThat(buyer.getCustody().burn("gold", 1)).isFalse();
+    assertThat(buyer.getCustody().getBalance("gold")).isZero();
 
     other.agent.abortExchanges(other, first.handlerId);
     other.writeRecord();

@@ -225,7 +225,7 @@ final class TestWorld {
   TestObject addRoot(String id, long gold) {
     TestObject object = getObject(id);
     object.exists = true;
-    object.getCustody().mint("gold", gold);
+    object.getCustody().adjustBalance("gold", gold);
     object.writeRecord();
     return object;
   }

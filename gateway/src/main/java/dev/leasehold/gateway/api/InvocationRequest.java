@@ -8,7 +8,7 @@ import dev.leasehold.protocol.ObjectIds;
 import org.jspecify.annotations.Nullable;
 
 /** A client's request to run a method or query. Construction validates it. */
-record Invocation(
+record InvocationRequest(
     String objectId,
     String method,
     Arguments arguments,
@@ -18,7 +18,7 @@ record Invocation(
   private static final int MAX_METHOD_LENGTH = 256;
   private static final int MAX_TIMEOUT_MILLIS = 300_000;
 
-  Invocation {
+  InvocationRequest {
     validateObjectId(objectId);
     validateName("method", method, MAX_METHOD_LENGTH);
     validateName("call ID", callId, CallIds.MAX_LENGTH);

@@ -1,7 +1,8 @@
-package dev.leasehold.cli.fuzz;
+package dev.leasehold.testkit.simulation;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
+import dev.leasehold.cli.fuzz.FuzzTarget;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.Codec;
@@ -25,21 +26,17 @@ import dev.leasehold.store.shard.ShardContext;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.EventLoop;
-import dev.leasehold.transport.Network;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
 /**
  * A sequence of messages from an authenticated node to a shard's leader. An exception would end the
- * store's process, and one from applying an entry would end every replica's.
+ * store's process, and one from applying an entry would end every replica's. This class shares the
+ * package of the simulator's loop and storage, which are not public.
  */
-final class ShardTarget implements FuzzTarget {
+public final class ShardTarget implements FuzzTarget {
   private static final Codec<Message> CODEC = Codec.of(Message.class);
   private static final TurnRecord TURN_RECORD =
       new TurnRecord(
@@ -56,7 +53,7 @@ final class ShardTarget implements FuzzTarget {
           List.of(new byte[1]),
           null);
 
-  ShardTarget() {
+  public ShardTarget() {
     // Most inputs would log a refusal with its stack trace.
     for (String name : List.of(GroupHost.class.getName(), Shard.class.getPackageName())) {
       ((Logger) LoggerFactory.getLogger(name)).setLevel(Level.OFF);
@@ -88,15 +85,15 @@ final class ShardTarget implements FuzzTarget {
         new ShardContext(
             0,
             2,
-            replica,
-            replica,
-            () -> new ClusterRouter(replica, replica, List.of("unreachable:1")),
+            replica.loop,
+            replica.loop,
+            () -> new ClusterRouter(replica.loop, (_, _, _) -> {}, List.of("unreachable:1")),
             new CompositeMeterRegistry());
-    try (GroupHost host = new GroupHost(0, replica, view -> new Shard(context, view))) {
+    try (GroupHost host = new GroupHost(0, replica.loop, view -> new Shard(context, view))) {
       replica.host = host;
-      host.restoreState(new EmptyView());
+      host.restoreState(new MemoryStorage());
       host.startLeading(1, replica);
-      StoreServer server = new StoreServer(replica, "fuzz", 2, List.of());
+      StoreServer server = new StoreServer(replica.loop, "fuzz", 2, List.of());
       server.addGroup(host);
       Connection.Listener listener = server.createListener();
       listener.onOpened(replica);
@@ -118,67 +115,37 @@ final class ShardTarget implements FuzzTarget {
     }
   }
 
-  /** The leader's surroundings: every proposal commits, and each message takes 100 ms. */
-  private static final class SoleReplica implements EventLoop, ReplicatedLog, Network, Connection {
-    private record Task(long dueNanos, long sequence, Runnable action) {}
-
-    private final PriorityQueue<Task> tasks =
-        new PriorityQueue<>(
-            Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
-    private long nowNanos;
-    private long taskCount;
+  /**
+   * The leader's log and client connection: every proposal commits, and each message takes 100 ms.
+   */
+  private static final class SoleReplica implements ReplicatedLog, Connection {
+    private final Scheduler scheduler = new Scheduler();
+    final EventLoop loop = new SimulatedProcess("store", scheduler, 0);
     GroupHost host;
     boolean isConnectionClosed;
 
     void deliverMessage(Connection.Listener listener, Message message) {
-      execute(() -> listener.onFrame(Frame.CODEC.encode(new Frame(0, 1, message))));
+      loop.execute(() -> listener.onFrame(Frame.CODEC.encode(new Frame(0, 1, message))));
       runTasks();
     }
 
     void runTasks() {
-      long endNanos = nowNanos + 100_000_000;
-      while (!tasks.isEmpty() && tasks.peek().dueNanos() <= endNanos) {
-        nowNanos = tasks.peek().dueNanos();
-        tasks.remove().action().run();
-      }
-      nowNanos = endNanos;
-    }
-
-    @Override
-    public void execute(Runnable action) {
-      schedule(0, action);
-    }
-
-    @Override
-    public Cancellable schedule(long delayNanos, Runnable action) {
-      Task task = new Task(nowNanos + Math.max(0, delayNanos), taskCount++, action);
-      tasks.add(task);
-      return () -> tasks.remove(task);
-    }
-
-    @Override
-    public long getNanoTime() {
-      return nowNanos;
-    }
-
-    @Override
-    public long getTimeMillis() {
-      return 1_800_000_000_000L + nowNanos / 1_000_000;
+      scheduler.runFor(100 * Scheduler.MILLISECOND);
     }
 
     @Override
     public void propose(byte[] entry) {
-      execute(() -> host.apply(entry));
+      loop.execute(() -> host.apply(entry));
     }
 
     @Override
     public void confirmLeadership(Runnable callback) {
-      execute(callback);
+      loop.execute(callback);
     }
 
     @Override
     public long getMajorityTimeMillis() {
-      return getTimeMillis();
+      return loop.getTimeMillis();
     }
 
     @Override
@@ -186,16 +153,7 @@ final class ShardTarget implements FuzzTarget {
 
     @Override
     public void forceCheckpoint(Consumer<StorageView> callback) {
-      execute(() -> callback.accept(new EmptyView()));
-    }
-
-    @Override
-    public void connect(String address, EventLoop loop, Connection.Listener listener) {}
-
-    @Override
-    public AutoCloseable listen(
-        String address, EventLoop loop, Supplier<Connection.Listener> listenerFactory) {
-      return () -> {};
+      loop.execute(() -> callback.accept(new MemoryStorage()));
     }
 
     @Override
@@ -207,23 +165,5 @@ final class ShardTarget implements FuzzTarget {
     public void close() {
       isConnectionClosed = true;
     }
-  }
-
-  private static final class EmptyView implements StorageView {
-    @Override
-    public byte[] get(byte[] key) {
-      return null;
-    }
-
-    @Override
-    public void scan(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {}
-
-    @Override
-    public StorageView retain() {
-      return this;
-    }
-
-    @Override
-    public void close() {}
   }
 }

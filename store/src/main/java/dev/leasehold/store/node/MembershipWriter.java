@@ -1,0 +1,122 @@
+package dev.leasehold.store.node;
+
+import dev.leasehold.store.StoreNodeConfig;
+import dev.leasehold.store.peer.PeerMessage.NodeStatus;
+import dev.leasehold.store.peer.PeerTransport;
+import dev.leasehold.store.peer.ReplicaStatus;
+import dev.leasehold.store.peer.StoreMember;
+import dev.leasehold.store.replication.ReplicaContext;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes the {@link Membership} to the data directory: creates the cluster, or saves the members
+ * once the cluster is known to exist. Methods run on the transport's loop unless stated otherwise,
+ * and writes in the background.
+ */
+final class MembershipWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MembershipWriter.class);
+
+  private final StoreNodeConfig config;
+  private final DataDirectory directory;
+  private final ReplicaContext context;
+  private final PeerTransport transport;
+  private final Membership membership;
+  private final ClusterAdmission admission;
+  private final Consumer<Throwable> fatalErrorHandler;
+
+  /** The members in the data directory; empty until the node has joined. */
+  private volatile List<StoreMember> savedMembers;
+
+  private volatile CompletableFuture<?> directoryWrite = CompletableFuture.completedFuture(null);
+
+  MembershipWriter(
+      StoreNodeConfig config,
+      DataDirectory directory,
+      ReplicaContext context,
+      Membership membership,
+      ClusterAdmission admission,
+      Consumer<Throwable> fatalErrorHandler) {
+    this.config = config;
+    this.directory = directory;
+    this.context = context;
+    this.membership = membership;
+    this.admission = admission;
+    this.fatalErrorHandler = fatalErrorHandler;
+    transport = context.transport();
+    savedMembers = directory.getSavedMembers();
+  }
+
+  /** Waits for the write in progress. Must not run on a loop. */
+  void awaitWrite() {
+    directoryWrite.join();
+  }
+
+  boolean hasJoined() {
+    return !savedMembers.isEmpty();
+  }
+
+  /**
+   * Starts the write that is due, if none is in progress. Returns whether it creates the cluster,
+   * and with it a replica of every group on this node.
+   */
+  boolean updateDirectory(NodeStatus localStatus, boolean isReady) {
+    if (!directoryWrite.isDone()) {
+      return false;
+    }
+    List<StoreMember> members = membership.listMembers();
+    boolean clusterExists =
+        hasJoined() || transport.listStatuses().stream().anyMatch(NodeStatus::hasJoined);
+    boolean isRecovered =
+        isReady && !directory.getLostNames().isEmpty() && !hasLostVoter(localStatus);
+    if (clusterExists
+        ? members.equals(savedMembers) && !isRecovered
+        : !admission.shouldCreateCluster(transport.listStatuses())) {
+      return false;
+    }
+    directoryWrite =
+        CompletableFuture.runAsync(
+            () -> {
+              try {
+                if (!clusterExists) {
+                  LOGGER.info(
+                      "Creating cluster {} with {} shards",
+                      config.clusterId(),
+                      config.shardCount());
+                  directory.createCluster(members, context.databaseOptions(), (_, _) -> {});
+                } else if (!members.equals(savedMembers)) {
+                  directory.saveMembers(members);
+                } else {
+                  directory.deleteLostNames();
+                }
+                savedMembers = members;
+              } catch (IOException | RuntimeException error) {
+                if (clusterExists) {
+                  LOGGER.error("Cannot save the list of store nodes: {}", error.toString());
+                } else {
+                  fatalErrorHandler.accept(error);
+                }
+              }
+            },
+            context.blockingExecutor());
+    return !clusterExists;
+  }
+
+  private boolean hasLostVoter(NodeStatus status) {
+    return config.listGroupIds().stream()
+        .anyMatch(
+            groupId -> {
+              ReplicaStatus local = status.findReplica(groupId);
+              ReplicaStatus leader =
+                  local != null && local.isLeader() ? local : transport.findLeader(groupId);
+              return leader == null
+                  || leader.voters().isEmpty()
+                  || !Collections.disjoint(leader.voters(), directory.getLostNames());
+            });
+  }
+}

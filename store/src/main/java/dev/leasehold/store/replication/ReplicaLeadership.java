@@ -1,0 +1,216 @@
+package dev.leasehold.store.replication;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.Task;
+import dev.leasehold.store.group.GroupHost;
+import dev.leasehold.store.peer.PeerMessage;
+import dev.leasehold.store.peer.ReplicaStatus;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts, ends and transfers one replica's periods of leadership, and changes the group's voters.
+ * Public methods are thread-safe.
+ */
+public final class ReplicaLeadership {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLeadership.class);
+  private static final long RESIGNATION_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final Replica replica;
+  private final ReplicaContext context;
+  private final GroupHost host;
+  private final NodeImpl node;
+  private final int groupId;
+  private volatile boolean isChangingVoters;
+  private volatile long resignedUntilNanos = System.nanoTime();
+
+  // Written on the group's loop.
+  private volatile @Nullable LeaderLog leaderLog;
+  private volatile boolean isDiskSlow;
+
+  ReplicaLeadership(Replica replica, ReplicaContext context, GroupHost host, NodeImpl node) {
+    this.replica = replica;
+    this.context = context;
+    this.host = host;
+    this.node = node;
+    groupId = host.getGroupId();
+  }
+
+  /** Returns whether this replica leads while its disk is far behind those of its followers. */
+  public boolean isDiskSlow() {
+    return isDiskSlow;
+  }
+
+  /**
+   * Hands leadership to {@code preferredName}, or to any voter if that is null, provided that it
+   * can lead.
+   */
+  public void transferLeadership(@Nullable String preferredName) {
+    transferToAny(name -> preferredName == null || name.equals(preferredName));
+  }
+
+  /** Hands leadership to any voter, and keeps leader balancing from returning it for 30 s. */
+  public void resignLeadership() {
+    resignedUntilNanos = System.nanoTime() + RESIGNATION_NANOS;
+    transferToAny(name -> !hasPeerResigned(name));
+  }
+
+  /**
+   * Returns the other voters that are up to date and accept leadership. Call it on a leader only.
+   */
+  public List<String> findSuccessors() {
+    return getVoters().stream()
+        .filter(
+            name -> {
+              PeerMessage.NodeStatus status = context.transport().findStatus(name);
+              ReplicaStatus peer =
+                  status == null || !status.acceptsLeadership()
+                      ? null
+                      : status.findReplica(groupId);
+              // A status from an earlier term may be the last one of a leader that has just failed.
+              return peer != null && peer.isCurrent() && peer.term() == replica.getTerm();
+            })
+        .toList();
+  }
+
+  /** Returns whether the peer recently gave up this group's leadership. */
+  public boolean hasPeerResigned(String peerName) {
+    PeerMessage.NodeStatus status = context.transport().findStatus(peerName);
+    ReplicaStatus peer = status == null ? null : status.findReplica(groupId);
+    return peer != null && peer.hasResigned();
+  }
+
+  /**
+   * Starts a configuration change on a leader. A new voter first catches up. Failures leave the
+   * voters unchanged.
+   */
+  public void changeVoters(List<String> voters) {
+    isChangingVoters = true;
+    context
+        .blockingExecutor()
+        .execute(
+            () ->
+                node.changePeers(
+                    PeerIds.toConfiguration(voters),
+                    status -> {
+                      LOGGER.info(
+                          "Changing the voters of group {} to {}: {}", groupId, voters, status);
+                      isChangingVoters = false;
+                    }));
+  }
+
+  boolean isLeading() {
+    LeaderLog log = leaderLog;
+    return log != null && log.getTerm() == replica.getTerm();
+  }
+
+  boolean hasResigned() {
+    return System.nanoTime() - resignedUntilNanos < 0;
+  }
+
+  boolean isChangingVoters() {
+    return isChangingVoters;
+  }
+
+  /** Runs on the group's loop. */
+  void runMaintenance(long nowNanos) {
+    LeaderLog log = leaderLog;
+    isDiskSlow = log != null && log.isDiskSlow(nowNanos);
+    if (log != null) {
+      log.retryPendingWork();
+    }
+  }
+
+  void startLeading(long term) {
+    stopLeading();
+    LeaderLog log = new LeaderLog(replica, node, term);
+    leaderLog = log;
+    LOGGER.info("Leading group {} in term {}", groupId, term);
+    host.startLeading(term, log);
+  }
+
+  void stopLeading() {
+    LeaderLog log = leaderLog;
+    if (log != null) {
+      leaderLog = null;
+      log.deactivate();
+      LOGGER.info("Stopped leading group {} in term {}", groupId, log.getTerm());
+      host.stopLeading();
+    }
+  }
+
+  CheckpointSchedule.PeerState getPeerState(RaftEndpoint endpoint) {
+    List<String> peerNames = leaderLog == null ? List.of() : getVoters();
+    boolean isCatchingUp = endpoint.isSendingSnapshot() || isChangingVoters;
+    boolean isUnreachable = false;
+    for (String name : peerNames) {
+      PeerMessage.NodeStatus status = context.transport().findStatus(name);
+      isCatchingUp |= status != null && !status.hasCurrentReplica(groupId);
+      isUnreachable |= status == null && !name.equals(context.nodeName());
+    }
+    if (isCatchingUp) {
+      return CheckpointSchedule.PeerState.CATCHING_UP;
+    }
+    return isUnreachable
+        ? CheckpointSchedule.PeerState.UNREACHABLE
+        : CheckpointSchedule.PeerState.CURRENT;
+  }
+
+  long getMajorityTimeMillis() {
+    List<PeerId> voters = node.getCurrentConf().getPeers();
+    long[] times = new long[voters.size()];
+    for (int index = 0; index < times.length; index++) {
+      String name = voters.get(index).getIp();
+      PeerMessage.NodeStatus status = context.transport().findStatus(name);
+      if (name.equals(context.nodeName())) {
+        times[index] = host.getLoop().getTimeMillis();
+      } else if (status != null) {
+        times[index] = status.timeMillis();
+      }
+    }
+    Arrays.sort(times);
+    return times[(times.length - 1) / 2];
+  }
+
+  List<String> getVoters() {
+    return PeerIds.toNames(node.getCurrentConf().getPeers());
+  }
+
+  private void transferToAny(Predicate<String> successorFilter) {
+    replica.executeOnGroupLoop(
+        () -> {
+          LeaderLog log = leaderLog;
+          if (log == null || isChangingVoters) {
+            return;
+          }
+          List<String> successors = findSuccessors().stream().filter(successorFilter).toList();
+          if (successors.isEmpty()) {
+            return;
+          }
+          PeerId successor = PeerIds.toPeerId(successors.get(groupId % successors.size()));
+          stopLeading();
+          // JRaft rejects proposals during a transfer and resumes the same term if it fails.
+          // The barrier commits all proposals of this period first, so none is skipped or
+          // applied in the next.
+          node.apply(
+              new Task(
+                  ByteBuffer.allocate(0),
+                  status -> {
+                    if (status.isOk()
+                        && !node.transferLeadershipTo(successor).isOk()
+                        && node.isLeader()
+                        && replica.getTerm() == log.getTerm()) {
+                      replica.executeOnGroupLoop(() -> startLeading(log.getTerm()));
+                    }
+                  },
+                  log.getTerm()));
+        });
+  }
+}
