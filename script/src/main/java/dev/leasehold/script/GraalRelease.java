@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /** A release that is evaluated and frozen in its own realm. */
 final class GraalRelease implements LoadedRelease {
-  private static final Logger LOG = LoggerFactory.getLogger(GraalRelease.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(GraalRelease.class);
   private static final int MAX_LOGGED_FUNCTION_COUNT = 50;
 
   final Realm realm;
@@ -101,7 +101,8 @@ final class GraalRelease implements LoadedRelease {
   private void logInterpretedFunctions() {
     List<String> functions = compiler.listInterpretedFunctions();
     if (!functions.isEmpty()) {
-      LOG.atInfo()
+      LOGGER
+          .atInfo()
           .addKeyValue("release", release.number())
           .addKeyValue("functions", functions.stream().limit(MAX_LOGGED_FUNCTION_COUNT).toList())
           .log("{} functions are interpreted", functions.size());
@@ -139,7 +140,9 @@ final class GraalRelease implements LoadedRelease {
             Values.getProperty(loader.evaluateModule(path), new PropertyKey("default"));
         Matcher typePath = ObjectType.PATH.matcher(path);
         if (typePath.matches() && definitions.contains(definition)) {
-          types.put(typePath.group(1), new ObjectType(typePath.group(1), definition));
+          // Instances intern their type's name too, so a lookup compares no characters.
+          String name = typePath.group(1).intern();
+          types.put(name, new ObjectType(realm, name, definition));
         } else if (typePath.matches()) {
           errors.add(
               new ReleaseError(

@@ -6,29 +6,17 @@ import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.script.state.InvalidValueException;
-import dev.leasehold.script.state.SnapshotWriter;
 import dev.leasehold.script.state.StateJsonReader;
 import dev.leasehold.script.state.StateJsonWriter;
 import dev.leasehold.script.state.StateTree;
 import dev.leasehold.script.state.Transaction;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * Runs an object's steps and logs them.
- *
- * <p>A suspended handler is not saved as such. The log has the input of each of its steps, at the
- * position where the step changed the state. To restore the handler, the log is applied from the
- * snapshot on, and the handler's steps are run again in place of their deltas: each sees exactly
- * the state that it saw before, so state reads need no record.
- */
+/** Runs an object's steps and logs them, so that {@link HandlerReplay} can restore its handlers. */
 final class LoggedInstance extends HandlerTable implements ScriptInstance {
-  private static final Logger LOG = LoggerFactory.getLogger(LoggedInstance.class);
 
   final String objectId;
   final String typeName;
@@ -54,26 +42,10 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
   /** The length of all entries that were loaded or appended. */
   private long entryBytes;
 
-  private @Nullable Snapshot snapshot;
+  private @Nullable PendingSnapshot snapshot;
 
   /** The uncommitted steps of {@link #previewHook}, oldest first; null if there is none. */
   private @Nullable List<Step> previews;
-
-  /**
-   * {@code firstLaterHandlerId} is the lowest ID of a handler that can be replayed from this
-   * snapshot.
-   */
-  private static final class Snapshot {
-    final SnapshotWriter writer;
-    final long firstLaterHandlerId;
-    boolean hasFirstChunk;
-    boolean isWritten;
-
-    Snapshot(SnapshotWriter writer, long firstLaterHandlerId) {
-      this.writer = writer;
-      this.firstLaterHandlerId = firstLaterHandlerId;
-    }
-  }
 
   LoggedInstance(String objectId) {
     this.objectId = objectId;
@@ -135,41 +107,9 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
   @Override
   public void restoreHandlers(ScriptHost host) {
     if (savedLog != null && getHandlerCount() > 0) {
-      for (Handler handler : listAllHandlers()) {
-        if (handler.findStopReason() == null) {
-          handler.continuation =
-              new Continuation((GraalRelease) host.getRelease(handler.releaseNumber));
-        }
-      }
-      tree = savedLog.buildState(this::replayStep);
+      tree = HandlerReplay.replayLog(this, savedLog, host);
       savedLog = null;
     }
-  }
-
-  private boolean replayStep(StateTree loadingTree, LogEntry.HandlerStep entry) {
-    Handler handler = findHandler(entry.handlerId());
-    if (handler == null || handler.continuation == null) {
-      return false;
-    }
-    Step step =
-        new Step(this, loadingTree, handler, entry.input(), new HostAccess(entry.observations()));
-    step.run();
-    if (!step.isHandlerFinished()
-        && step.getFingerprint() == entry.fingerprint()
-        && Arrays.equals(step.changes, entry.changes())) {
-      step.commit();
-      return true;
-    }
-    LOG.atError()
-        .addKeyValue("object", objectId)
-        .addKeyValue("method", handler.invocation.name())
-        .log("Replay of a suspended handler diverged; the handler will fail");
-    step.undo();
-    handler.stop(
-        ScriptFailure.createScriptError(
-            "The handler did not repeat its saved steps when it was replayed"
-                + step.describeLocation()));
-    return false;
   }
 
   @Override
@@ -485,21 +425,14 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
       throw new IllegalStateException(
           "The delta of " + objectId + " must be written before a snapshot begins");
     }
-    snapshot = new Snapshot(getTree().beginSnapshot(), nextHandlerId);
+    snapshot = new PendingSnapshot(getTree().beginSnapshot(), nextHandlerId);
   }
 
   @Override
   public boolean writeSnapshotChunk(ByteWriter output, int maxBytes) {
-    Snapshot current = requireNonNull(snapshot, "No snapshot has begun");
-    output.writeByte(current.hasFirstChunk ? SavedLog.CHUNK : SavedLog.FIRST_CHUNK);
-    if (!current.hasFirstChunk) {
-      output.writeInt(stateVersion);
-      output.writeLong(current.firstLaterHandlerId);
-      current.hasFirstChunk = true;
-      hasLog = true;
-    }
-    current.isWritten = current.writer.writeChunk(output, maxBytes);
-    if (!current.isWritten || isSnapshotBlocked()) {
+    PendingSnapshot current = requireNonNull(snapshot, "No snapshot has begun");
+    hasLog = true;
+    if (!current.writeChunk(output, maxBytes, stateVersion) || isSnapshotBlocked()) {
       return false;
     }
     snapshot = null;
@@ -508,9 +441,6 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
 
   @Override
   public boolean isSnapshotBlocked() {
-    return snapshot != null
-        && snapshot.isWritten
-        && getHandlerCount() > 0
-        && getOldestHandler().id < snapshot.firstLaterHandlerId;
+    return snapshot != null && snapshot.isBlockedBy(this);
   }
 }

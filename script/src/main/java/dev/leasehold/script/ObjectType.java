@@ -6,8 +6,10 @@ import dev.leasehold.protocol.release.PlayerAccess;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.script.js.ModuleLoader;
 import dev.leasehold.script.js.PropertyKey;
+import dev.leasehold.script.js.Realm;
 import dev.leasehold.script.js.ScriptErrors;
 import dev.leasehold.script.js.Values;
+import dev.leasehold.script.runtime.CallSite;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -32,17 +34,24 @@ final class ObjectType {
   private final Map<String, EntryPoint> methods;
   private final Map<String, EntryPoint> queries;
   private final Map<String, EntryPoint> migrations;
+  private final @Nullable EntryPoint tick;
 
   /** A function and its {@code this}. */
-  record EntryPoint(Object function, Object owner) {}
+  record EntryPoint(CallSite site, Object function, Object owner) {
+    /** A null {@code second} is omitted. */
+    Object call(Object first, @Nullable Object second) {
+      return site.resolve(function).call(function, owner, first, second, null, null);
+    }
+  }
 
-  ObjectType(String name, Object definition) {
+  ObjectType(Realm realm, String name, Object definition) {
     Function<String, Object> properties =
         key -> Values.getProperty(definition, new PropertyKey(key));
-    members = readEntryPoints(definition);
-    methods = readEntryPoints(properties.apply("methods"));
-    queries = readEntryPoints(properties.apply("queries"));
-    migrations = readEntryPoints(properties.apply("migrations"));
+    members = readEntryPoints(realm, definition);
+    tick = members.get("tick");
+    methods = readEntryPoints(realm, properties.apply("methods"));
+    queries = readEntryPoints(realm, properties.apply("queries"));
+    migrations = readEntryPoints(realm, properties.apply("migrations"));
     Map<String, PlayerAccess> playerAccess = new LinkedHashMap<>();
     Values.getProperties(properties.apply("playerAccess"))
         .forEach(
@@ -63,13 +72,13 @@ final class ObjectType {
             HOOKS.stream().filter(members::containsKey).toList());
   }
 
-  private static Map<String, EntryPoint> readEntryPoints(Object owner) {
+  private static Map<String, EntryPoint> readEntryPoints(Realm realm, Object owner) {
     Map<String, EntryPoint> entryPoints = new LinkedHashMap<>();
     Values.getProperties(owner)
         .forEach(
             (name, value) -> {
               if (Values.isFunction(value)) {
-                entryPoints.put(name, new EntryPoint(value, owner));
+                entryPoints.put(name, new EntryPoint(new CallSite(realm, name), value, owner));
               }
             });
     return entryPoints;
@@ -80,7 +89,7 @@ final class ObjectType {
     return switch (invocation.kind()) {
       case METHOD -> methods.get(invocation.name());
       case QUERY -> queries.get(invocation.name());
-      case TICK -> members.get("tick");
+      case TICK -> tick;
       case INIT -> members.get("init");
       case HOOK -> members.get(invocation.name());
       case MIGRATION -> migrations.get(Integer.toString(manifest.stateVersion()));
@@ -93,10 +102,9 @@ final class ObjectType {
         || findEntryPoint(invocation) != null;
   }
 
-  Object getMigration(int version) {
+  EntryPoint getMigration(int version) {
     return requireNonNull(
-            migrations.get(Integer.toString(version)), "The object has no state to migrate")
-        .function;
+        migrations.get(Integer.toString(version)), "The object has no state to migrate");
   }
 
   /** Names the function of {@code invocation}, in the form of a stack frame. */

@@ -6,7 +6,6 @@ import dev.leasehold.protocol.custody.Legs;
 import dev.leasehold.script.js.AbandonedStepError;
 import dev.leasehold.script.js.Execution;
 import dev.leasehold.script.js.Promises;
-import dev.leasehold.script.js.PropertyKey;
 import dev.leasehold.script.js.ScriptErrors;
 import dev.leasehold.script.js.StateImporter;
 import dev.leasehold.script.js.Values;
@@ -25,9 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
 final class Step {
-  private static final Logger LOG = LoggerFactory.getLogger(Step.class);
-  private static final PropertyKey RESULT = new PropertyKey("result");
-  private static final PropertyKey COMMIT = new PropertyKey("commit");
+  private static final Logger LOGGER = LoggerFactory.getLogger(Step.class);
   private static final int MAX_RESULT_BYTES = 16 << 20;
 
   final LoggedInstance instance;
@@ -44,11 +41,11 @@ final class Step {
   /** Names the running code if it may neither change the state nor have effects. */
   private final @Nullable String readOnlyScope;
 
-  private List<Object> migrationResults = List.of();
+  List<Object> migrationResults = List.of();
 
   // The outcome. For a plan or commit, failure concerns the exchange; otherwise result or failure
   // is the reply.
-  byte[] changes = {};
+  byte[] changes = Transaction.NO_CHANGES;
   byte @Nullable [] result;
   @Nullable ScriptFailure failure;
   @Nullable Legs legs;
@@ -124,7 +121,8 @@ final class Step {
       abort(error.getMessage());
       aborted = !isExchangeCallback();
     } catch (RuntimeException error) {
-      LOG.atError()
+      LOGGER
+          .atError()
           .setCause(error)
           .addKeyValue("object", instance.objectId)
           .log("A step failed outside script code");
@@ -143,7 +141,7 @@ final class Step {
     undone = true;
     result = null;
     legs = null;
-    changes = new byte[0];
+    changes = Transaction.NO_CHANGES;
     transaction.rollBack();
     continuation.discardOperations(firstOperationIndex);
   }
@@ -165,7 +163,7 @@ final class Step {
         instance.objectId,
         hostAccess.isReplay() || handler.invocation.kind() == HandlerKind.MIGRATION);
     try {
-      executeInput();
+      InputDispatcher.dispatchInput(this, input);
       release.promises.runJobs();
       Execution.checkStopped(release.realm);
       if (!isExchangeCallback()) {
@@ -193,102 +191,13 @@ final class Step {
     return input instanceof StepInput.Plan || input instanceof StepInput.Commit;
   }
 
-  private void executeInput() {
-    switch (input) {
-      case StepInput.Start _ -> continuation.returnedValue = startHandler();
-      case StepInput.Resolve(int index, byte[] json) -> {
-        Continuation.Operation operation = continuation.completeOperation(index);
-        Object value = release.json.parse(json);
-        if (operation.plan != null) {
-          Values.setProperty(value, RESULT, operation.commitResult);
-        }
-        release.promises.fulfill(operation.promise, value);
-      }
-      case StepInput.Reject(int index, ScriptFailure cause) -> {
-        Continuation.Operation operation = continuation.completeOperation(index);
-        release.promises.reject(
-            operation.promise,
-            operation.thrownValue != null
-                ? operation.thrownValue
-                : release.failures.toScriptValue(cause));
-      }
-      case StepInput.Plan _ -> {
-        Continuation.Operation exchange = getExchange();
-        exchange.thrownValue = null;
-        exchange.latestTerms =
-            requireSynchronous(
-                "plan",
-                release.realm.callFunction(
-                    requireNonNull(exchange.plan), Values.UNDEFINED, null, null));
-        legs = new LegsReader(this).readLegs(exchange.latestTerms);
-      }
-      case StepInput.Commit _ -> {
-        Continuation.Operation exchange = getExchange();
-        Object callback = Values.getProperty(exchange.latestTerms, COMMIT);
-        if (!Values.isAbsent(callback)) {
-          exchange.commitResult =
-              requireSynchronous(
-                  "commit", release.realm.callFunction(callback, exchange.latestTerms, null, null));
-        }
-      }
-    }
-  }
-
-  private Continuation.Operation getExchange() {
+  /** Requires that the input is a plan or a commit. */
+  Continuation.Operation getExchange() {
     int index =
         input instanceof StepInput.Plan plan
             ? plan.operationIndex()
             : ((StepInput.Commit) input).operationIndex();
     return requireNonNull(continuation.findOperation(index));
-  }
-
-  private Object startHandler() {
-    Invocation invocation = handler.invocation;
-    ObjectType type = getType();
-    if (invocation.kind() == HandlerKind.MIGRATION) {
-      migrationResults = new ArrayList<>();
-      for (int version = instance.getStateVersion() + 1;
-          version <= type.manifest.stateVersion();
-          version++) {
-        migrationResults.add(
-            requireSynchronous(
-                "A migration",
-                Values.callFunction(type.getMigration(version), Values.UNDEFINED, getState())));
-      }
-      return Values.UNDEFINED;
-    }
-    ObjectType.EntryPoint entryPoint = type.findEntryPoint(invocation);
-    if (invocation.kind() == HandlerKind.INIT) {
-      setState(release.realm.createObject());
-    }
-    if (entryPoint == null) {
-      return Values.UNDEFINED;
-    }
-    Object arguments =
-        invocation.kind() == HandlerKind.TICK
-            ? Values.UNDEFINED
-            : release.json.parse(invocation.arguments());
-    Object returned =
-        release.realm.callFunction(
-            entryPoint.function(), entryPoint.owner(), release.contextObject, arguments);
-    if (invocation.kind() == HandlerKind.INIT) {
-      if (requireSynchronous("init", returned) != Values.UNDEFINED) {
-        setState(returned);
-      }
-      return Values.UNDEFINED;
-    } else if (invocation.kind() == HandlerKind.HOOK) {
-      return requireSynchronous(invocation.name(), returned) instanceof Boolean
-          ? returned
-          : Values.UNDEFINED;
-    }
-    return returned;
-  }
-
-  private static Object requireSynchronous(String name, Object returned) {
-    if (Promises.isPromise(returned)) {
-      throw Values.createTypeError(name + " must be synchronous, but returned a promise");
-    }
-    return returned;
   }
 
   private void takeReply() {

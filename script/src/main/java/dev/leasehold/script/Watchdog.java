@@ -24,6 +24,7 @@ final class Watchdog implements AutoCloseable {
   private static final int MAX_ABANDON_ATTEMPTS = 10;
 
   private final ScriptLimits limits;
+  private final long abandonRetryMillis;
   private final Consumer<String> onUnstoppable;
   private final AtomicReference<@Nullable Watch> current = new AtomicReference<>();
   private final Thread thread;
@@ -31,6 +32,11 @@ final class Watchdog implements AutoCloseable {
   private record Watch(Execution execution, String subject, boolean hasExtendedLimits) {}
 
   Watchdog(ScriptLimits limits, Consumer<String> onUnstoppable) {
+    this(limits, ABANDON_RETRY_MILLIS, onUnstoppable);
+  }
+
+  Watchdog(ScriptLimits limits, long abandonRetryMillis, Consumer<String> onUnstoppable) {
+    this.abandonRetryMillis = abandonRetryMillis;
     this.limits = limits;
     this.onUnstoppable = onUnstoppable;
     thread = Thread.ofPlatform().name("script-watchdog").daemon().start(this::pollSteps);
@@ -101,7 +107,7 @@ final class Watchdog implements AutoCloseable {
     for (int attempt = 0;
         attempt < MAX_ABANDON_ATTEMPTS && watch.execution.abandon(reason);
         attempt++) {
-      if (waitForEnd(watch, ABANDON_RETRY_MILLIS)) {
+      if (waitForEnd(watch, abandonRetryMillis)) {
         return;
       }
     }

@@ -23,6 +23,7 @@ class SharedBuffersTest {
             return (ctx.state.total += echoed);
           },
           set(ctx, { total }) { ctx.state.total = total; },
+              nestJson: (ctx) => ['outer', { toJSON() { ctx.emit('nested', { text: 'inner' }); return 1; } }],
         },
       });
       """);
@@ -43,6 +44,14 @@ class SharedBuffersTest {
     assertThat(TestObject.getResult(waiting.completeOperation(0))).isEqualTo("1");
     assertThat(TestObject.getResult(waiting.completeOperation(0))).isEqualTo("3");
     assertThat(waiting.instance.getHandlerCount()).isZero();
+  }
+
+  @Test
+  void keepsNestedJsonTextsApart() {
+    TestObject object = new TestObject(RELEASE, ReloadMode.NEVER);
+
+    assertThat(object.call("nestJson")).isEqualTo("['outer',1]");
+    assertThat(object.host.effects).containsExactly("emit nested {\"text\":\"inner\"}");
   }
 
   @Test

@@ -10,8 +10,14 @@ import dev.leasehold.script.runtime.Operators;
  *
  * @param outermostFunction the function object, created by top-level code, that is or contains the
  *     compiled function
+ * @param hasInterpretedFunctions whether the scripts have a function that could assign an outer
+ *     variable
  */
-record Linkage(Operators operators, Source source, JSFunctionObject outermostFunction) {
+record Linkage(
+    Operators operators,
+    Source source,
+    JSFunctionObject outermostFunction,
+    boolean hasInterpretedFunctions) {
   Realm getRealm() {
     return operators.realm;
   }

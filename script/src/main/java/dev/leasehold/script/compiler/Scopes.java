@@ -120,7 +120,11 @@ final class Scopes {
               Object.class,
               linkage ->
                   OuterVariable.resolve(
-                      linkage.getRealm(), linkage.outermostFunction(), name, isOptional)));
+                      linkage.getRealm(),
+                      linkage.outermostFunction(),
+                      name,
+                      isOptional,
+                      linkage.hasInterpretedFunctions())));
       return;
     }
     emitter.push(getStorage(variable));

@@ -1,9 +1,5 @@
 package dev.leasehold.script.compiler;
 
-import com.oracle.js.parser.ir.FunctionNode;
-import com.oracle.js.parser.ir.IdentNode;
-import com.oracle.js.parser.ir.LexicalContext;
-import com.oracle.js.parser.ir.visitor.NodeVisitor;
 import com.oracle.truffle.api.source.Source;
 import com.oracle.truffle.api.source.SourceSection;
 import com.oracle.truffle.js.nodes.function.FunctionRootNode;
@@ -14,10 +10,8 @@ import dev.leasehold.script.js.Realm;
 import dev.leasehold.script.js.ScriptErrors;
 import dev.leasehold.script.runtime.Intrinsics;
 import dev.leasehold.script.runtime.Operators;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,8 +30,6 @@ public final class ScriptCompiler {
   /** Bounds the memory for inline caches if top-level code creates closures in a loop. */
   private static final int MAX_FUNCTION_COUNT = 20_000;
 
-  private static final WeakCache<ModuleText, ModuleTemplates> MODULE_CACHE = new WeakCache<>();
-
   private final Realm realm;
   private final Operators operators;
   private final Intrinsics intrinsics;
@@ -46,71 +38,6 @@ public final class ScriptCompiler {
   private final Map<String, ModuleTemplates> modules = new HashMap<>();
 
   private final Set<String> interpretedFunctions = new TreeSet<>();
-
-  private record ModuleText(String path, String text) {}
-
-  private record Range(int start, int end) {}
-
-  /** The compiled functions of one module, which all releases with the same text share. */
-  private static final class ModuleTemplates {
-    final ModuleText key;
-    final Map<Range, FunctionNode> syntaxTrees = new HashMap<>();
-    final Map<Range, FunctionTemplate> templates = new HashMap<>();
-
-    /**
-     * The functions that mention the name of an enclosing function expression. The interpreter has
-     * no frame slot for that name, so they can be compiled only as part of that expression.
-     */
-    final Set<FunctionNode> calleeDependentFunctions =
-        Collections.newSetFromMap(new IdentityHashMap<>());
-
-    ModuleTemplates(ModuleText key, FunctionNode module) {
-      this.key = key;
-      module
-          .getBody()
-          .accept(
-              new NodeVisitor<LexicalContext>(new LexicalContext()) {
-                @Override
-                public boolean enterFunctionNode(FunctionNode function) {
-                  syntaxTrees.putIfAbsent(
-                      new Range(
-                          function.getStartWithoutParens(), function.getFinishWithoutParens()),
-                      function);
-                  return true;
-                }
-
-                @Override
-                public boolean enterIdentNode(IdentNode identifier) {
-                  List<FunctionNode> nestedFunctions = new ArrayList<>();
-                  lc.getFunctions()
-                      .forEachRemaining(
-                          function -> {
-                            if (function.isNamedFunctionExpression()
-                                && function.getName().equals(identifier.getName())) {
-                              calleeDependentFunctions.addAll(nestedFunctions);
-                            }
-                            nestedFunctions.add(function);
-                          });
-                  return true;
-                }
-              });
-    }
-
-    synchronized FunctionTemplate getTemplate(SourceSection section) {
-      return templates.computeIfAbsent(
-          new Range(section.getCharIndex(), section.getCharEndIndex()),
-          range -> {
-            FunctionNode function = syntaxTrees.get(range);
-            if (function == null) {
-              throw new UnsupportedSyntaxException("an implicit function of " + key.path);
-            }
-            UnsupportedSyntaxException.throwIf(
-                calleeDependentFunctions.contains(function),
-                "the name of an enclosing function expression");
-            return new FunctionCompiler(section.getSource(), function, null).compile();
-          });
-    }
-  }
 
   /** Must precede the evaluation of the scripts. */
   public ScriptCompiler(Realm realm, Promises promises) {
@@ -122,7 +49,7 @@ public final class ScriptCompiler {
   /** Compiles those of {@code functions} that have source text. The realm must be frozen. */
   public void compileFunctions(List<JSFunctionObject> functions) {
     boolean hasStandardArrays = intrinsics.hasStandardArrays();
-    int functionCount = 0;
+    Map<JSFunctionObject, FunctionTemplate> templates = new LinkedHashMap<>();
     for (JSFunctionObject function : functions) {
       if (function.getFunctionData().isBuiltin()
           || !(function.getFunctionData().getRootNode() instanceof FunctionRootNode root)
@@ -134,18 +61,22 @@ public final class ScriptCompiler {
         UnsupportedSyntaxException.throwIf(
             !hasStandardArrays, "a modified array iterator or species");
         UnsupportedSyntaxException.throwIf(
-            ++functionCount > MAX_FUNCTION_COUNT, "too many functions");
-        realm.setCode(
-            function,
-            getModule(section.getSource())
-                .getTemplate(section)
-                .link(new Linkage(operators, section.getSource(), function)));
+            templates.size() >= MAX_FUNCTION_COUNT, "too many functions");
+        templates.put(function, getModule(section.getSource()).getTemplate(section));
       } catch (UnsupportedSyntaxException error) {
         recordInterpretedFunction(section, String.valueOf(error.getMessage()));
       } catch (StackOverflowError _) {
         recordInterpretedFunction(section, "deep nesting");
       }
     }
+    templates.forEach(
+        (function, template) -> {
+          Source source = function.getFunctionData().getRootNode().getSourceSection().getSource();
+          realm.setCode(
+              function,
+              template.link(
+                  new Linkage(operators, source, function, !interpretedFunctions.isEmpty())));
+        });
   }
 
   /**
@@ -165,16 +96,6 @@ public final class ScriptCompiler {
 
   private ModuleTemplates getModule(Source source) {
     return modules.computeIfAbsent(
-        source.getName(),
-        path ->
-            MODULE_CACHE.getOrCreate(
-                new ModuleText(path, source.getCharacters().toString()),
-                key ->
-                    new ModuleTemplates(
-                        key,
-                        GraalJSParserHelper.parseModule(
-                            realm.context,
-                            source,
-                            realm.context.getParserOptions().withStrict(true)))));
+        source.getName(), _ -> ModuleTemplates.getOrParse(realm.context, source));
   }
 }

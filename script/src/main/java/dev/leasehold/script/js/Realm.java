@@ -2,6 +2,7 @@ package dev.leasehold.script.js;
 
 import static java.util.Objects.requireNonNull;
 
+import com.oracle.truffle.api.TruffleContext;
 import com.oracle.truffle.api.TruffleSafepoint;
 import com.oracle.truffle.api.frame.VirtualFrame;
 import com.oracle.truffle.api.object.Shape;
@@ -73,6 +74,7 @@ public final class Realm implements AutoCloseable {
           "async-stack-traces");
 
   private final Context polyglotContext;
+  private final TruffleContext truffleContext;
   public final JSRealm jsRealm;
   public final JSContext context;
   public final PlainObjects plainObjects;
@@ -89,6 +91,7 @@ public final class Realm implements AutoCloseable {
   /** The objects and scopes that {@link SharedData} has found. They live as long as the realm. */
   final Set<Object> sharedValues = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  private @Nullable Object outerContext;
   @Nullable Execution execution;
 
   /** Whether the interpreter has run a script's function since the realm was frozen. */
@@ -130,6 +133,7 @@ public final class Realm implements AutoCloseable {
     polyglotContext = builder.build();
     jsRealm = JavaScriptLanguage.getJSRealm(polyglotContext);
     context = jsRealm.getContext();
+    truffleContext = jsRealm.getEnv().getContext();
     context.setImportModuleDynamicallyCallback((_, _, _) -> null);
     context.setPrepareStackTraceCallback(
         (errorRealm, error, _) -> ScriptErrors.createStackProperty(errorRealm, error));
@@ -151,11 +155,12 @@ public final class Realm implements AutoCloseable {
 
   /** Makes this the calling thread's context, which every use of its values requires. */
   public void enter() {
-    polyglotContext.enter();
+    // The polyglot context's own method would also take a lock and allocate a list node.
+    outerContext = truffleContext.enter(null);
   }
 
   public void leave() {
-    polyglotContext.leave();
+    truffleContext.leave(null, outerContext);
   }
 
   /** Runs the actions that another thread has submitted for this one. */
@@ -249,10 +254,9 @@ public final class Realm implements AutoCloseable {
             != FunctionCode.INTERPRETED;
   }
 
-  /** Passes up to two arguments; one that is null is omitted. */
-  public Object callFunction(
-      Object function, Object thisValue, @Nullable Object first, @Nullable Object second) {
-    return getCode(function).call(function, thisValue, first, second, null, null);
+  /** Passes no arguments. */
+  public Object callFunction(Object function, Object thisValue) {
+    return getCode(function).call(function, thisValue, null, null, null, null);
   }
 
   /** Defines a read-only property whose value is a frozen function. */

@@ -27,6 +27,10 @@ public final class ScriptJson {
   private static final byte[] NULL_JSON = "null".getBytes(UTF_8);
 
   private final Realm realm;
+  private final byte[] sharedBuffer = new byte[4096];
+
+  /** A getter or {@code toJSON} method can begin a second text during the first. */
+  private boolean isWriting;
 
   public ScriptJson(Realm realm) {
     this.realm = realm;
@@ -50,11 +54,15 @@ public final class ScriptJson {
     if (Values.isAbsent(value) && maxBytes >= NULL_JSON.length) {
       return NULL_JSON;
     }
-    ValueWriter writer = new ValueWriter(views, maxBytes);
+    boolean isNested = isWriting;
+    ValueWriter writer = new ValueWriter(views, isNested ? new byte[0] : sharedBuffer, maxBytes);
     try {
+      isWriting = true;
       writer.writeValue(value);
     } catch (InvalidValueException error) {
       throw Values.createTypeError(error.prependPath(name).getMessage());
+    } finally {
+      isWriting = isNested;
     }
     return writer.toByteArray();
   }
@@ -96,8 +104,8 @@ public final class ScriptJson {
   private final class ValueWriter extends StateJsonWriter {
     private final ViewTable views;
 
-    ValueWriter(ViewTable views, int maxBytes) {
-      super(maxBytes);
+    ValueWriter(ViewTable views, byte[] initialBuffer, int maxBytes) {
+      super(initialBuffer, maxBytes);
       this.views = views;
     }
 

@@ -15,6 +15,7 @@ import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.PropertyDescriptor;
 import dev.leasehold.script.js.Realm;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,16 +50,23 @@ public final class OuterVariable {
    *
    * @param isOptional whether an undeclared name gives {@code undefined}, as it does after {@code
    *     typeof}
+   * @param mayBeAssigned if false, every initialized variable is a constant
    */
   public static Object resolve(
-      Realm realm, JSFunctionObject function, String name, boolean isOptional) {
+      Realm realm,
+      JSFunctionObject function,
+      String name,
+      boolean isOptional,
+      boolean mayBeAssigned) {
     TruffleString key = Strings.fromJavaString(name);
     for (Frame scope = function.getEnclosingFrame();
         scope != JSFrameUtil.NULL_MATERIALIZED_FRAME;
         scope = getParentScope(scope)) {
       Object binding = findBinding(scope, key);
       if (binding != null) {
-        return binding;
+        return !mayBeAssigned && binding instanceof OuterVariable variable
+            ? Objects.requireNonNullElse(variable.reader.get(), binding)
+            : binding;
       }
     }
     JSDynamicObject global = realm.jsRealm.getGlobalObject();

@@ -14,14 +14,19 @@ public class JsonWriter {
   private byte[] buffer;
   private int size;
 
-  JsonWriter(int maxBytes) {
+  JsonWriter() {
+    this(new byte[64], Integer.MAX_VALUE);
+  }
+
+  /** Overwrites {@code initialBuffer}, which may be used again after {@link #toByteArray}. */
+  JsonWriter(byte[] initialBuffer, int maxBytes) {
     this.maxBytes = maxBytes;
-    this.buffer = new byte[Math.min(64, maxBytes)];
+    this.buffer = initialBuffer.length <= maxBytes ? initialBuffer : new byte[maxBytes];
   }
 
   /** Returns the bytes that {@link #writeKey} writes for the first key of an object. */
   public static byte[] encodeKey(String key) {
-    JsonWriter writer = new JsonWriter(Integer.MAX_VALUE);
+    JsonWriter writer = new JsonWriter();
     writer.writeString(key);
     writer.writeByte(':');
     return writer.toByteArray();

@@ -20,12 +20,14 @@ public class StateJsonWriter extends JsonWriter {
 
   private int depth;
 
-  protected StateJsonWriter(int maxBytes) {
-    super(maxBytes);
+  private StateJsonWriter() {}
+
+  protected StateJsonWriter(byte[] initialBuffer, int maxBytes) {
+    super(initialBuffer, maxBytes);
   }
 
   public static byte[] toJson(Object value) {
-    StateJsonWriter writer = new StateJsonWriter(Integer.MAX_VALUE);
+    StateJsonWriter writer = new StateJsonWriter();
     writer.writeValue(value);
     return writer.toByteArray();
   }

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
  * #commit}, or with {@link #rollBack}.
  */
 public final class Transaction {
-  private static final byte[] NO_CHANGES = {};
+  @SuppressWarnings("MutablePublicArray") // It is empty.
+  public static final byte[] NO_CHANGES = {};
+
   private static final int RESERVED_FRAME_COUNT = 96;
   private static final int MAX_INSERTED_COUNT = 1_000_000;
 
