@@ -44,8 +44,12 @@ The file's size and the time to write it at full load are not measured.
 
 Refusing several legs whenever the hook reads state would refuse correct trades. Running all hooks in one step would keep
 the writes of a hook that throws. Instead, each earlier leg's `onGiven` or `onReceived` runs as a step that is prepared
-and never committed, and these are rolled back in reverse order. The state tree allowed that with one change, to its
-cached root. An exchange with one leg at the object runs no extra script.
+and never committed, and these are rolled back in reverse order. An exchange with one leg at the object runs no extra script.
+
+We guessed that the state tree needed only one change for this, to its cached root. But a later preview can change a node
+that an earlier one created. An unfinished snapshot then kept a copy under that node's ID, which the rollback freed for a
+node of another kind, and a correct turn failed with an internal error. Rereading found it, and `StatePropertyTest`
+reproduced it at its second seed. A snapshot now ignores nodes that are newer than itself.
 
 Looking for the whole kind found a second case. `await ctx.create(id, {}, {holder: ctx.id})` resolves in the turn that
 queues `onReceived`, so a loop asked `canReceive` about the next item before that hook had run. Pending hooks are now

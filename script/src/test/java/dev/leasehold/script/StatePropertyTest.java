@@ -82,6 +82,44 @@ class StatePropertyTest {
     assertThat(failureCount).isBetween(SEED_COUNT, SEED_COUNT * 100);
   }
 
+  @Test
+  void undonePreviewsAffectNoHandlerOrSnapshot() {
+    int changedCount = 0;
+    for (int seed = 1; seed <= SEED_COUNT / 2; seed++) {
+      Random random = new Random(seed);
+      TestObject expected = new TestObject(release, ReloadMode.NEVER);
+      TestObject previewed = new TestObject(release, ReloadMode.NEVER);
+      for (int stepIndex = 0; stepIndex < 100; stepIndex++) {
+        for (int count = random.nextInt(5); count > 0; count--) {
+          byte[] arguments = ("{\"seed\":" + random.nextInt(1 << 24) + "}").getBytes(UTF_8);
+          previewed.instance.previewHook(
+              release,
+              new Invocation(HandlerKind.METHOD, "changeAtOnce", arguments, null, null),
+              previewed.host);
+        }
+        changedCount += previewed.getState().equals(expected.getState()) ? 0 : 1;
+        previewed.instance.undoPreviews();
+        int stepSeed = random.nextInt(1 << 24);
+        runRandomStep(expected, stepSeed);
+        runRandomStep(previewed, stepSeed);
+        previewed.continueSnapshot(1 + random.nextInt(20));
+        if (random.nextInt(30) == 0) {
+          previewed.reload();
+        }
+
+        String description = "seed " + seed + ", step " + stepIndex;
+        assertThat(listCallArguments(previewed))
+            .as(description)
+            .isEqualTo(listCallArguments(expected));
+        assertThat(previewed.getState()).as(description).isEqualTo(expected.getState());
+        assertThat(previewed.instance.getStateBytes())
+            .as(description)
+            .isEqualTo(expected.instance.getStateBytes());
+      }
+    }
+    assertThat(changedCount).isGreaterThan(SEED_COUNT * 20);
+  }
+
   private static StepResult runRandomStep(TestObject object, int seed) {
     int choice = seed % 3;
     return choice < object.host.operations.size()

@@ -171,6 +171,12 @@ export default defineObject({
       return JSON.stringify(plain.root);
     },
 
+    changeAtOnce(ctx, { seed }) {
+      const random = createRandom(seed);
+      const side = createSide(ctx.state, SortedMap);
+      for (let count = random(8); count > 0; count--) applyOperation(random(1 << 24), side);
+    },
+
     /** Holds containers across turns of other handlers, and stores them again, validly or not. */
     async changeConcurrently(ctx, { seed }) {
       const random = createRandom(seed);

@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SnapshotWriter {
   private final StateTree tree;
+
+  /** Nodes from this ID on are not in the snapshot. Their IDs are used again after a rollback. */
+  private final long firstLaterNodeId;
+
   private final ValueEncoder encoder = new ValueEncoder();
   private final Long2ObjectMap<Node> originalNodes = new Long2ObjectOpenHashMap<>(0);
   private final Long2ObjectMap<OriginalMap> originalMaps = new Long2ObjectOpenHashMap<>(0);
@@ -41,7 +45,8 @@ public final class SnapshotWriter {
 
   SnapshotWriter(StateTree tree) {
     this.tree = tree;
-    encoder.output.writeLong(tree.nextNodeId);
+    firstLaterNodeId = tree.nextNodeId;
+    encoder.output.writeLong(firstLaterNodeId);
     writeValue(tree.getState());
   }
 
@@ -68,7 +73,9 @@ public final class SnapshotWriter {
   }
 
   void preserveNode(Node node) {
-    if (originalNodes.containsKey(node.id) || originalMaps.containsKey(node.id)) {
+    if (node.id >= firstLaterNodeId
+        || originalNodes.containsKey(node.id)
+        || originalMaps.containsKey(node.id)) {
       return;
     }
     switch (node) {
@@ -81,6 +88,9 @@ public final class SnapshotWriter {
   }
 
   void preserveEntry(SortedMapNode map, String key, @Nullable Object value) {
+    if (map.id >= firstLaterNodeId) {
+      return;
+    }
     var changedEntries = originalMaps.get(map.id).changedEntries;
     if (!changedEntries.containsKey(key)) {
       changedEntries.put(key, value);
