@@ -24,7 +24,7 @@ final class WebSocketSession implements WebSocketConnection.Listener {
   private static final int AUTHENTICATION_TIMEOUT_SECONDS = 10;
   private static final int MAX_SUBSCRIPTIONS = 100_000;
 
-  /** Room for the members around a message's payload. */
+  /** The capacity reserved for the members around a message's payload. */
   private static final int ENVELOPE_BYTES = 96;
 
   private final WebSocketConnection socket;

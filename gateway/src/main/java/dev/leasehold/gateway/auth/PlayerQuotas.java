@@ -36,7 +36,7 @@ public final class PlayerQuotas {
     this.requestsPerSecond = requestsPerSecond;
   }
 
-  /** The store keeps any other call ID for good, or until a time of the client's choice. */
+  /** The store keeps any other call ID permanently, or until a time of the client's choice. */
   public static void requireExpiringCallId(String callId, long nowMillis) {
     if (CallIds.getTimestampMillis(callId) > nowMillis + MAX_CALL_ID_SKEW_MILLIS) {
       throw new ApiException(

@@ -193,13 +193,13 @@ final class ShardCalls {
     isScanScheduled = false;
     sendWaitingCalls();
     long nowNanos = loop.getNanoTime();
-    boolean isCutOff = !isReachable() && measureOutageNanos(nowNanos) > ELECTION_WAIT_NANOS;
+    boolean isOutageTooLong = !isReachable() && measureOutageNanos(nowNanos) > ELECTION_WAIT_NANOS;
     List<ForwardedCall> expired = new ArrayList<>();
     for (ForwardedCall call : calls.values()) {
       long remainingNanos = call.getRemainingNanos(nowNanos);
       if (call.isInFlight()
           ? remainingNanos <= -VERDICT_WAIT_NANOS
-          : (remainingNanos <= 0 || (isCutOff && !call.hasLostAttempt()))) {
+          : (remainingNanos <= 0 || (isOutageTooLong && !call.hasLostAttempt()))) {
         expired.add(call);
       }
     }

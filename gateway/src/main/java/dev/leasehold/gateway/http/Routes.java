@@ -50,11 +50,11 @@ public final class Routes {
   private static @Nullable Map<String, String> bindParameters(
       List<String> template, List<String> segments) {
     Map<String, String> parameters = new HashMap<>();
-    for (int i = 0; i < template.size(); i++) {
-      String expected = template.get(i);
+    for (int index = 0; index < template.size(); index++) {
+      String expected = template.get(index);
       if (expected.startsWith("{")) {
-        parameters.put(expected.substring(1, expected.length() - 1), segments.get(i));
-      } else if (!expected.equals(segments.get(i))) {
+        parameters.put(expected.substring(1, expected.length() - 1), segments.get(index));
+      } else if (!expected.equals(segments.get(index))) {
         return null;
       }
     }

@@ -14,8 +14,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Generates the class that one would write by hand for a record: one call per component, to the
- * byte stream or to the component's codec.
+ * Generates the codec class of a record: one call per component, to the byte stream or to the
+ * component's codec.
  */
 final class RecordCodecGenerator {
   private static final Map<Class<?>, String> SCALAR_NAMES =

@@ -215,9 +215,10 @@ public final class DataDirectory implements AutoCloseable {
   /** Deletes a closed replica, leaving all of it or none after a crash. */
   void deleteReplica(int groupId) throws IOException {
     if (Files.exists(getReplicaDirectory(groupId))) {
-      Path trash = createTemporaryDirectory();
-      DurableFiles.moveAtomically(getReplicaDirectory(groupId), trash.resolve("replica"));
-      DurableFiles.deleteRecursively(trash);
+      Path deletionDirectory = createTemporaryDirectory();
+      DurableFiles.moveAtomically(
+          getReplicaDirectory(groupId), deletionDirectory.resolve("replica"));
+      DurableFiles.deleteRecursively(deletionDirectory);
     }
   }
 

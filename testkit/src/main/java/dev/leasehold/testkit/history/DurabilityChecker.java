@@ -28,7 +28,7 @@ final class DurabilityChecker {
     Set<Effect> expectedEffects = ExpectedEffects.computeEffects(history);
     for (String object : history.getDocuments().keySet()) {
       Set<String> seenTokens = new HashSet<>();
-      for (ObjectLog.Entry entry : history.getLog(object).getEntries()) {
+      for (EffectLog.Entry entry : history.getLog(object).getEntries()) {
         if (!seenTokens.add(entry.token())) {
           violations.accept(
               "%s took effect on %s again at index %d"

@@ -14,7 +14,7 @@ final class EventChecker {
   private final History history;
   private final Consumer<String> violations;
   private final Map<String, Long> lastNumbers = new HashMap<>();
-  private final Map<String, List<ObjectLog.Entry>> emittingEntries = new HashMap<>();
+  private final Map<String, List<EffectLog.Entry>> emittingEntries = new HashMap<>();
 
   private EventChecker(History history, Consumer<String> violations) {
     this.history = history;
@@ -59,7 +59,7 @@ final class EventChecker {
   }
 
   private void checkContent(HistoryEvent.Notification notification) {
-    List<ObjectLog.Entry> entries = getEmittingEntries(notification.object());
+    List<EffectLog.Entry> entries = getEmittingEntries(notification.object());
     long number = notification.eventNumber();
     if (number < 1
         || number > entries.size()
@@ -71,7 +71,7 @@ final class EventChecker {
     }
   }
 
-  private List<ObjectLog.Entry> getEmittingEntries(String object) {
+  private List<EffectLog.Entry> getEmittingEntries(String object) {
     return emittingEntries.computeIfAbsent(
         object, _ -> history.getLog(object).listEmittingEntries());
   }

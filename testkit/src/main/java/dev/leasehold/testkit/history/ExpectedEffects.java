@@ -72,11 +72,11 @@ final class ExpectedEffects {
 
   private void addTicks(Operation start) {
     String object = start.object();
-    ObjectLog log = history.getLog(object);
+    EffectLog log = history.getLog(object);
     int startIndex = Objects.requireNonNull(history.findFirstEntry(start)).index();
-    for (ObjectLog.Entry tick : log.listTicks()) {
+    for (EffectLog.Entry tick : log.listTicks()) {
       addEffect(object, tick.token());
-      long tickNumber = Long.parseLong(tick.token().substring(ObjectLog.TICK_PREFIX.length()));
+      long tickNumber = Long.parseLong(tick.token().substring(EffectLog.TICK_PREFIX.length()));
       if (start.arguments().hasNonNull("peer")
           && tick.index() > startIndex
           && tickNumber % TestWorld.PEER_CALL_TICK_PERIOD == 0) {

@@ -20,9 +20,9 @@ final class FencingChecker {
 
   static void check(History history, Consumer<String> violations) {
     for (Observation observation : history.getObservations()) {
-      List<ObjectLog.Entry> entries = history.getLog(observation.object()).getEntries();
+      List<EffectLog.Entry> entries = history.getLog(observation.object()).getEntries();
       if (observation.length() > 0 && observation.length() <= entries.size()) {
-        ObjectLog.Entry entry = entries.get(observation.length() - 1);
+        EffectLog.Entry entry = entries.get(observation.length() - 1);
         if (entry.digest() != observation.digest()) {
           violations.accept(
               "%s saw %s with digest %d at length %d, but the final log has digest %d there (entry %s)"

@@ -18,13 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A complete list of events, indexed for the checkers. */
 public final class History {
-  private static final ObjectLog EMPTY_LOG = new ObjectLog(NullNode.instance);
+  private static final EffectLog EMPTY_LOG = new EffectLog(NullNode.instance);
 
   private final List<HistoryEvent> events;
   private final Header header;
   private final Map<String, Call> callsByToken = new LinkedHashMap<>();
   private final Map<String, JsonNode> documents = new LinkedHashMap<>();
-  private final Map<String, ObjectLog> logs = new LinkedHashMap<>();
+  private final Map<String, EffectLog> logs = new LinkedHashMap<>();
   private final List<Observation> observations = new ArrayList<>();
 
   /** Indexes {@code events}, the first of which must be a {@link Header}. */
@@ -54,7 +54,7 @@ public final class History {
     for (FinalState state : listEvents(FinalState.class)) {
       if (state.document().isObject()) {
         documents.put(state.object(), state.document());
-        logs.put(state.object(), new ObjectLog(state.document()));
+        logs.put(state.object(), new EffectLog(state.document()));
       }
     }
     callsByToken.values().forEach(this::addObservations);
@@ -104,7 +104,7 @@ public final class History {
   }
 
   /** Returns the final log of {@code objectId}, which is empty if the object does not exist. */
-  public ObjectLog getLog(String objectId) {
+  public EffectLog getLog(String objectId) {
     return logs.getOrDefault(objectId, EMPTY_LOG);
   }
 
@@ -118,13 +118,13 @@ public final class History {
   }
 
   /** Returns the entry that the first turn of {@code operation} wrote, if that turn was saved. */
-  ObjectLog.@Nullable Entry findFirstEntry(Operation operation) {
+  EffectLog.@Nullable Entry findFirstEntry(Operation operation) {
     return getLog(operation.object()).findEntry(operation.token());
   }
 
   /** Returns whether a trader's operation ran to its end without a refusal. */
   boolean hasEndedUnrefused(Operation operation) {
-    ObjectLog.Entry end = getLog(operation.object()).findEntry(operation.token() + "/end");
+    EffectLog.Entry end = getLog(operation.object()).findEntry(operation.token() + "/end");
     return end != null && !end.detail().has("refusal");
   }
 

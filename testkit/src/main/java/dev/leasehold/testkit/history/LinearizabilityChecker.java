@@ -33,7 +33,7 @@ final class LinearizabilityChecker {
     }
     accessesByObject.forEach(
         (object, accesses) -> {
-          for (ObjectLog.Entry entry : history.getLog(object).getEntries()) {
+          for (EffectLog.Entry entry : history.getLog(object).getEntries()) {
             Call call = history.findCall(entry.getRootToken());
             if (call != null) {
               accesses.add(

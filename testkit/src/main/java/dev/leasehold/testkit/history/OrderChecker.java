@@ -25,7 +25,7 @@ final class OrderChecker {
             });
     if (history.getHeader().checksTickSchedule()) {
       for (Call call : history.getCalls()) {
-        ObjectLog.Entry stop = history.findFirstEntry(call.operation());
+        EffectLog.Entry stop = history.findFirstEntry(call.operation());
         if (stop != null && call.operation().method().equals("stop")) {
           checkTickCount(
               call.operation().object(),
@@ -38,11 +38,11 @@ final class OrderChecker {
   }
 
   private static void checkTickNumbers(
-      String object, ObjectLog log, JsonNode document, Consumer<String> violations) {
+      String object, EffectLog log, JsonNode document, Consumer<String> violations) {
     long tickNumber = 0;
-    for (ObjectLog.Entry tick : log.listTicks()) {
+    for (EffectLog.Entry tick : log.listTicks()) {
       tickNumber++;
-      if (!tick.token().equals(ObjectLog.TICK_PREFIX + tickNumber)) {
+      if (!tick.token().equals(EffectLog.TICK_PREFIX + tickNumber)) {
         violations.accept(
             "%s ran %s where tick %d was expected".formatted(object, tick.token(), tickNumber));
         return;
@@ -56,7 +56,7 @@ final class OrderChecker {
   }
 
   private static void checkTickCount(
-      String object, ObjectLog log, ObjectLog.Entry stop, Consumer<String> violations) {
+      String object, EffectLog log, EffectLog.Entry stop, Consumer<String> violations) {
     long intervalMillis = TestWorld.getTickIntervalMillis(object);
     long elapsedMillis = stop.timeMillis() - log.getEntries().getFirst().timeMillis();
     long minCount = (elapsedMillis - MAX_FINAL_TICK_DELAY_MILLIS) / intervalMillis - 1;
@@ -71,16 +71,16 @@ final class OrderChecker {
 
   private static void checkSendAndVersionOrder(
       History history, String object, Consumer<String> violations) {
-    Map<String, ObjectLog.Entry> latestSendBySender = new HashMap<>();
+    Map<String, EffectLog.Entry> latestSendBySender = new HashMap<>();
     long previousVersion = Long.MIN_VALUE;
-    for (ObjectLog.Entry entry : history.getLog(object).getEntries()) {
+    for (EffectLog.Entry entry : history.getLog(object).getEntries()) {
       Call call = history.findCall(entry.getRootToken());
       if (call == null) {
         continue;
       }
-      ObjectLog.Entry send = history.findFirstEntry(call.operation());
+      EffectLog.Entry send = history.findFirstEntry(call.operation());
       if (send != null && entry.token().endsWith("/send")) {
-        ObjectLog.Entry previous = latestSendBySender.put(call.operation().object(), send);
+        EffectLog.Entry previous = latestSendBySender.put(call.operation().object(), send);
         if (previous != null && previous.index() > send.index()) {
           violations.accept(
               "%s received %s before %s, but %s sent them in the opposite order"

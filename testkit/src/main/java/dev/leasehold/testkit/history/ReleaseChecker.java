@@ -12,7 +12,7 @@ final class ReleaseChecker {
   static void check(History history, Consumer<String> violations) {
     List<Deployment> deployments = history.listEvents(Deployment.class);
     for (Call call : history.getCalls()) {
-      ObjectLog.Entry entry = history.findFirstEntry(call.operation());
+      EffectLog.Entry entry = history.findFirstEntry(call.operation());
       long startMicros = call.findEarliestExecutionMicros().orElse(Long.MIN_VALUE);
       for (Deployment deployment : deployments) {
         if (entry != null
@@ -41,7 +41,7 @@ final class ReleaseChecker {
                 }
               }
               int previousVersion = 0;
-              for (ObjectLog.Entry entry : history.getLog(object).getEntries()) {
+              for (EffectLog.Entry entry : history.getLog(object).getEntries()) {
                 int stateVersion = TestWorld.getStateVersion(entry.revision());
                 if (stateVersion < previousVersion) {
                   violations.accept(

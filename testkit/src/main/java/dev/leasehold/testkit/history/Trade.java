@@ -24,12 +24,12 @@ record Trade(
   /** Returns the trade that {@code operation} decided, or null if it decided none. */
   static @Nullable Trade find(History history, Operation operation) {
     String initiator = getInitiator(operation);
-    ObjectLog log = history.getLog(initiator);
-    ObjectLog.Entry commit = log.findEntry(operation.token() + "/commit");
+    EffectLog log = history.getLog(initiator);
+    EffectLog.Entry commit = log.findEntry(operation.token() + "/commit");
     if (commit == null) {
       return null;
     }
-    ObjectLog.Entry settled = log.findEntry(operation.token() + "/settled");
+    EffectLog.Entry settled = log.findEntry(operation.token() + "/settled");
     JsonNode terms = commit.detail();
     return new Trade(
         operation.token(),

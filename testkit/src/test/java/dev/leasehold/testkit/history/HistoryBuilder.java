@@ -91,7 +91,7 @@ final class HistoryBuilder {
   }
 
   ObjectNode observeLog(String object) {
-    List<ObjectLog.Entry> entries = new ObjectLog(getDocument(object)).getEntries();
+    List<EffectLog.Entry> entries = new EffectLog(getDocument(object)).getEntries();
     return JSON.createObjectNode()
         .put("object", object)
         .put("length", entries.size())

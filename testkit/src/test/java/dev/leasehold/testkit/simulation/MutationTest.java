@@ -49,17 +49,17 @@ class MutationTest {
   void detectsRepliesThatSkipTheEpochCheck() throws Exception {
     assertDetected(
         Check.P1,
-        SHARD + "CommandApplier.java",
+        SHARD + "BatchApplier.java",
         Map.of(
-            "if (object == null || !holdsLease(",
+            "if (object == null || !object.isLeasedTo(",
             """
-  if (object != null && !holdsLease(registration, object, record.epoch())) {
+  if (object != null && !object.isLeasedTo(registration, record.epoch())) {
     if (record.input() instanceof TurnInput.Call call && !record.replies().isEmpty()) {
       state.calls.startCall(new CallIdentity(object.id, call.key()), call.digest());
       saveReply(object, call, record.replies().get(0));
     }
   }
-  if (object == null || !holdsLease(
+  if (object == null || !object.isLeasedTo(
   """));
   }
 
@@ -78,7 +78,7 @@ class MutationTest {
         while (input.hasRemaining()) {
           var turn = dev.leasehold.protocol.shard.TurnRecord.CODEC.read(input);
           if (turn.input() instanceof TurnInput.Call call && !turn.replies().isEmpty()) {
-            calls.releaseReply(
+            pendingCalls.sendReply(
                 new CallIdentity(turn.objectId(), call.key()), turn.replies().get(0).reply());
           }
         }
@@ -107,7 +107,7 @@ class MutationTest {
   void detectsExecutedCallReportedAsUnavailable() throws Exception {
     assertDetected(
         Check.P5,
-        GATEWAY + "forwarding/PendingCall.java",
+        GATEWAY + "forwarding/ForwardedCall.java",
         Map.of("hasLostAttempt |=", "hasLostAttempt &="));
   }
 

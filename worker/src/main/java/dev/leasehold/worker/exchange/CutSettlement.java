@@ -64,7 +64,8 @@ public final class CutSettlement {
   private static void settleExchange(
       Exchange exchange, Map<String, ExchangeAgent> agents, Listener listener) {
     ExchangeId id = exchange.getId();
-    Plans.splitSettlement(new Step.Settle(id, 0, exchange.decidedMoves, exchange.legs.transfers()))
+    Plans.splitSettlement(
+            new ExchangeStep.Settle(id, 0, exchange.decidedMoves, exchange.legs.transfers()))
         .forEach(
             (target, settlement) -> {
               ExchangeAgent agent = agents.get(target);

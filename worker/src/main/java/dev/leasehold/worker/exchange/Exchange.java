@@ -28,9 +28,9 @@ final class Exchange {
     BLOCKED,
     /** The attempt lost against an older exchange, has released everything, and waits to retry. */
     RELEASED,
-    /** {@link Step.Create} was sent. */
+    /** {@link ExchangeStep.Create} was sent. */
     CREATING,
-    /** Acknowledgements of {@link Step.Settle} are outstanding. */
+    /** Acknowledgements of {@link ExchangeStep.Settle} are outstanding. */
     SETTLING
   }
 
@@ -48,7 +48,7 @@ final class Exchange {
   final Legs legs;
 
   /** The first vote that lists move counts, or else the first vote, of each participant. */
-  final Map<String, Step.Reserved> votes = new LinkedHashMap<>(4);
+  final Map<String, ExchangeStep.Reserved> votes = new LinkedHashMap<>(4);
 
   /** The holder of each receiver and ancestor for which a pin was requested. */
   final Map<String, String> pinnedHolders = new LinkedHashMap<>(4);

@@ -106,24 +106,25 @@ public final class ExchangeAgent {
    * or quarantined.
    */
   public void receiveStep(ExchangeHost host, String sender, byte[] step) {
-    switch (Step.CODEC.decode(step)) {
-      case Step.Reserve request -> createParticipant(host).handleReserve(request);
-      case Step.Release release -> createParticipant(host).endReservations(release.id());
-      case Step.Settle settlement -> createParticipant(host).handleSettle(settlement);
-      case Step.Create request -> createParticipant(host).handleCreate(request);
-      case Step.AddImportedItem(long moveCount) -> {
+    switch (ExchangeStep.CODEC.decode(step)) {
+      case ExchangeStep.Reserve request -> createParticipant(host).handleReserve(request);
+      case ExchangeStep.Release release -> createParticipant(host).endReservations(release.id());
+      case ExchangeStep.Settle settlement -> createParticipant(host).handleSettle(settlement);
+      case ExchangeStep.Create request -> createParticipant(host).handleCreate(request);
+      case ExchangeStep.AddImportedItem(long moveCount) -> {
         if (host.objectExists() && !custody.holdsItem(sender)) {
           custody.addItem(sender, moveCount);
         }
       }
-      case Step.RetryExclusively(ExchangeId id, int attempt) -> {
-        createInitiator(host).handleVote(sender, new Step.Retry(id.sequence(), attempt));
-        host.sendStep(sender, Step.CODEC.encode(new Step.Retried(id)));
+      case ExchangeStep.RetryExclusively(ExchangeId id, int attempt) -> {
+        createInitiator(host).handleVote(sender, new ExchangeStep.Retry(id.sequence(), attempt));
+        host.sendStep(sender, ExchangeStep.CODEC.encode(new ExchangeStep.Retried(id)));
       }
-      case Step.Retried(ExchangeId id) -> createParticipant(host).handleRetried(id);
-      case Step.Vote vote -> createInitiator(host).handleVote(sender, vote);
-      case Step.Settled acknowledgement -> createCompleter(host).handleSettled(acknowledgement);
-      case Step.CreateResult result -> createCompleter(host).handleCreateResult(result);
+      case ExchangeStep.Retried(ExchangeId id) -> createParticipant(host).handleRetried(id);
+      case ExchangeStep.Vote vote -> createInitiator(host).handleVote(sender, vote);
+      case ExchangeStep.Settled acknowledgement ->
+          createCompleter(host).handleSettled(acknowledgement);
+      case ExchangeStep.CreateResult result -> createCompleter(host).handleCreateResult(result);
     }
   }
 
@@ -148,7 +149,7 @@ public final class ExchangeAgent {
       current.recordChange(new SetImportPending(false));
       host.sendStep(
           requireNonNull(custody.getHolder()),
-          Step.CODEC.encode(new Step.AddImportedItem(custody.getMoveCount())));
+          ExchangeStep.CODEC.encode(new ExchangeStep.AddImportedItem(custody.getMoveCount())));
       return;
     }
     AddHook hook = current.peekHook();
@@ -179,7 +180,7 @@ public final class ExchangeAgent {
    * Lets one loser retry while the others wait. Hooks may admit one exchange at a time, and waking
    * all n losers after each would cost n^2 attempts.
    */
-  private void retryExclusively(ExchangeHost host, Step.Reserve request) {
+  private void retryExclusively(ExchangeHost host, ExchangeStep.Reserve request) {
     ExchangeId id = request.id();
     getOrCreateState().recordChange(new ExchangeChange.BlockReadyLosers(id));
     if (id.initiator().equals(objectId)) {
@@ -187,7 +188,8 @@ public final class ExchangeAgent {
       createParticipant(host).handleRetried(id);
     } else {
       host.sendStep(
-          id.initiator(), Step.CODEC.encode(new Step.RetryExclusively(id, request.attempt())));
+          id.initiator(),
+          ExchangeStep.CODEC.encode(new ExchangeStep.RetryExclusively(id, request.attempt())));
     }
   }
 

@@ -22,7 +22,7 @@ sealed interface ExchangeChange {
       implements ExchangeChange {}
 
   @Tag(2)
-  record AddVote(String participant, Step.Reserved vote) implements ExchangeChange {}
+  record AddVote(String participant, ExchangeStep.Reserved vote) implements ExchangeChange {}
 
   @Tag(3)
   record AddPin(long sequence, String item, String holder) implements ExchangeChange {}
@@ -38,7 +38,7 @@ sealed interface ExchangeChange {
   record EndExchange(long sequence) implements ExchangeChange {}
 
   @Tag(7)
-  record AddReservation(Step.Reserve request) implements ExchangeChange {}
+  record AddReservation(ExchangeStep.Reserve request) implements ExchangeChange {}
 
   /**
    * Removes the exchange's reservations, queued requests and deferred settlement, and makes the
@@ -55,7 +55,7 @@ sealed interface ExchangeChange {
    * @param blocker the exchange to wait for; null if the waiter is ready
    */
   @Tag(9)
-  record AddWaiter(Step.Reserve request, boolean isQueued, @Nullable ExchangeId blocker)
+  record AddWaiter(ExchangeStep.Reserve request, boolean isQueued, @Nullable ExchangeId blocker)
       implements ExchangeChange {}
 
   @Tag(10)
@@ -68,13 +68,13 @@ sealed interface ExchangeChange {
   @Tag(12)
   record RemoveFirstHook() implements ExchangeChange {}
 
-  /** Whether {@link Step.AddImportedItem} must still be sent. */
+  /** Whether {@link ExchangeStep.AddImportedItem} must still be sent. */
   @Tag(13)
   record SetImportPending(boolean isPending) implements ExchangeChange {}
 
   /** See {@link Participant#handleSettle}. */
   @Tag(14)
-  record DeferSettlement(Step.Settle settlement) implements ExchangeChange {}
+  record DeferSettlement(ExchangeStep.Settle settlement) implements ExchangeChange {}
 
   /** Makes the ready waiters that are not queued wait for {@code blocker}. */
   @Tag(15)

@@ -49,10 +49,11 @@ final class ExchangeCompleter {
    */
   void commitExchange(Exchange exchange, Legs legs) {
     List<DecidedMove> moves = assignMoveCounts(exchange, legs.moves());
-    Map<String, Step.Settle> settlements =
+    Map<String, ExchangeStep.Settle> settlements =
         Plans.splitSettlement(
-            new Step.Settle(exchange.getId(), host.getWallTimeMillis(), moves, legs.transfers()));
-    Step.Settle ownSettlement = settlements.remove(objectId);
+            new ExchangeStep.Settle(
+                exchange.getId(), host.getWallTimeMillis(), moves, legs.transfers()));
+    ExchangeStep.Settle ownSettlement = settlements.remove(objectId);
     int savepoint = custody.getSavepoint();
     if (ownSettlement != null) {
       Participant.applyLegs(objectId, custody, ownSettlement);
@@ -74,7 +75,7 @@ final class ExchangeCompleter {
     awaitSettlement(exchange, settlements.size());
   }
 
-  void handleCreateResult(Step.CreateResult result) {
+  void handleCreateResult(ExchangeStep.CreateResult result) {
     Exchange exchange = state.getExchange(result.sequence());
     if (result.failure() != null) {
       rejectExchange(exchange, result.failure());
@@ -83,7 +84,7 @@ final class ExchangeCompleter {
     }
   }
 
-  void handleSettled(Step.Settled acknowledgement) {
+  void handleSettled(ExchangeStep.Settled acknowledgement) {
     Exchange exchange = state.getExchange(acknowledgement.sequence());
     awaitSettlement(exchange, exchange.pendingReplyCount - 1);
   }
@@ -136,7 +137,7 @@ final class ExchangeCompleter {
     }
     for (String target : targets) {
       if (!target.equals(objectId) && !settled.contains(target)) {
-        participant.sendStep(target, new Step.Release(exchange.getId()));
+        participant.sendStep(target, new ExchangeStep.Release(exchange.getId()));
       }
     }
   }

@@ -49,10 +49,13 @@ final class ExchangeState {
   /** The keys of {@link #exchanges} by handler ID. A hot object has thousands of each. */
   private final Map<Long, Set<Long>> sequencesByHandler = new HashMap<>(2);
 
-  /** By new object, the sequence of the creation that has not sent its {@link Step.Create} yet. */
+  /**
+   * By new object, the sequence of the creation that has not sent its {@link ExchangeStep.Create}
+   * yet.
+   */
   private final Map<String, Long> unsentCreations = new HashMap<>(2);
 
-  private final Map<ExchangeId, List<Step.Reserve>> reservations = new LinkedHashMap<>(2);
+  private final Map<ExchangeId, List<ExchangeStep.Reserve>> reservations = new LinkedHashMap<>(2);
   private final Map<String, Integer> pinCounts = new HashMap<>(2);
   private final List<AddWaiter> blockedWaiters = new ArrayList<>();
 
@@ -107,10 +110,10 @@ final class ExchangeState {
    * {@code conflicts}.
    */
   @Nullable ExchangeId findOldestReservation(
-      ExchangeId requester, Predicate<Step.Reserve> conflicts) {
+      ExchangeId requester, Predicate<ExchangeStep.Reserve> conflicts) {
     ExchangeId oldest = null;
-    for (List<Step.Reserve> requests : reservations.values()) {
-      for (Step.Reserve request : requests) {
+    for (List<ExchangeStep.Reserve> requests : reservations.values()) {
+      for (ExchangeStep.Reserve request : requests) {
         if (!request.id().equals(requester)
             && (oldest == null || request.id().isOlderThan(oldest))
             && conflicts.test(request)) {
@@ -254,7 +257,7 @@ final class ExchangeState {
             .add(request.id().sequence());
         lastSequence = Math.max(lastSequence, request.id().sequence());
       }
-      case AddVote(String participant, Step.Reserved vote) ->
+      case AddVote(String participant, ExchangeStep.Reserved vote) ->
           getExchange(vote.sequence())
               .votes
               .merge(
@@ -275,7 +278,7 @@ final class ExchangeState {
       case SetDecidedMoves(long sequence, List<DecidedMove> moves) ->
           getExchange(sequence).decidedMoves = moves;
       case EndExchange(long sequence) -> endExchange(sequence);
-      case AddReservation(Step.Reserve request) -> {
+      case AddReservation(ExchangeStep.Reserve request) -> {
         reservations.computeIfAbsent(request.id(), _ -> new ArrayList<>(1)).add(request);
         markReservation(request, 1);
       }
@@ -325,9 +328,9 @@ final class ExchangeState {
 
   private void endReservations(ExchangeId id) {
     deferredSettlements.remove(id);
-    List<Step.Reserve> requests = reservations.remove(id);
+    List<ExchangeStep.Reserve> requests = reservations.remove(id);
     if (requests != null) {
-      for (Step.Reserve request : requests) {
+      for (ExchangeStep.Reserve request : requests) {
         markReservation(request, -1);
       }
     }
@@ -351,7 +354,7 @@ final class ExchangeState {
    * Updates the values derived from reservations. {@code sign} is 1 to add {@code request}, and -1
    * to remove it.
    */
-  private void markReservation(Step.Reserve request, int sign) {
+  private void markReservation(ExchangeStep.Reserve request, int sign) {
     reservedMoveCount += sign * request.legs().moves().size();
     for (Move move : request.legs().moves()) {
       if (objectId.equals(move.from())) {

@@ -27,13 +27,13 @@ final class HookChecker {
   private final String objectId;
   private final Custody custody;
   private final ExchangeHost host;
-  private final Step.Reserve request;
+  private final ExchangeStep.Reserve request;
   private boolean hasRunHook;
 
   /** The runs of {@code onGiven} and {@code onReceived} that the next question must see. */
   private final List<ExchangeChange.AddHook> unpreviewedHooks = new ArrayList<>();
 
-  HookChecker(String objectId, Custody custody, ExchangeHost host, Step.Reserve request) {
+  HookChecker(String objectId, Custody custody, ExchangeHost host, ExchangeStep.Reserve request) {
     this.objectId = objectId;
     this.custody = custody;
     this.host = host;
@@ -70,7 +70,7 @@ final class HookChecker {
     return failure == null ? new Available() : new Impossible(failure);
   }
 
-  private static boolean changesCustody(Step.Reserve reservation) {
+  private static boolean changesCustody(ExchangeStep.Reserve reservation) {
     return !reservation.legs().moves().isEmpty() || !reservation.legs().transfers().isEmpty();
   }
 

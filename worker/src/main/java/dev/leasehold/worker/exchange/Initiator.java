@@ -75,27 +75,27 @@ final class Initiator {
     beginAttempt(new BeginAttempt(createRequest(operation, Kind.CREATE, initRequest), 1, 0, legs));
   }
 
-  void handleVote(String sender, Step.Vote vote) {
+  void handleVote(String sender, ExchangeStep.Vote vote) {
     Exchange exchange = findAttempt(vote.sequence(), vote.attempt());
     if (exchange == null) {
       return;
     }
     if (exchange.phase != Phase.RESERVING) {
-      if (exchange.phase == Phase.RELEASED && vote instanceof Step.Retry) {
+      if (exchange.phase == Phase.RELEASED && vote instanceof ExchangeStep.Retry) {
         retryExchange(exchange);
       }
       return;
     }
     switch (vote) {
-      case Step.Reserved reserved -> handleReserved(exchange, sender, reserved);
-      case Step.Refused refused -> handleRefused(exchange, refused.failure());
-      case Step.Conflict _ -> releaseUntilRetry(exchange);
-      case Step.Retry _ -> handleOutdatedHolder(exchange, sender);
+      case ExchangeStep.Reserved reserved -> handleReserved(exchange, sender, reserved);
+      case ExchangeStep.Refused refused -> handleRefused(exchange, refused.failure());
+      case ExchangeStep.Conflict _ -> releaseUntilRetry(exchange);
+      case ExchangeStep.Retry _ -> handleOutdatedHolder(exchange, sender);
     }
   }
 
   /** Continues an exchange whose own share conflicted with a reservation that has now ended. */
-  void resumeExchange(Step.Reserve ownRequest) {
+  void resumeExchange(ExchangeStep.Reserve ownRequest) {
     Exchange exchange = findAttempt(ownRequest.id().sequence(), ownRequest.attempt());
     if (exchange != null && exchange.phase == Phase.BLOCKED) {
       replanAndDecide(exchange);
@@ -207,7 +207,7 @@ final class Initiator {
     return true;
   }
 
-  private void handleReserved(Exchange exchange, String sender, Step.Reserved vote) {
+  private void handleReserved(Exchange exchange, String sender, ExchangeStep.Reserved vote) {
     state.recordChange(new AddVote(sender, vote));
     if (requestPin(exchange, sender, vote.holder())) {
       return;
@@ -288,7 +288,7 @@ final class Initiator {
             ownPins.add(item);
           }
         });
-    Step.Reserve ownRequest =
+    ExchangeStep.Reserve ownRequest =
         createReserve(
             exchange,
             Plans.splitByParticipant(legs).getOrDefault(objectId, Plans.NO_LEGS),
@@ -316,14 +316,15 @@ final class Initiator {
     }
   }
 
-  private void sendCreate(Exchange exchange, Step.Reserve ownRequest) {
+  private void sendCreate(Exchange exchange, ExchangeStep.Reserve ownRequest) {
     Move move = exchange.legs.moves().getFirst();
     if (objectId.equals(move.to())) {
       // The decision is the new item's, so here the initiator waits for it like any other receiver.
       state.recordChange(new AddReservation(ownRequest));
     }
     participant.sendStep(
-        move.item(), new Step.Create(exchange.getId(), move.to(), exchange.request.initRequest()));
+        move.item(),
+        new ExchangeStep.Create(exchange.getId(), move.to(), exchange.request.initRequest()));
     completer.sendDeferredMessages(exchange);
     state.recordChange(new SetPhase(exchange.getSequence(), Phase.CREATING, 1));
   }
@@ -333,8 +334,8 @@ final class Initiator {
     state.recordChange(new SetPhase(exchange.getSequence(), Phase.RELEASED, 0));
   }
 
-  private static Step.Reserve createReserve(
+  private static ExchangeStep.Reserve createReserve(
       Exchange exchange, Legs share, List<String> pinnedItems) {
-    return new Step.Reserve(exchange.getId(), exchange.attempt, share, pinnedItems);
+    return new ExchangeStep.Reserve(exchange.getId(), exchange.attempt, share, pinnedItems);
   }
 }

@@ -35,7 +35,7 @@ final class Participant {
   }
 
   /** Votes on {@code request}, or queues it behind a younger exchange. */
-  void handleReserve(Step.Reserve request) {
+  void handleReserve(ExchangeStep.Reserve request) {
     long sequence = request.id().sequence();
     switch (evaluateRequest(request)) {
       case Available _ -> {
@@ -43,18 +43,18 @@ final class Participant {
         sendReply(request.id(), createVote(request));
       }
       case Impossible(Failure failure) ->
-          sendReply(request.id(), new Step.Refused(sequence, request.attempt(), failure));
+          sendReply(request.id(), new ExchangeStep.Refused(sequence, request.attempt(), failure));
       case OutdatedHolder _ -> sendRetry(request);
       case Blocked(ExchangeId blocker) -> {
         if (!addWaiter(request, blocker)) {
-          sendReply(request.id(), new Step.Conflict(sequence, request.attempt()));
+          sendReply(request.id(), new ExchangeStep.Conflict(sequence, request.attempt()));
         }
       }
     }
   }
 
-  void sendRetry(Step.Reserve request) {
-    sendReply(request.id(), new Step.Retry(request.id().sequence(), request.attempt()));
+  void sendRetry(ExchangeStep.Reserve request) {
+    sendReply(request.id(), new ExchangeStep.Retry(request.id().sequence(), request.attempt()));
   }
 
   /**
@@ -68,17 +68,17 @@ final class Participant {
    *       first.
    * </ol>
    */
-  void handleSettle(Step.Settle settlement) {
+  void handleSettle(ExchangeStep.Settle settlement) {
     if (returnsReservedItem(settlement)) {
       state.recordChange(new DeferSettlement(settlement));
       return;
     }
-    for (Step.Settle next = settlement; next != null; next = findReadySettlement()) {
+    for (ExchangeStep.Settle next = settlement; next != null; next = findReadySettlement()) {
       applySettlement(next);
     }
   }
 
-  private boolean returnsReservedItem(Step.Settle settlement) {
+  private boolean returnsReservedItem(ExchangeStep.Settle settlement) {
     for (DecidedMove decided : settlement.moves()) {
       if (objectId.equals(decided.move().to()) && custody.isReserved(decided.move().item())) {
         return true;
@@ -87,7 +87,7 @@ final class Participant {
     return false;
   }
 
-  private Step.@Nullable Settle findReadySettlement() {
+  private ExchangeStep.@Nullable Settle findReadySettlement() {
     for (DeferSettlement deferred : state.getDeferredSettlements()) {
       if (!returnsReservedItem(deferred.settlement())) {
         return deferred.settlement();
@@ -96,7 +96,7 @@ final class Participant {
     return null;
   }
 
-  private void applySettlement(Step.Settle settlement) {
+  private void applySettlement(ExchangeStep.Settle settlement) {
     endReservations(settlement.id());
     // Only an item can have been destroyed: its new holder may learn of a move before the item
     // does.
@@ -104,25 +104,25 @@ final class Participant {
       applyLegs(objectId, custody, settlement);
       recordSettlement(settlement);
     }
-    sendReply(settlement.id(), new Step.Settled(settlement.id().sequence()));
+    sendReply(settlement.id(), new ExchangeStep.Settled(settlement.id().sequence()));
   }
 
-  void handleCreate(Step.Create request) {
+  void handleCreate(ExchangeStep.Create request) {
     Failure failure =
         host.objectExists() || host.isDestroyed()
             ? Refusals.alreadyExists(objectId)
             : createObject(request);
-    sendReply(request.id(), new Step.CreateResult(request.id().sequence(), failure));
+    sendReply(request.id(), new ExchangeStep.CreateResult(request.id().sequence(), failure));
   }
 
   /** Checks {@code request} against custody and open reservations. Runs no script. */
-  Verdict checkRequest(Step.Reserve request) {
+  Verdict checkRequest(ExchangeStep.Reserve request) {
     return new ReservationChecker(objectId, custody, state, request)
         .checkRequest(host.objectExists());
   }
 
   /** Like {@link #checkRequest}, and then asks {@code canGive} and {@code canReceive}. */
-  Verdict evaluateRequest(Step.Reserve request) {
+  Verdict evaluateRequest(ExchangeStep.Reserve request) {
     Verdict verdict = checkRequest(request);
     return verdict instanceof Available && HookChecker.hasCheckingHook(host)
         ? new HookChecker(objectId, custody, host, request).checkRequest(state)
@@ -134,12 +134,12 @@ final class Participant {
    * everything. An exchange that holds reservations waits only for younger ones, so no cycle of
    * waiting exchanges can form.
    */
-  boolean addWaiter(Step.Reserve request, ExchangeId blocker) {
+  boolean addWaiter(ExchangeStep.Reserve request, ExchangeId blocker) {
     boolean isQueued = request.id().isOlderThan(blocker);
-    Step.Reserve saved =
+    ExchangeStep.Reserve saved =
         isQueued
             ? request
-            : new Step.Reserve(request.id(), request.attempt(), Plans.NO_LEGS, List.of());
+            : new ExchangeStep.Reserve(request.id(), request.attempt(), Plans.NO_LEGS, List.of());
     state.recordChange(new AddWaiter(saved, isQueued, blocker));
     return isQueued;
   }
@@ -161,7 +161,7 @@ final class Participant {
    * Changes the inventory and balances. {@link Custody#rollBack} can undo this part of a
    * settlement.
    */
-  static void applyLegs(String objectId, Custody custody, Step.Settle settlement) {
+  static void applyLegs(String objectId, Custody custody, ExchangeStep.Settle settlement) {
     for (DecidedMove decided : settlement.moves()) {
       Move move = decided.move();
       if (objectId.equals(move.from())) {
@@ -188,7 +188,7 @@ final class Participant {
    * Records this object's own move and queues its hooks. This part of a settlement cannot be
    * undone.
    */
-  void recordSettlement(Step.Settle settlement) {
+  void recordSettlement(ExchangeStep.Settle settlement) {
     ExchangeId id = settlement.id();
     for (DecidedMove decided : settlement.moves()) {
       Move move = decided.move();
@@ -217,7 +217,7 @@ final class Participant {
     }
   }
 
-  private @Nullable Failure createObject(Step.Create request) {
+  private @Nullable Failure createObject(ExchangeStep.Create request) {
     int savepoint = custody.getSavepoint();
     String holder = request.holder();
     if (holder != null) {
@@ -233,7 +233,7 @@ final class Participant {
     return failure;
   }
 
-  private Step.Reserved createVote(Step.Reserve request) {
+  private ExchangeStep.Reserved createVote(ExchangeStep.Reserve request) {
     List<Long> moveCounts = new ArrayList<>();
     for (Move move : request.legs().moves()) {
       if (objectId.equals(move.from())) {
@@ -242,7 +242,7 @@ final class Participant {
     }
     boolean reportsHolder =
         !request.pinnedItems().isEmpty() || Plans.receivesExistingItem(request.legs(), objectId);
-    return new Step.Reserved(
+    return new ExchangeStep.Reserved(
         request.id().sequence(),
         request.attempt(),
         moveCounts,
@@ -250,11 +250,11 @@ final class Participant {
         !host.hasHook(Hook.CAN_RECEIVE));
   }
 
-  void sendStep(String target, Step step) {
-    host.sendStep(target, Step.CODEC.encode(step));
+  void sendStep(String target, ExchangeStep step) {
+    host.sendStep(target, ExchangeStep.CODEC.encode(step));
   }
 
-  private void sendReply(ExchangeId id, Step reply) {
+  private void sendReply(ExchangeId id, ExchangeStep reply) {
     sendStep(id.initiator(), reply);
   }
 }

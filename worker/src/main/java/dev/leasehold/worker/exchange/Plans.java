@@ -129,11 +129,12 @@ final class Plans {
    * Returns what each giver, receiver and moved item must apply. A created or destroyed item has
    * nothing to apply.
    */
-  static Map<String, Step.Settle> splitSettlement(Step.Settle whole) {
-    Map<String, Step.Settle> shares = new LinkedHashMap<>(8);
-    Function<String, Step.Settle> createShare =
+  static Map<String, ExchangeStep.Settle> splitSettlement(ExchangeStep.Settle whole) {
+    Map<String, ExchangeStep.Settle> shares = new LinkedHashMap<>(8);
+    Function<String, ExchangeStep.Settle> createShare =
         _ ->
-            new Step.Settle(whole.id(), whole.timeMillis(), new ArrayList<>(1), new ArrayList<>(1));
+            new ExchangeStep.Settle(
+                whole.id(), whole.timeMillis(), new ArrayList<>(1), new ArrayList<>(1));
     for (DecidedMove decided : whole.moves()) {
       Move move = decided.move();
       if (move.from() != null && move.to() != null) {
@@ -204,7 +205,7 @@ final class Plans {
     for (int index = 0; index < legs.moves().size(); index++) {
       Move move = legs.moves().get(index);
       Move reservedMove = reserved.moves().get(index);
-      Step.Reserved vote = exchange.votes.get(move.to());
+      ExchangeStep.Reserved vote = exchange.votes.get(move.to());
       boolean isSubstitute =
           initiator.equals(move.from())
               && initiator.equals(reservedMove.from())

@@ -37,10 +37,11 @@ final class ReservationChecker {
   private final String objectId;
   private final Custody custody;
   private final ExchangeState state;
-  private final Step.Reserve request;
+  private final ExchangeStep.Reserve request;
   private @Nullable ExchangeId oldestBlocker;
 
-  ReservationChecker(String objectId, Custody custody, ExchangeState state, Step.Reserve request) {
+  ReservationChecker(
+      String objectId, Custody custody, ExchangeState state, ExchangeStep.Reserve request) {
     this.objectId = objectId;
     this.custody = custody;
     this.state = state;
@@ -107,7 +108,7 @@ final class ReservationChecker {
     }
     // Overlapping pins would otherwise starve an older exchange that waits to move the item.
     for (AddWaiter waiter : state.getBlockedWaiters()) {
-      Step.Reserve other = waiter.request();
+      ExchangeStep.Reserve other = waiter.request();
       if (waiter.isQueued()
           && other.id().isOlderThan(request.id())
           && Plans.movesItem(other.legs(), item)) {
@@ -146,7 +147,7 @@ final class ReservationChecker {
   }
 
   /** Returns whether any other exchange's reservation matches {@code conflicts}. */
-  private boolean recordBlockers(Predicate<Step.Reserve> conflicts) {
+  private boolean recordBlockers(Predicate<ExchangeStep.Reserve> conflicts) {
     ExchangeId blocker = state.findOldestReservation(request.id(), conflicts);
     if (blocker != null) {
       recordBlocker(blocker);
@@ -160,12 +161,12 @@ final class ReservationChecker {
     }
   }
 
-  private boolean pinsItem(Step.Reserve reservation, String item) {
+  private boolean pinsItem(ExchangeStep.Reserve reservation, String item) {
     return reservation.pinnedItems().contains(item)
         || reservation.legs().requirements().contains(new Requirement(item, objectId));
   }
 
-  private static boolean transfersCurrency(Step.Reserve reservation, String currency) {
+  private static boolean transfersCurrency(ExchangeStep.Reserve reservation, String currency) {
     return reservation.legs().transfers().stream()
         .anyMatch(transfer -> transfer.currency().equals(currency));
   }

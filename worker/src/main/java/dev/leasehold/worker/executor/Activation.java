@@ -76,7 +76,7 @@ final class Activation {
   boolean shouldRelease;
   boolean isDiscarded;
 
-  // Owned by the memory budget. The maximum is 0 while the worker has room.
+  // Owned by the memory budget. The maximum is 0 while the heap is below its limits.
   long heapBytes;
   long maxHeapBytes;
 

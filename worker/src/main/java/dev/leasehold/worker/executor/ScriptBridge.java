@@ -24,7 +24,9 @@ final class ScriptBridge implements ScriptHost {
   private final ExchangeBridge exchanges;
   private HandlerContext handler = NO_HANDLER;
 
-  /** The tick is not in the schedule yet, because a throw in this step would not use it up. */
+  /**
+   * The tick is not in the schedule yet, because a throw in this step would not consume its number.
+   */
   private boolean isFirstStepOfTick;
 
   private int messageCount;

@@ -234,7 +234,7 @@ public final class ObjectLog {
   }
 
   private boolean isSnapshotDue() {
-    // A snapshot that begins under a suspended handler takes an extra record, so it is put off.
+    // A snapshot that begins under a suspended handler takes an extra record, so it waits.
     int growthFactor = script.getHandlerCount() == 0 ? 2 : 3;
     return logBytes
         > growthFactor * (Math.max(compactedBytes, script.getStateBytes()) + MIN_DELTA_BYTES / 2);

@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
  * so a participant sees the {@link Release} of one attempt before the {@link Reserve} of the next.
  * Only the initiator can receive a stale step.
  */
-sealed interface Step {
-  Codec<Step> CODEC = Codec.of(Step.class);
+sealed interface ExchangeStep {
+  Codec<ExchangeStep> CODEC = Codec.of(ExchangeStep.class);
 
   /** A participant's answer to a {@link Reserve}. */
-  sealed interface Vote extends Step {
+  sealed interface Vote extends ExchangeStep {
     long sequence();
 
     int attempt();
@@ -30,7 +30,8 @@ sealed interface Step {
    *     they must stay there
    */
   @Tag(0)
-  record Reserve(ExchangeId id, int attempt, Legs legs, List<String> pinnedItems) implements Step {}
+  record Reserve(ExchangeId id, int attempt, Legs legs, List<String> pinnedItems)
+      implements ExchangeStep {}
 
   /**
    * The share is reserved.
@@ -65,7 +66,7 @@ sealed interface Step {
 
   /** Ends the exchange's reservations without a change. It has no answer. */
   @Tag(5)
-  record Release(ExchangeId id) implements Step {}
+  record Release(ExchangeId id) implements ExchangeStep {}
 
   /**
    * Ends the exchange's reservations and applies the legs that name the participant as giver,
@@ -73,33 +74,34 @@ sealed interface Step {
    */
   @Tag(6)
   record Settle(ExchangeId id, long timeMillis, List<DecidedMove> moves, List<Transfer> transfers)
-      implements Step {}
+      implements ExchangeStep {}
 
   @Tag(7)
-  record Settled(long sequence) implements Step {}
+  record Settled(long sequence) implements ExchangeStep {}
 
   /** Creates the target, whose turn thereby decides the exchange. */
   @Tag(8)
-  record Create(ExchangeId id, @Nullable String holder, byte[] initRequest) implements Step {}
+  record Create(ExchangeId id, @Nullable String holder, byte[] initRequest)
+      implements ExchangeStep {}
 
   @Tag(9)
-  record CreateResult(long sequence, @Nullable Failure failure) implements Step {}
+  record CreateResult(long sequence, @Nullable Failure failure) implements ExchangeStep {}
 
   /**
    * From an imported item to its holder, which existed before the import. It has no answer and runs
    * no hook.
    */
   @Tag(10)
-  record AddImportedItem(long moveCount) implements Step {}
+  record AddImportedItem(long moveCount) implements ExchangeStep {}
 
   /**
    * A {@link Retry} for which the participant's other losers wait. It is answered with {@link
    * Retried}, also if it is stale.
    */
   @Tag(11)
-  record RetryExclusively(ExchangeId id, int attempt) implements Step {}
+  record RetryExclusively(ExchangeId id, int attempt) implements ExchangeStep {}
 
   /** Follows the new attempt's {@link Reserve}, if the participant gets one. */
   @Tag(12)
-  record Retried(ExchangeId id) implements Step {}
+  record Retried(ExchangeId id) implements ExchangeStep {}
 }

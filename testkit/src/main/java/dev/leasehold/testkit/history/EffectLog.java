@@ -9,7 +9,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The final log of one {@link TestWorld} object: the order in which its turns took effect. */
-public final class ObjectLog {
+public final class EffectLog {
   /**
    * One effect.
    *
@@ -31,7 +31,7 @@ public final class ObjectLog {
   private final List<Entry> entries = new ArrayList<>();
   private final Map<String, Entry> firstEntryByToken = new HashMap<>();
 
-  ObjectLog(JsonNode document) {
+  EffectLog(JsonNode document) {
     long digest = 0;
     for (JsonNode node : document.path("state").path("log")) {
       digest = (digest * 31 + node.path("nonce").asLong()) % Integer.MAX_VALUE;
