@@ -4,9 +4,9 @@ import static dev.leasehold.testkit.chaos.ScenarioRun.require;
 
 import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.testkit.cluster.LocalNode;
+import dev.leasehold.testkit.history.EffectLog;
 import dev.leasehold.testkit.history.History;
 import dev.leasehold.testkit.history.HistoryEvent;
-import dev.leasehold.testkit.history.ObjectLog;
 import dev.leasehold.testkit.history.TestWorld;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +31,7 @@ final class MaintenanceScenarios {
     History history = run.finishAndCheck();
     requireNoFailedAttempt(history);
     for (String counter : run.listCounterIds()) {
-      List<ObjectLog.Entry> ticks =
+      List<EffectLog.Entry> ticks =
           history.getLog(counter).listTicks().stream()
               .filter(tick -> tick.timeMillis() >= startMillis && tick.timeMillis() < endMillis)
               .toList();

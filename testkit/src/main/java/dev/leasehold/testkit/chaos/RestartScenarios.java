@@ -3,8 +3,8 @@ package dev.leasehold.testkit.chaos;
 import static dev.leasehold.testkit.chaos.ScenarioRun.require;
 
 import dev.leasehold.testkit.cluster.LocalNode;
+import dev.leasehold.testkit.history.EffectLog;
 import dev.leasehold.testkit.history.History;
-import dev.leasehold.testkit.history.ObjectLog;
 import dev.leasehold.testkit.history.Operation;
 import dev.leasehold.testkit.history.TestWorld;
 import java.util.Collection;
@@ -66,7 +66,7 @@ final class RestartScenarios {
     Thread.sleep(4000);
     History history = run.finishAndCheck();
     for (String counter : run.listCounterIds()) {
-      List<ObjectLog.Entry> ticks =
+      List<EffectLog.Entry> ticks =
           history.getLog(counter).listTicks().stream()
               .filter(tick -> tick.timeMillis() > restartMillis)
               .toList();

@@ -7,8 +7,8 @@ import dev.leasehold.testkit.chaos.ScenarioRun.Ownership;
 import dev.leasehold.testkit.cluster.LocalNode;
 import dev.leasehold.testkit.concurrent.TaskGroup;
 import dev.leasehold.testkit.history.Call;
+import dev.leasehold.testkit.history.EffectLog;
 import dev.leasehold.testkit.history.History;
-import dev.leasehold.testkit.history.ObjectLog;
 import dev.leasehold.testkit.history.Operation;
 import dev.leasehold.testkit.history.Outcome;
 import java.util.List;
@@ -143,7 +143,7 @@ final class WorkerScenarios {
     for (String object : victim.epochs().keySet()) {
       long tickMillis =
           history.getLog(object).listTicks().stream()
-              .mapToLong(ObjectLog.Entry::timeMillis)
+              .mapToLong(EffectLog.Entry::timeMillis)
               .filter(time -> time > faultMillis)
               .findFirst()
               .orElse(Long.MAX_VALUE);
@@ -182,8 +182,8 @@ final class WorkerScenarios {
     int handlerCount = 0;
     for (Call call : history.getCalls()) {
       Operation operation = call.operation();
-      ObjectLog.Entry first = history.getLog(operation.object()).findEntry(operation.token());
-      ObjectLog.Entry last =
+      EffectLog.Entry first = history.getLog(operation.object()).findEntry(operation.token());
+      EffectLog.Entry last =
           history.getLog(operation.object()).findEntry(operation.token() + endSuffix);
       if (operation.method().equals(method)
           && first != null
