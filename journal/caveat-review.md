@@ -1,7 +1,7 @@
 # Review of caveats
 
 A model that wrote none of the product reread the warnings, limits and safety options in the README, `docs/` and the
-journal, and searched the help texts and comments for more. For each it asked whether default settings allow a wrong
+help texts, and searched the journal and the comments for more. For each it asked whether default settings allow a wrong
 result, a loss or a leak, and checked the answer in the code. Differences from JavaScript are in
 [script-compiler.md](script-compiler.md). The CPU cost of the fixes is not measured.
 
@@ -69,8 +69,8 @@ close a busy object. Neither applies if the object holds back only while its wor
 
 The first version failed its test. When the outage ended, the held calls ran before the delayed response arrived, and
 passed the limit. Releasing them later would also have delayed the callbacks that the handler waits for, so the limit is
-doubled for 60 s instead. That period is kept in memory: a failover within it, with the log already above 128 MiB, still
-fails the handler. So does a long partition between two shard leaders that workers can both reach.
+doubled for 60 s instead. A new owner that finds the log above the limit starts that period again. A long partition between
+two shard leaders that the worker can both reach is not recognized as an outage, and can still fail the handler.
 
 ### Headers of objects that never existed
 
@@ -108,5 +108,6 @@ because the failure count is what finds an `init` that kills workers.
 |---|---|
 | Call IDs that are not UUIDv7s, and destroyed IDs | The contract keeps them for good. Players cannot use such call IDs |
 | Dead letters | Each is the only copy of a saved send. They are discarded one at a time, which is slow after a bad release in a large world |
+| A blocked SOFAJRaft thread | One per election that coincides with a failed log write. Not fixed |
 | Releases; `corrupt/` | One per deployment, for `rollback`; one per damaged replica, which may be the last copy |
 | Logs of a local cluster | They are not rotated. Script output is rate-limited, and systemd rotates the logs of a real deployment |

@@ -32,3 +32,8 @@ therefore still syncs each full segment.
 On a 32-core virtual machine, one power loss hit a mutant cluster and an unchanged one. The unchanged cluster passed with
 8,421 operations. The mutant failed, but not with the predicted violations of P2: the control group had lost its
 acknowledged release, so a worker exited with "release 1 does not exist" before the history was checked.
+
+The mutant now keeps the control group's sync; that version has not been through a power loss. `discard-recent-writes` tests
+the checker without one. It copies the paused store nodes' directories under load, lets them run for 3 s, kills everything
+and puts the copies back. On 2 vCPUs the recovered cluster started, and the check of its 1,421 operations failed with 287
+violations of P2, 1,478 of P1, 760 of P3 and 24 of `EVENTS`. P4 and P6 passed: all shards went back to the same moment.

@@ -23,7 +23,11 @@ class ShardOutageTest {
             ctx.state.padding = String(ctx.state.count % 10).repeat(100000);
             return ++ctx.state.count;
           },
-          relay: (ctx, target) => ctx.call(target, "write"),
+          read: (ctx) => ctx.state.count,
+          async relay(ctx, target) {
+            for (let count = 0; count < 1000; count++) await ctx.call(target, "read");
+            return ctx.call(target, "write");
+          },
         },
       });
       """;
@@ -38,7 +42,7 @@ class ShardOutageTest {
           new SimulatedCluster(
               1, world, new SimulatedCluster.Options(3, SHARD_COUNT, 1, 500_000, LIMITS));
       String caller = findObjectId(0);
-      long endNanos = cluster.scheduler.getNanoTime() + 6 * Scheduler.SECOND;
+      long endNanos = cluster.scheduler.getNanoTime() + 3 * Scheduler.SECOND;
       cluster.scheduler.scheduleWhile(
           Scheduler.MILLISECOND / 10,
           () -> {
@@ -52,10 +56,15 @@ class ShardOutageTest {
       var writes =
           IntStream.range(0, 20).mapToObj(_ -> cluster.submitCall(caller, "write", "{}")).toList();
 
-      assertThat(readResult(cluster.waitFor(relay))).isOne();
-      assertThat(cluster.scheduler.getNanoTime()).isGreaterThan(endNanos);
       assertThat(writes.stream().map(write -> readResult(cluster.waitFor(write))))
           .isEqualTo(IntStream.rangeClosed(1, 20).boxed().toList());
+      assertThat(cluster.scheduler.getNanoTime()).isGreaterThan(endNanos);
+
+      // The next owner must not fail the handler either.
+      cluster.startNode("worker-1");
+      cluster.waitFor(cluster.drainWorker("worker-0"));
+      assertThat(relay).isNotDone();
+      assertThat(readResult(cluster.waitFor(relay))).isOne();
     }
   }
 

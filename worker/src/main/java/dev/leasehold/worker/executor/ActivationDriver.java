@@ -122,6 +122,10 @@ final class ActivationDriver implements Scheduler.Tasks {
       activation.isTickSuspended =
           activation.getScript().listHandlers().stream()
               .anyMatch(handler -> handler.invocation().kind() == HandlerKind.TICK);
+      if (activation.getScript().getRetainedLogBytes() > context.limits().maxRetainedLogBytes()) {
+        // The previous owner was in a grace period.
+        activation.outageGraceEndNanos = clock.getNanoTime() + OUTAGE_GRACE_NANOS;
+      }
     }
     clock.refresh();
   }
