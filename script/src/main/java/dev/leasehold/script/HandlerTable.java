@@ -3,8 +3,8 @@ package dev.leasehold.script;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,10 +82,15 @@ abstract class HandlerTable {
 
   /** Lists the handlers, oldest first. */
   final List<Handler> listAllHandlers() {
-    return Stream.concat(
-            Stream.ofNullable(findRingHandler()),
-            others == null ? Stream.empty() : others.values().stream())
-        .toList();
+    List<Handler> handlers = new ArrayList<>();
+    Handler oldest = findRingHandler();
+    if (oldest != null) {
+      handlers.add(oldest);
+    }
+    if (others != null) {
+      handlers.addAll(others.values());
+    }
+    return handlers;
   }
 
   /** Adds a handler whose ID is higher than all others. */

@@ -158,10 +158,12 @@ final class Step {
         & 0xFFFFFFF;
   }
 
+  private boolean hasExtendedLimits() {
+    return hostAccess.isReplay() || handler.invocation.kind() == HandlerKind.MIGRATION;
+  }
+
   private void runWatched() {
-    release.beginWatch(
-        instance.objectId,
-        hostAccess.isReplay() || handler.invocation.kind() == HandlerKind.MIGRATION);
+    release.beginWatch(instance.objectId, hasExtendedLimits());
     try {
       InputDispatcher.dispatchInput(this, input);
       release.promises.runJobs();
@@ -275,9 +277,11 @@ final class Step {
         importer.freezeOriginals();
       }
     }
-    if (!hostAccess.isReplay()) {
-      checkMemory(tree.estimateHeapBytes() - originalHeapBytes);
-    }
+    checkMemory(tree.estimateHeapBytes() - originalHeapBytes);
+    checkMigrationResults(importer);
+  }
+
+  private void checkMigrationResults(StateImporter importer) {
     for (int index = 0; index < migrationResults.size(); index++) {
       if (importer.isUnsavedObject(migrationResults.get(index))) {
         throw Values.createTypeError(
@@ -291,6 +295,9 @@ final class Step {
    * outcome.
    */
   private void checkMemory(long stateGrowthBytes) {
+    if (hostAccess.isReplay()) {
+      return;
+    }
     String violation = hostAccess.checkGrowth(stateGrowthBytes);
     if (violation == null
         && !isHandlerFinished()

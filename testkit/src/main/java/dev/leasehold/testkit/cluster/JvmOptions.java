@@ -45,7 +45,7 @@ record JvmOptions(int coreCount, long memoryMebibytes) {
         Math.clamp(Math.ceilDiv(2 * coreCount, peerCount), 2, Math.max(2, coreCount / 2));
 
     List<String> options = new ArrayList<>();
-    options.add("@" + Path.of(System.getProperty("leasehold.home", ""), "bin", "node.options"));
+    options.add(formatFileOption("node.options"));
     options.add("--enable-native-access=ALL-UNNAMED");
     options.add("--sun-misc-unsafe-memory-access=allow");
     // A worker exits by itself, unless a script caused the error.
@@ -94,6 +94,9 @@ record JvmOptions(int coreCount, long memoryMebibytes) {
       // Each JVM would repeat the same optimizing compilation, on cores that the load needs.
       options.add("-XX:TieredStopAtLevel=1");
     } else {
+      if (role == NodeRole.WORKER) {
+        options.add(formatFileOption("worker.options"));
+      }
       // Under load, much of a turn's time goes to cache and TLB misses.
       if (IS_LINUX) {
         options.add("-XX:+UseTransparentHugePages");
@@ -101,5 +104,9 @@ record JvmOptions(int coreCount, long memoryMebibytes) {
     }
     options.addAll(overrides);
     return options;
+  }
+
+  private static String formatFileOption(String fileName) {
+    return "@" + Path.of(System.getProperty("leasehold.home", ""), "bin", fileName);
   }
 }
