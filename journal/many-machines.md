@@ -41,6 +41,12 @@ was that memory decides the size of the cluster. A JVM that runs 60 turns a seco
 one, so a turn cost 780 µs instead of 14. The next attempt needs about three times the cores for workers. The cause of
 the burst was not traced.
 
+## 1,000 workers, second attempt
+
+The first question is still open: were the false failovers caused by saturated machines, or by the system? The workers used
+83 cores at scale 0.1, so 25 machines of 8 cores leave them less than half busy. That is the smallest cluster that separates the
+two causes.
+
 ## What would limit ten times the load
 
 These are extrapolations.

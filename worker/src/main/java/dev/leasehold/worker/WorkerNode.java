@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class WorkerNode implements AutoCloseable {
   /** How often a busy loop is woken on a half-loaded machine. See journal/wake-up-pacing.md. */
-  public static final Duration WAKE_UP_INTERVAL = Duration.ofMillis(2);
+  public static final Duration WAKE_UP_INTERVAL = Duration.ofNanos(1_700_000);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerNode.class);
 

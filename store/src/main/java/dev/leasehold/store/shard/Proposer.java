@@ -139,6 +139,8 @@ final class Proposer extends LeaderTerm.BufferedOutput {
           });
       return false;
     }
+    rounds.setIntervalNanos(
+        (long) (ROUND_INTERVAL_NANOS * Math.max(1, term.loop.getPacingFactor())));
     rounds.countBatch(now);
     return true;
   }

@@ -24,12 +24,8 @@ final class Scheduler {
   private static final int INPUT_TO_WAKE_TIME_RATIO = 6;
   private static final long MAX_WAKE_DELAY_NANOS = 1_000_000_000L;
 
-  /**
-   * A send costs as much as a turn, so an executor that has been busy this long sends less often.
-   */
-  private static final long SATURATION_NANOS = 20_000_000;
-
-  private static final long SATURATED_FLUSH_INTERVAL_NANOS = 3_000_000;
+  /** A send costs as much as a turn, so an executor with more work sends once per interval. */
+  private static final long BUSY_FLUSH_INTERVAL_NANOS = 3_000_000;
 
   /** What the scheduler runs. */
   interface Tasks {
@@ -125,8 +121,7 @@ final class Scheduler {
       runRound(current);
     }
     long nowNanos = clock.getNanoTime();
-    boolean isSaturated = hasWork() && nowNanos - busySinceNanos > SATURATION_NANOS;
-    if (!isSaturated || nowNanos - lastFlushNanos >= SATURATED_FLUSH_INTERVAL_NANOS) {
+    if (!hasWork() || nowNanos - lastFlushNanos >= BUSY_FLUSH_INTERVAL_NANOS) {
       lastFlushNanos = nowNanos;
       flushOutput.run();
     }
