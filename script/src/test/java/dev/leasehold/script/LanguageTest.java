@@ -140,6 +140,32 @@ class LanguageTest {
   }
 
   @Test
+  void keepsOtherValuesWhenPropertyIsDeleted() {
+    LoadedRelease release =
+        TestObject.compile(
+            """
+            const pick = (list) => list[Math.floor(Math.random() * list.length)];
+            function findDifferences() {
+              const differences = [];
+              for (let objectCount = 0; objectCount < 10_000; objectCount++) {
+                const [object, expected] = [{}, {}];
+                for (let count = 0; count < 30; count++) {
+                  const key = count < 8 ? `key${count}` : `key${pick('0123456789')}`;
+                  expected[key] = Math.random() < 0.02 ? pick([0.5, 'text']) : pick([undefined, count, count, count]);
+                  if (expected[key] === undefined) delete object[key];
+                  else object[key] = expected[key];
+                }
+                if (Object.keys(expected).some((key) => object[key] !== expected[key])) differences.push([object, expected]);
+              }
+              return differences;
+            }
+            export default defineObject({ methods: { findDifferences } });
+            """);
+
+    assertThat(new TestObject(release, ReloadMode.NEVER).call("findDifferences")).isEqualTo("[]");
+  }
+
+  @Test
   void keepsPositionOfRedefinedStateKey() {
     TestObject object =
         new TestObject(
@@ -248,12 +274,18 @@ class LanguageTest {
    */
   private static List<String> compareWithUnmodifiedEngine(String resource, String function)
       throws IOException {
-    try (InputStream input = LanguageTest.class.getResourceAsStream(resource);
-        var reference =
-            org.graalvm.polyglot.Context.newBuilder("js")
-                .option("engine.WarnInterpreterOnly", "false")
-                .build()) {
-      String source = new String(input.readAllBytes(), UTF_8);
+    String source;
+    try (InputStream input = LanguageTest.class.getResourceAsStream(resource)) {
+      source = new String(input.readAllBytes(), UTF_8);
+    }
+    // The release comes first, because Realm must set a system property before Truffle reads it.
+    LoadedRelease release =
+        TestObject.compile(
+            source + "export default defineObject({ methods: { " + function + " } });");
+    try (var reference =
+        org.graalvm.polyglot.Context.newBuilder("js")
+            .option("engine.WarnInterpreterOnly", "false")
+            .build()) {
       reference.eval(
           "js",
           "'use strict';"
@@ -261,9 +293,6 @@ class LanguageTest {
               + function
               + "().then((trace) => (globalThis.json = JSON.stringify(trace)))");
       String expected = reference.eval("js", "json").asString().replace('"', '\'');
-      LoadedRelease release =
-          TestObject.compile(
-              source + "export default defineObject({ methods: { " + function + " } });");
 
       assertThat(new TestObject(release, ReloadMode.NEVER).call(function).split("','", -1))
           .containsExactly(expected.split("','", -1));

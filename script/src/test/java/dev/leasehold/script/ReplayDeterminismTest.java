@@ -12,6 +12,16 @@ class ReplayDeterminismTest {
         init: () => ({ count: 0, target: { health: 1 }, records: Array.from({ length: 17000 }, (_, i) => ({ count: 0, ['k' + i]: 0 })) }),
         methods: {
           fillShapeCache: ({ state }) => state.records.filter((record) => record.count > 0),
+          pushThroughProxy: () => new Proxy([], {}).push(1),
+          async changeList(ctx) {
+            ctx.state.list = [5, 3, 8, 1, 9, 2];
+            await ctx.call('echo/1', 'echo');
+            const { list } = ctx.state;
+            const calls = [['splice', 1, 1], ['unshift', 4], ['shift'], ['push', 7], ['sort'], ['reverse'], ['pop'], ['copyWithin', 0, 3], ['fill', 0, 4]];
+            for (const [name, ...args] of calls) list[name](...args);
+            await ctx.call('echo/1', 'echo');
+            return list;
+          },
           async addKey(ctx) {
             ctx.state.target.armor = 1;
             ctx.state.count++;
@@ -32,5 +42,26 @@ class ReplayDeterminismTest {
     object.host.releases.put(release.getRelease().number(), TestObject.compile(SOURCE));
 
     assertThat(TestObject.getResult(object.completeOperation(0))).isEqualTo("'resumed'");
+  }
+
+  @Test
+  void replaysArrayMethodsFromContextWithoutFastPathsInNewContext() {
+    LoadedRelease release = TestObject.compile(SOURCE);
+    TestObject object = new TestObject(release, ReloadMode.NEVER);
+    object.call("pushThroughProxy");
+    assertThat(
+            ((GraalRelease) release)
+                .realm
+                .context
+                .getArrayPrototypeNoElementsAssumption()
+                .isValid())
+        .isFalse();
+    object.start("changeList");
+    object.completeOperation(0);
+
+    object.reload();
+    object.host.releases.put(release.getRelease().number(), TestObject.compile(SOURCE));
+
+    assertThat(TestObject.getResult(object.completeOperation(0))).isEqualTo("[5,2,7,5,0]");
   }
 }

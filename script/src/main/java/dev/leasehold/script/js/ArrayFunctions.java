@@ -1,6 +1,7 @@
 package dev.leasehold.script.js;
 
 import com.oracle.truffle.js.runtime.array.ScriptArray;
+import com.oracle.truffle.js.runtime.array.dyn.ConstantEmptyArray;
 import com.oracle.truffle.js.runtime.builtins.JSArray;
 import com.oracle.truffle.js.runtime.builtins.JSArrayObject;
 import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
@@ -20,13 +21,35 @@ public final class ArrayFunctions {
     for (String name : List.of("includes", "indexOf", "lastIndexOf")) {
       wrapMethod(realm, name, (builtIn, arguments) -> searchArray(realm, builtIn, arguments));
     }
-    // GraalJS's fast paths turn some holes into elements. A proxy takes the generic path.
+    for (String name : List.of("pop", "shift")) {
+      wrapMethod(
+          realm,
+          name,
+          (builtIn, arguments) ->
+              callBuiltIn(builtIn, arguments.thisValue(), arguments.first(), arguments));
+    }
     wrapMethod(
         realm,
         "splice",
         (builtIn, arguments) ->
-            callBuiltIn(
-                builtIn, wrapIfSparse(realm, arguments.thisValue()), arguments.first(), arguments));
+            (arguments.thisValue() instanceof JSArrayObject array
+                    && (NodeView.findView(array) != null
+                        || (realm.isPlainArray(array) && hasHoles(array))))
+                ? ArraySplice.spliceArray(realm, array, arguments.toArray())
+                : callBuiltIn(builtIn, arguments.thisValue(), arguments.first(), arguments));
+  }
+
+  /**
+   * Must follow an operation that may have emptied {@code value}. GraalJS keeps the offsets of the
+   * old storage, and would apply them to the next elements once the array gets a hole.
+   */
+  public static void resetStorageIfEmpty(Object value) {
+    if (value instanceof JSArrayObject array
+        && array.getArrayType() instanceof ConstantEmptyArray) {
+      JSArray.arraySetArrayOffset(array, 0);
+      JSArray.arraySetIndexOffset(array, 0);
+      JSArray.arraySetHoleCount(array, 0);
+    }
   }
 
   private static void wrapMethod(
@@ -40,17 +63,24 @@ public final class ArrayFunctions {
         realm.createFunction(
             name,
             builtIn.getFunctionData().getLength(),
-            arguments -> wrapper.apply(builtIn, arguments)));
+            arguments -> {
+              Object result = wrapper.apply(builtIn, arguments);
+              resetStorageIfEmpty(arguments.thisValue());
+              return result;
+            }));
   }
 
   /** If the value is not found, repeats the search with its counterpart in {@link CopiedValues}. */
   private static Object searchArray(
       Realm realm, Object builtIn, NativeFunction.Arguments arguments) {
     Object value = arguments.get(0);
-    Object receiver =
-        value.equals(Values.UNDEFINED)
-            ? wrapIfSparse(realm, arguments.thisValue())
-            : arguments.thisValue();
+    Object receiver = arguments.thisValue();
+    if (value.equals(Values.UNDEFINED)
+        && receiver instanceof JSArrayObject array
+        && hasHoles(array)) {
+      // GraalJS's fast path takes some holes for elements. A proxy takes the generic path.
+      receiver = JSProxy.create(realm.context, realm.jsRealm, array, realm.createObject());
+    }
     Object result = callBuiltIn(builtIn, receiver, arguments.first(), arguments);
     if (CopiedValues.mayHaveCounterpart(value)
         && (result.equals(false) || result.equals(-1))
@@ -67,20 +97,13 @@ public final class ArrayFunctions {
     return result;
   }
 
-  private static Object wrapIfSparse(Realm realm, Object value) {
-    if (!(value instanceof JSArrayObject array) || NodeView.findView(array) != null) {
-      return value;
-    }
+  private static boolean hasHoles(JSArrayObject array) {
     ScriptArray storage = array.getArrayType();
     long length = JSArray.arrayGetLength(array);
-    boolean isDense =
-        length == 0
-            || (!storage.hasHoles(array)
-                && storage.hasElement(array, 0)
-                && storage.hasElement(array, length - 1));
-    return isDense
-        ? array
-        : JSProxy.create(realm.context, realm.jsRealm, array, realm.createObject());
+    return length > 0
+        && (storage.hasHoles(array)
+            || !storage.hasElement(array, 0)
+            || !storage.hasElement(array, length - 1));
   }
 
   private static Object callBuiltIn(

@@ -48,6 +48,20 @@ final class ArrayView extends NodeView {
     }
   }
 
+  /**
+   * Removes elements or inserts holes, so that the element at index {@code source} gets index
+   * {@code target}.
+   */
+  void moveTail(long source, long target) {
+    if (isModifiedDirectly()) {
+      throw StateImporter.createArrayPropertyError().prependPath(node.findPath());
+    } else if (target > source) {
+      STORAGE.insertHoles(array, source, target - source);
+    } else {
+      STORAGE.removeRangeImpl(array, target, source);
+    }
+  }
+
   private boolean isModifiedDirectly() {
     return array.getShape() != expectedShape || array.getArrayType() != STORAGE;
   }

@@ -102,6 +102,13 @@ public final class Realm implements AutoCloseable {
    */
   int prefetchSink;
 
+  static {
+    // Truffle 25.0.3 can overwrite an unboxed number with 0 when another property of its object is
+    // deleted. It reads
+    // this property once, for the first context. See journal/script-review.md.
+    System.setProperty("truffle.object.PrimitiveLocations", "false");
+  }
+
   /** The parent of Truffle nodes that Java code executes directly. */
   static final class NodeParent extends JavaScriptRootNode {
     NodeParent(JSContext context) {

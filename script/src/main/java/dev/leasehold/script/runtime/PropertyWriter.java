@@ -7,6 +7,7 @@ import com.oracle.truffle.js.nodes.access.PropertySetNode;
 import com.oracle.truffle.js.runtime.Strings;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.JSProperty;
+import dev.leasehold.script.js.ArrayFunctions;
 import dev.leasehold.script.js.DictionaryTraps;
 import dev.leasehold.script.js.ObjectLayout;
 import dev.leasehold.script.js.Realm;
@@ -86,5 +87,6 @@ public final class PropertyWriter {
       genericNode = realm.adoptNode(PropertySetNode.create(key, false, realm.context, true));
     }
     genericNode.setValue(receiver, value);
+    ArrayFunctions.resetStorageIfEmpty(receiver);
   }
 }
