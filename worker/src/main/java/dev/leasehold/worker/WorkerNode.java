@@ -57,7 +57,7 @@ public final class WorkerNode implements AutoCloseable {
   private final WorkerMetrics metrics;
   private final NettyEventLoop leaseLoop = new NettyEventLoop("lease");
   private final ExecutorService background =
-      Executors.newCachedThreadPool(CpuAffinity.createUnrestrictedFactory("worker-background-"));
+      Executors.newCachedThreadPool(CpuAffinity.createBackgroundFactory("worker-background-"));
   private final ClusterRouter leaseRouter;
   private final LeaseRenewer leaseRenewer;
   private final List<RunningExecutor> executors = new CopyOnWriteArrayList<>();

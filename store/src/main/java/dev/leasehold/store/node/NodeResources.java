@@ -66,7 +66,7 @@ public final class NodeResources implements AutoCloseable {
             30,
             TimeUnit.SECONDS,
             new SynchronousQueue<>(),
-            CpuAffinity.createUnrestrictedFactory("store-blocking-"),
+            CpuAffinity.createBackgroundFactory("store-blocking-"),
             new ThreadPoolExecutor.DiscardPolicy());
     CompletableFuture.runAsync(DatabaseOptions::startBackgroundThreads, blockingExecutor).join();
     int readerCount = Math.clamp(processorCount / 2, 2, 8);

@@ -128,9 +128,14 @@ public final class Replica implements AutoCloseable {
         resultConsumer);
   }
 
-  private synchronized void startUnlessStopped(RecoveryReport merged) {
+  private void startUnlessStopped(RecoveryReport merged) {
     // Every commit passes through the threads that JRaft starts here.
-    CpuAffinity.runOnShare(() -> runUnlessStopped(() -> startRaft(merged)));
+    CpuAffinity.runOnShare(
+        () -> {
+          synchronized (this) {
+            runUnlessStopped(() -> startRaft(merged));
+          }
+        });
   }
 
   private void startRaft(RecoveryReport merged) {

@@ -91,7 +91,7 @@ final class FaultInjector {
       Sample sample = sampler.takeSample();
       long tickingCount = (long) sample.getValue(Quantity.TICKING_OBJECTS);
       if (tickingCount >= layout.getTickingCount()) {
-        return Math.max(0, sample.getLastTickingActivationMillis() - startMillis) / 1000.0;
+        return Math.max(0, sample.getLastRecoveryMillis() - startMillis) / 1000.0;
       }
       if (System.currentTimeMillis() - startMillis > RECOVERY_TIMEOUT.toMillis()) {
         throw new IllegalStateException(

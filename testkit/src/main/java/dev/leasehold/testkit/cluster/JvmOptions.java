@@ -12,7 +12,7 @@ import java.util.List;
  * Chooses the JVM options of nodes that share one machine. By default every JVM sizes its heap,
  * collector and compiler threads as if it were alone. See journal/local-cluster-jvm-options.md.
  */
-record JvmOptions(int coreCount, long memoryMebibytes) {
+public record JvmOptions(int coreCount, long memoryMebibytes) {
   /** With fewer cores, a fixed division leaves too many of them unused. */
   private static final int MIN_DIVIDED_CORE_COUNT = 16;
 
@@ -63,6 +63,8 @@ record JvmOptions(int coreCount, long memoryMebibytes) {
       int firstCore = offset + index * roleCoreCount / peerCount;
       int lastCore = Math.max(firstCore, offset + (index + 1) * roleCoreCount / peerCount - 1);
       options.add("-D%s=%d-%d".formatted(CpuAffinity.PROPERTY, firstCore, lastCore));
+      // A node lowers the priority of the compiler threads that exist when it starts.
+      options.add("-XX:-UseDynamicNumberOfCompilerThreads");
       if (role == NodeRole.WORKER) {
         // A worker starts one executor for every two processors.
         processorCount = 2 * (lastCore - firstCore + 1);
@@ -106,7 +108,7 @@ record JvmOptions(int coreCount, long memoryMebibytes) {
     return options;
   }
 
-  private static String formatFileOption(String fileName) {
+  public static String formatFileOption(String fileName) {
     return "@" + Path.of(System.getProperty("leasehold.home", ""), "bin", fileName);
   }
 }

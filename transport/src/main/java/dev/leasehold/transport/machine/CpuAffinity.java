@@ -1,19 +1,18 @@
 package dev.leasehold.transport.machine;
 
-import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a node's threads on its own share of a Linux machine that it shares with other nodes. A
  * thread that moves loses its caches, and may wait behind another busy one while a CPU is idle.
+ * Background work may use any CPU, at a lower priority than other nodes' loops.
  *
  * <p>The system property {@code leasehold.cpus=FIRST-LAST} selects the share, as indexes among the
  * CPUs that the process may use. It is unset by default, because a node normally has its own host.
@@ -23,12 +22,18 @@ import org.jspecify.annotations.Nullable;
 public final class CpuAffinity {
   public static final String PROPERTY = "leasehold.cpus";
 
-  private static final int MASK_BYTES = 1024;
+  /** Gives a background thread a sixth of a CPU that a loop also needs. */
+  private static final int BACKGROUND_NICE_VALUE = 7;
 
-  /** The CPUs of the process before {@link #restrictToShare}; null without a share. */
-  private static volatile @Nullable BitSet allCpus;
+  private static final List<String> JVM_BACKGROUND_THREAD_PREFIXES =
+      List.of("C2 Compiler", "G1 Conc");
 
-  private static volatile @Nullable BitSet share;
+  /**
+   * {@code restrictedExecutor} runs each task in a new thread on the share, at the normal priority.
+   */
+  private record Share(BitSet allCpus, Executor restrictedExecutor) {}
+
+  private static volatile @Nullable Share share;
 
   private CpuAffinity() {}
 
@@ -38,42 +43,51 @@ public final class CpuAffinity {
    */
   public static void restrictToShare() {
     String range = System.getProperty(PROPERTY, "");
-    if (!range.isEmpty()) {
-      BitSet available = callNative("sched_getaffinity", new BitSet());
-      share = selectCpus(available, range);
-      allCpus = available;
-      setAffinity(share);
+    if (range.isEmpty()) {
+      return;
     }
+    BitSet allCpus = LinuxThreads.getAffinity();
+    LinuxThreads.setAffinity(selectCpus(allCpus, range));
+    for (String prefix : JVM_BACKGROUND_THREAD_PREFIXES) {
+      LinuxThreads.findThreadIds(prefix)
+          .forEach(threadId -> LinuxThreads.setNiceValue(threadId, BACKGROUND_NICE_VALUE));
+    }
+    Executor executor =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("cpu-share").daemon().factory());
+    // The first task starts the thread, which must inherit this one's CPUs and priority.
+    executor.execute(() -> {});
+    share = new Share(allCpus, task -> executor.execute(() -> Thread.ofPlatform().start(task)));
   }
 
-  /** Restricts an unrestricted thread while it runs {@code task}, and all that the task starts. */
-  public static void runOnShare(Runnable task) {
-    setAffinity(share);
-    try {
-      task.run();
-    } finally {
-      setAffinity(allCpus);
-    }
-  }
-
-  /** Returns whether this node has a share of a machine with other nodes. */
+  /** Returns whether this node shares its machine with other nodes. */
   public static boolean hasShare() {
     return share != null;
   }
 
-  private static void setAffinity(@Nullable BitSet cpus) {
-    if (cpus != null) {
-      callNative("sched_setaffinity", cpus);
+  /**
+   * Lets a background thread run {@code task} so that the threads which it starts are restricted
+   * and have the normal priority.
+   */
+  public static void runOnShare(Runnable task) {
+    Share current = share;
+    if (current == null) {
+      task.run();
+    } else {
+      CompletableFuture.runAsync(task, current.restrictedExecutor()).join();
     }
   }
 
-  /** Returns a factory of daemon threads for bulk work, which may run on any CPU. */
-  public static ThreadFactory createUnrestrictedFactory(String namePrefix) {
+  /** Returns a factory of daemon threads for background work. */
+  public static ThreadFactory createBackgroundFactory(String namePrefix) {
     ThreadFactory threads = Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
     return task ->
         threads.newThread(
             () -> {
-              setAffinity(allCpus);
+              Share current = share;
+              if (current != null) {
+                LinuxThreads.setAffinity(current.allCpus());
+                LinuxThreads.setNiceValue(LinuxThreads.CURRENT_THREAD_ID, BACKGROUND_NICE_VALUE);
+              }
               task.run();
             });
   }
@@ -91,30 +105,5 @@ public final class CpuAffinity {
     BitSet selected = new BitSet();
     Arrays.stream(cpus, bounds[0], bounds[1] + 1).forEach(selected::set);
     return selected;
-  }
-
-  /** Calls {@code function(0, MASK_BYTES, mask)} and returns the mask as it is afterwards. */
-  @SuppressWarnings("restricted")
-  private static BitSet callNative(String function, BitSet cpus) {
-    Linker linker = Linker.nativeLinker();
-    MethodHandle handle =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow(function),
-            FunctionDescriptor.of(
-                ValueLayout.JAVA_INT,
-                ValueLayout.JAVA_INT,
-                ValueLayout.JAVA_LONG,
-                ValueLayout.ADDRESS));
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment mask =
-          arena.allocateFrom(ValueLayout.JAVA_BYTE, Arrays.copyOf(cpus.toByteArray(), MASK_BYTES));
-      if ((int) handle.invokeExact(0, (long) MASK_BYTES, mask) == 0) {
-        return BitSet.valueOf(mask.toArray(ValueLayout.JAVA_BYTE));
-      }
-    } catch (Throwable error) {
-      throw new IllegalStateException("Cannot call " + function, error);
-    }
-    throw new IllegalStateException(
-        function + " failed for CPUs " + cpus + "; set " + PROPERTY + " to an empty value");
   }
 }

@@ -135,8 +135,8 @@ final class ActivationDriver implements Scheduler.Tasks {
     if (!binder.bindRelease(activation)) {
       return false;
     }
-    if (isFirstBinding && activation.isTicking) {
-      context.metrics().lastTickingActivationMillis.lazySet(clock.getWallTimeMillis());
+    if (isFirstBinding && activation.isTicking && activation.probe != null) {
+      context.metrics().lastRecoveryMillis.lazySet(clock.getWallTimeMillis());
     }
     return true;
   }

@@ -20,7 +20,7 @@ public final class WorkerMetrics {
   final LongAdder batches;
   final LongAdder batchBytes;
 
-  final AtomicLong lastTickingActivationMillis = new AtomicLong();
+  final AtomicLong lastRecoveryMillis = new AtomicLong();
   final Timer tickLateness;
   private final MeterRegistry registry;
 
@@ -41,8 +41,9 @@ public final class WorkerMetrics {
     deadLetters = registerCounter("leasehold.dead.letters", "Sends and timers that failed");
     batches = registerCounter("leasehold.batches", "Batches of turn records sent");
     batchBytes = registerCounter("leasehold.batch.bytes", "Bytes of turn records sent");
-    Gauge.builder("leasehold.ticking.activation.last.millis", lastTickingActivationMillis::get)
-        .description("Wall-clock time at which the latest ticking object became runnable")
+    Gauge.builder("leasehold.recovery.last.millis", lastRecoveryMillis::get)
+        .description(
+            "Wall-clock time at which the latest ticking object resumed after its lease had expired")
         .register(registry);
     tickLateness =
         Timer.builder("leasehold.tick.lateness")

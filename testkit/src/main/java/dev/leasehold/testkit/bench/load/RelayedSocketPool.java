@@ -2,6 +2,7 @@ package dev.leasehold.testkit.bench.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.leasehold.testkit.cluster.JvmOptions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -34,7 +35,7 @@ final class RelayedSocketPool implements SocketPool {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx1g",
                 "-XX:+UseZGC",
-                "-Dio.netty.leakDetection.level=disabled",
+                JvmOptions.formatFileOption("node.options"),
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-cp",

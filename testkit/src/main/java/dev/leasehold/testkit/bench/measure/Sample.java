@@ -8,7 +8,7 @@ import java.util.TreeMap;
 /** Readings of one process, or their sum over the cluster, at one time. */
 public final class Sample {
   private static final String LATENESS_BUCKET_METRIC = "leasehold_tick_lateness_seconds_bucket";
-  private static final String LAST_ACTIVATION_METRIC = "leasehold_ticking_activation_last_millis";
+  private static final String LAST_RECOVERY_METRIC = "leasehold_recovery_last_millis";
 
   final long timeNanos = System.nanoTime();
   final Map<Quantity, Double> values = new EnumMap<>(Quantity.class);
@@ -16,7 +16,7 @@ public final class Sample {
   /** Cumulative tick counts by upper bound of lateness, in seconds. */
   final NavigableMap<Double, Double> latenessBuckets = new TreeMap<>();
 
-  private long lastTickingActivationMillis;
+  private long lastRecoveryMillis;
 
   /** Reads a worker's metrics in the Prometheus text format, summing over labels. */
   static Sample parseMetrics(String text) {
@@ -30,8 +30,8 @@ public final class Sample {
   }
 
   /** Returns the wall-clock time at which a ticking object last became ready to run. */
-  public long getLastTickingActivationMillis() {
-    return lastTickingActivationMillis;
+  public long getLastRecoveryMillis() {
+    return lastRecoveryMillis;
   }
 
   void addValue(Quantity quantity, double value) {
@@ -47,8 +47,7 @@ public final class Sample {
         });
     other.latenessBuckets.forEach(
         (bound, count) -> latenessBuckets.merge(bound, count, Double::sum));
-    lastTickingActivationMillis =
-        Math.max(lastTickingActivationMillis, other.lastTickingActivationMillis);
+    lastRecoveryMillis = Math.max(lastRecoveryMillis, other.lastRecoveryMillis);
   }
 
   private void addMetric(String line) {
@@ -58,9 +57,8 @@ public final class Sample {
       int start = line.lastIndexOf("le=\"") + "le=\"".length();
       String bound = line.substring(start, line.indexOf('"', start)).replace("+Inf", "Infinity");
       latenessBuckets.merge(Double.valueOf(bound), Double.valueOf(value), Double::sum);
-    } else if (name.equals(LAST_ACTIVATION_METRIC)) {
-      lastTickingActivationMillis =
-          Math.max(lastTickingActivationMillis, (long) Double.parseDouble(value));
+    } else if (name.equals(LAST_RECOVERY_METRIC)) {
+      lastRecoveryMillis = Math.max(lastRecoveryMillis, (long) Double.parseDouble(value));
     }
     for (Quantity quantity : Quantity.values()) {
       if (name.equals(quantity.metricName)) {
