@@ -80,34 +80,62 @@ public class JsonWriter {
     writeByte('"');
     int index = 0;
     while (index < text.length()) {
-      ensureCapacity(text.length() - index);
-      int end = size;
-      for (; index < text.length() && isPlainAscii(text.charAt(index)); index++) {
-        buffer[end++] = (byte) text.charAt(index);
-      }
-      size = end;
+      index = writePlainAscii(text, index);
       if (index < text.length()) {
         int codePoint = text.codePointAt(index);
-        writeBytes(escapeCodePoint(codePoint).getBytes(UTF_8));
+        writeCodePoint(codePoint);
         index += Character.charCount(codePoint);
       }
     }
     writeByte('"');
   }
 
-  private static boolean isPlainAscii(char character) {
-    return character >= ' ' && character < 0x80 && character != '"' && character != '\\';
+  /**
+   * Copies from {@code startIndex}, and returns the index of the first character that needs several
+   * bytes.
+   */
+  private int writePlainAscii(String text, int startIndex) {
+    int length = text.length();
+    ensureCapacity(length - startIndex);
+    byte[] output = buffer;
+    int offset = size - startIndex;
+    int index = startIndex;
+    for (; index < length; index++) {
+      char character = text.charAt(index);
+      if (character < ' ' || character >= 0x80 || character == '"' || character == '\\') {
+        break;
+      }
+      output[offset + index] = (byte) character;
+    }
+    size = offset + index;
+    return index;
   }
 
-  private static String escapeCodePoint(int codePoint) {
-    int index = ESCAPED_CHARACTERS.indexOf(codePoint);
-    if (index >= 0) {
-      return "\\" + ESCAPE_LETTERS.charAt(index);
-    } else if (codePoint < ' '
+  /** Writes a code point that is not plain ASCII. UTF-8 cannot encode an unpaired surrogate. */
+  private void writeCodePoint(int codePoint) {
+    if (codePoint < 0x80
         || (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE)) {
-      return "\\u" + HexFormat.of().withUpperCase().toHexDigits((char) codePoint);
+      writeEscape((char) codePoint);
+      return;
     }
-    return Character.toString(codePoint);
+    int byteCount = codePoint < 0x800 ? 2 : codePoint < 0x10000 ? 3 : 4;
+    ensureCapacity(byteCount);
+    // The first byte starts with byteCount one bits, and each later byte holds 6 bits.
+    buffer[size++] = (byte) ((0xFF00 >> byteCount) | (codePoint >> (6 * (byteCount - 1))));
+    for (int shift = 6 * (byteCount - 2); shift >= 0; shift -= 6) {
+      buffer[size++] = (byte) (0x80 | ((codePoint >> shift) & 0x3F));
+    }
+  }
+
+  private void writeEscape(char character) {
+    writeByte('\\');
+    int index = ESCAPED_CHARACTERS.indexOf(character);
+    if (index >= 0) {
+      writeByte(ESCAPE_LETTERS.charAt(index));
+    } else {
+      writeByte('u');
+      writeBytes(HexFormat.of().withUpperCase().toHexDigits(character).getBytes(UTF_8));
+    }
   }
 
   private void ensureCapacity(int byteCount) {

@@ -9,6 +9,7 @@ final class TickWindow {
 
   private final ClusterApi api;
   private final long earliestStartNanos = System.nanoTime();
+  private final long startTimeMillis = System.currentTimeMillis();
   private long latestStartNanos;
   private long earliestEndNanos;
   private long latestEndNanos;
@@ -27,6 +28,14 @@ final class TickWindow {
     earliestEndNanos = System.nanoTime();
     api.setTicksPaused(true);
     latestEndNanos = System.nanoTime();
+  }
+
+  /**
+   * Returns how much more the wall clock, which ticks follow, has advanced than the monotonic one.
+   */
+  Duration measureClockShift() {
+    return Duration.ofMillis(System.currentTimeMillis() - startTimeMillis)
+        .minusNanos(System.nanoTime() - earliestStartNanos);
   }
 
   /** Allows for one tick that was due, but had not run, at the pause. */

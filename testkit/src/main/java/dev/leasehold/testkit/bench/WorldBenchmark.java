@@ -86,6 +86,13 @@ public final class WorldBenchmark {
       generator.drainCommands();
       boolean isOnSchedule = Waiting.waitUntil(CATCH_UP_TIMEOUT, this::areTicksOnSchedule);
       tickWindow.pauseTicks();
+      Duration clockShift = tickWindow.measureClockShift();
+      if (clockShift.abs().compareTo(TickWindow.TICK_INTERVAL) > 0) {
+        progress.accept(
+            "The wall clock shifted by "
+                + clockShift.toMillis()
+                + " ms, so tick counts may be outside their expected range");
+      }
       // Timers fire while ticks are paused, and the snapshot is not atomic.
       cluster.getAdminClient().waitUntilIdle(IDLE_TIMEOUT);
       Waiting.sleepFor(RESPAWN_WAIT);

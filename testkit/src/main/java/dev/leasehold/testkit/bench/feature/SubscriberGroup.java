@@ -13,10 +13,11 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.WebSocket;
+import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,7 +33,12 @@ final class SubscriberGroup implements AutoCloseable {
   private static final int TIMEOUT_SECONDS = 30;
   private static final int CONNECT_CONCURRENCY = 32;
 
-  private final HttpClient http = HttpClients.createBuilder(null).executor(Runnable::run).build();
+  /** Several, because one selector thread reads events more slowly than the gateways send them. */
+  private final List<HttpClient> httpClients =
+      Stream.generate(() -> HttpClients.createBuilder(null).executor(Runnable::run).build())
+          .limit(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3))
+          .toList();
+
   private final ClusterApi api;
   private final String objectId;
   private final int subscriberCount;
@@ -47,12 +53,15 @@ final class SubscriberGroup implements AutoCloseable {
   }
 
   void subscribeAll(Transport transport) {
-    Consumer<URI> subscriber =
+    BiConsumer<HttpClient, URI> subscriber =
         transport == Transport.HTTP ? this::openEventStream : this::openWebSocket;
     Parallel.forEachIndex(
         subscriberCount,
         CONNECT_CONCURRENCY,
-        index -> subscriber.accept(api.getUrls().get(index % api.getUrls().size())));
+        index ->
+            subscriber.accept(
+                httpClients.get(index % httpClients.size()),
+                api.getUrls().get(index % api.getUrls().size())));
     waitForDelivery();
   }
 
@@ -72,7 +81,7 @@ final class SubscriberGroup implements AutoCloseable {
     }
   }
 
-  private void openEventStream(URI url) {
+  private void openEventStream(HttpClient http, URI url) {
     HttpRequest request =
         HttpRequest.newBuilder(url.resolve(AdminClient.formatObjectPath(objectId) + "/events"))
             .header("Authorization", "Bearer " + api.getToken())
@@ -93,7 +102,7 @@ final class SubscriberGroup implements AutoCloseable {
         });
   }
 
-  private void openWebSocket(URI url) {
+  private void openWebSocket(HttpClient http, URI url) {
     http.newWebSocketBuilder()
         .header("Authorization", "Bearer " + api.getToken())
         .buildAsync(URI.create("ws://" + url.getAuthority() + "/v1/ws"), new Subscriber())
@@ -112,7 +121,7 @@ final class SubscriberGroup implements AutoCloseable {
 
   @Override
   public void close() {
-    http.shutdownNow();
+    httpClients.forEach(HttpClient::shutdownNow);
   }
 
   private final class Subscriber implements WebSocket.Listener {
