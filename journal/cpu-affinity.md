@@ -26,6 +26,25 @@ threads were left unrestricted. In alternating windows of a later run, the mean 
 without restricting them and 69 to 71 ms with it, so they now stay on the store's CPUs. Low priority for checkpoints gave 58
 to 67 ms on top of that.
 
+## Finer placement, not kept
+
+Windows of 5 to 7 s in a later run. The figure is the mean latency in the gateways. Compaction used 0.2 to 3.8 cores depending on
+the window, because all 18 replicas reach their eighth level-0 file at about the same time.
+
+| Placement; compaction and the JIT at the lowest priority, except in the first row | Mean, ms |
+|---|---|
+| As chosen above, with 3.8 and 1.7 cores of compaction | 253, 92 |
+| Nothing else changed | 100 |
+| Load generator on the stores' CPUs | 129 to 241 |
+| The same, with gateways there too | 501 |
+| Load generator on 3 CPUs of its own, and each store on 3 | 74 |
+| Load generator and background threads on the workers' CPUs | 74 |
+| The same, with a CPU for each shard leader alone | 77, 85 |
+| The same, with a CPU for each leader and two followers | 60 to 72 |
+
+The last row was not kept: after a store fails, two leaders would share one CPU. Low priority for
+[background threads](jit-warm-up.md) was kept.
+
 ## Collectors
 
 Each run gave different options to different workers, four workers per row. The machine was saturated and nothing was

@@ -24,6 +24,27 @@ that.
 A single caller that waits for each reply gains nothing from any delay. `bench width` showed it held to 530 calls/s by the
 2 ms between commits. A pacer therefore refills its bucket when its waits collect two items or fewer on average.
 
+## A second pass
+
+A command has 5.7 hops on average (an estimate from the mix), and a hop passes a store's loops five times but an executor once.
+Commits had stayed at 2 ms whatever the load. 9 s windows of one run at scale 1; latencies are means of per-second percentiles,
+and cores exclude checkpoints, compaction and the JIT, whose 1.7 to 4.4 cores differ between windows and disturb the latencies.
+
+| Interval in ms: executor, gateway, shard, store sockets, commits | Cores | p50 / p99 ms |
+|---|---|---|
+| As above, by load (about 5, 5, 2.5, 2.5, 2), twice | 19.2, 19.4 | 81 / 250, 68 / 212 |
+| 1, 2, 0.25, 0.5, 3 | 20.2 | 67 / 253 |
+| 2, 2, 0.5, 0.5, 4 | 20.8 | 66 / 230 |
+| 2, 3, 1, 1, 4 | 20.0 | 59 / 190 |
+| 2, 3, 0.5, 1, 2, with one entry in flight | 19.2 | 79 / 268 |
+| 3, 4, 1, 1, 6 | 18.1 | 67 / 212 |
+| **3, 4, 0.5, 1, 4, and a busy executor sends once in 3 ms** | 18.6 | 53 / 167 |
+| 6, 6, 2, 2, 8, likewise | 17.5 | 80 / 239 |
+| 2, 2, 0.5, 0.5, 4, likewise; the host took 0.7 cores | 21.0 | 112 / 391 |
+
+Shorter intervals do not shorten commands, because their CPU lengthens the run queues. At 55% load the intervals are now 1.7 ms
+in workers, 0.3 ms in shards, 0.6 ms in store sockets and 2 ms between commits, and all grow with the load.
+
 ## Wrong guesses
 
 - **Ticks in 50 phases cause the tail,** because all executors start 6,000 ticks at the same instant. Spreading them over
