@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * Reads workers' metrics and the operating system's process statistics. The last readings of ended
@@ -27,6 +28,7 @@ public final class ClusterSampler {
   private final HttpClient http;
   private final Map<TargetCluster.Node, Sample> metricsByNode = new ConcurrentHashMap<>();
   private final Map<ProcessHandle, Sample> resourcesByProcess = new ConcurrentHashMap<>();
+  private final List<Sample> metricsBeforeRestarts = new CopyOnWriteArrayList<>();
   private volatile List<ProcessHandle> generatorProcesses = List.of(ProcessHandle.current());
 
   public ClusterSampler(TargetCluster cluster) {
@@ -38,7 +40,8 @@ public final class ClusterSampler {
     generatorProcesses = processes;
   }
 
-  public Sample takeSample() {
+  /** One sample is taken at a time, so that a lower counter proves a restart. */
+  public synchronized Sample takeSample() {
     Sample total = takeResourceSample();
     Set<TargetCluster.Node> nodes = new HashSet<>(cluster.getRunningNodes());
     nodes.stream()
@@ -47,6 +50,7 @@ public final class ClusterSampler {
         .toList()
         .forEach(CompletableFuture::join);
     metricsByNode.forEach((node, sample) -> total.addSample(sample, nodes.contains(node)));
+    metricsBeforeRestarts.forEach(sample -> total.addSample(sample, false));
     return total;
   }
 
@@ -76,8 +80,17 @@ public final class ClusterSampler {
         .handle(
             (response, _) ->
                 response != null && response.statusCode() == 200
-                    ? metricsByNode.put(node, Sample.parseMetrics(response.body()))
+                    ? metricsByNode.merge(
+                        node, Sample.parseMetrics(response.body()), this::replaceMetrics)
                     : null);
+  }
+
+  /** Keeps the counters of a worker that someone else restarted, which begin at 0 again. */
+  private Sample replaceMetrics(Sample previous, Sample current) {
+    if (current.getValue(Quantity.TURNS) < previous.getValue(Quantity.TURNS)) {
+      metricsBeforeRestarts.add(previous);
+    }
+    return current;
   }
 
   private void readNodeResources(ProcessHandle process, boolean isWorker) {
