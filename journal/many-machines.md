@@ -9,7 +9,7 @@
 The smallest cluster for the first is 11 machines of 8 cores and 32 GiB for the workers, 3 for store nodes and 1 for the
 load. The second uses machines of 2 cores: 3 + 3 and 6 + 6.
 
-All figures are single runs of `af4f5a0` on AMD EPYC virtual machines, without TLS. Their network was a tunnel with a 2 ms
+Unless stated, figures are single runs of `af4f5a0` on AMD EPYC virtual machines, without TLS. Their network was a tunnel with a 2 ms
 round trip that used the machines' own cores.
 
 ## Twice the nodes
@@ -23,7 +23,7 @@ round trip that used the machines' own cores.
 
 Throughput rose by 1.99. The store machines were the saturated ones.
 
-## 1,000 workers
+## 1,000 workers, first attempt
 
 Each worker had a 192 MB heap, the C1 compiler only, and on average 0.09 cores. There were 6 shards. Idle, a worker used 96 MB
 before a release and about 160 MB after, and each store node used 0.4 to 0.7 cores for its 4,000 connections.
@@ -46,6 +46,21 @@ the burst was not traced.
 The first question is still open: were the false failovers caused by saturated machines, or by the system? The workers used
 83 cores at scale 0.1, so 25 machines of 8 cores leave them less than half busy. That is the smallest cluster that separates the
 two causes.
+
+One run of `73296d4`: `bench --url ... --scale 0.1 --warm-up 45 --duration 720 --seed 46`, with 40 workers per machine (256 MB
+heap, serial collector, C1 only), 3 store machines and 6 shards. Worker machines were 29 to 67% busy, and store machines 47 to 56%.
+
+| Phase | Result |
+|---|---|
+| The first `deploy`, before any object existed | 134 of 6,000 registrations expired, while 40 JVMs loaded the engine on each 8 cores |
+| 607 s under load | **No registration expired.** Commands took 128 ms at p50 and 442 ms at p99 |
+| 1 worker killed | Its objects ran again after 1.01 s |
+| 100 workers killed, within 0.26 s | 1.39 s after the first signal |
+| Those restarted, and the final check | No further expiry, and no violation |
+
+So saturation caused the earlier false failovers. The report said "-15 expired registrations" and too few ticks, because the
+restarted workers' counters began at 0 again; the figures above are from reading every worker's metrics directly. The benchmark
+now keeps such counters.
 
 ## What would limit ten times the load
 
