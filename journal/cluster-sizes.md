@@ -3,11 +3,13 @@
 The question is how the cost of a fixed load grows with the number of workers, shards and stored objects. The target is
 at most twice the CPU per command at 200 workers as at 20, net of idle cost.
 
-- **The target is not met: 200 workers did not hold the load** on this machine.
-- **The run with 20,000,000 stored objects timed out** in its warm-up, so it has no calm phase and no final check.
+- At scale 0.05, **200 workers cost 1.93 times the net CPU of 20**, and 2.14 times the total. Pairs of runs give 1.87 to
+  2.05, so the ratio is at the target, not clearly below it. 200 workers held neither scale 0.1 nor 0.25 on this machine.
+- With **20,000,000 stored objects** instead of 500,000, the median CPU is 5% higher, and the ranges overlap.
 - From 3 to 64 shards, the stores' CPU triples and the cluster's doubles.
 
-**Every figure is a single run**, so the variation is unknown and small differences mean nothing.
+The first two results are from the [second series](#second-series). **Every figure of the first series is a single run**,
+so its variation is unknown and small differences mean nothing.
 
 ## Method
 
@@ -142,3 +144,92 @@ progress line, about 25 s after the load began, is not comparable with a calm ph
 | Ticks and object calls | 37,448/s and 52,046/s |
 | Cores, workers + stores | 9.96 + 6.86 |
 | Memory | 29.2 GiB, against 21.0 GiB with 500,000 objects |
+
+## Second series
+
+The same kind of machine, with the two configurations of each comparison in alternation. Latencies are in ms.
+
+### 200 against 20 workers, with equal options
+
+Commit `58b865f`. No process is pinned, so the auction house's worker does not share one core with nine others. Workers
+use C1 alone at every size, because 200 JVMs would each repeat the optimizing compilation.
+
+```sh
+export LEASEHOLD_WORKER_JAVA_OPTIONS="-Dleasehold.cpus= -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1 \
+  -XX:+UseSerialGC -XX:-UseTransparentHugePages -Xmn96m -Xmx768m"    # -Xmx2g with 5 workers
+export LEASEHOLD_STORE_JAVA_OPTIONS="-Dleasehold.cpus= -XX:TieredStopAtLevel=4 -XX:+UseTransparentHugePages \
+  -Dleasehold.maxEntriesInFlight=1"
+bin/leasehold cluster up --workers WORKERS --shards 6 --port 0 --data-dir data
+bin/leasehold bench --scale SCALE --warm-up 42 --duration 20 --seed SEED --data-dir data
+```
+
+Idle cost is the same processes' CPU in the 10 s after the benchmark, with ticks paused. Rows are in the order of the runs.
+
+| Workers | Scale | Seed | Commands/s | p50 / p99 | Cores, workers + stores | Idle cores | µs per command | Net | vCPU wait, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 5 | 0.1 | 1017 | 4,033 | 11.7 / 47.1 | 4.21 + 5.95 | 0.13 + 0.32 | 2,520 | 2,410 | not measured |
+| 200 | 0.1 | 16199 | 1,024 of 4,000 | 15,401 / 24,773 | 21.51 + 4.28 | 2.67 + 0.75 | load not held | | 102 |
+| 20 | 0.05 | 17381 | 2,003 | 10.4 / 33.3 | 5.35 + 5.44 | 0.29 + 0.30 | 5,390 | 5,090 | 5 |
+| 200 | 0.05 | 15107 | 2,045 | 61.4 / 408 | 20.06 + 4.51 | 3.88 + 0.86 | 12,010 | 10,350 | 73 |
+| 20 | 0.05 | 24922 | 2,021 | 12.2 / 40.4 | 5.99 + 5.78 | 0.29 + 0.31 | 5,820 | 5,530 | 8 |
+| 200 | 0.05 | 26282 | 2,000 | 48.6 / 199 | 19.58 + 4.69 | 2.65 + 0.75 | 12,130 | 10,430 | 44 |
+| 20 | 0.05 | 19938 | 2,010 | 11.1 / 36.6 | 5.76 + 5.65 | 0.28 + 0.27 | 5,680 | 5,400 | 3 |
+
+Only two runs of 200 workers held their load, and **seed 15107 failed its final check** (see below). Its net figure
+subtracts 3.40 cores, like the others; its own higher idle cost would have lowered the ratio. No other run had a violation,
+and none had an expired registration in its calm phase. An idle worker used 0.013 to 0.025 cores, and a loaded one of 200
+had 263 MiB.
+
+The ratio of 1.93 is favorable to the larger cluster in three ways:
+
+- **The workers' net CPU alone grows 3.1 times.** The stores' falls by a quarter, probably because a busier machine makes
+  their loops [wait longer](wake-up-pacing.md) and form larger entries. Latency is five times as high.
+- Both sizes are inefficient at this load: 374 and 796 µs per turn, against 167 µs with 5 workers at twice the load.
+- C1 raises the part of a turn's cost that both sizes share.
+
+The guess that pinning had starved the auction house was at best incomplete: without pinning, scale 0.1 failed too, with
+ticks on time and commands waiting for seconds. That run was not profiled.
+
+### 15,000 violations in one run
+
+Seed 15107 reported 15,000 violations, exactly the number of ticking objects. The script that shortened the output dropped
+their text, so **the cause is inferred, not proven**. Ticks follow the wall clock, and the benchmark bounds each object's
+tick count by the monotonic clock. If the VM is suspended and its wall clock then steps forward, every object catches up
+and exceeds the bound. The evidence:
+
+- Timed from outside the VM, the run took 196 s, and its repetition 168 s. The next run took 182 s instead of 104 s.
+- Those two runs had 7,561 and 7,537 ticks a second instead of 7,500, and a median tick lateness of 10 ms instead of at
+  most 1 ms. Both fit a wall clock that runs about 0.5% faster than the monotonic one.
+- The largest tick lateness was above 60 s, while the slowest command took 958 ms of monotonic time.
+- A deliberate step of 25 s in all processes' wall clock, in `bench --scale 0.001 --seed 48` on 2 vCPUs, gave exactly 300
+  violations for 300 ticking objects.
+
+A step of 28 s explains neither a lateness above 60 s nor a nearly normal tick rate, unless the catch-up ended before the
+calm phase. The check is unchanged. The benchmark now prints the shift between the clocks if it exceeds one tick interval.
+
+### 20,000,000 against 500,000 stored objects
+
+Commit `ea2694c`, default options, 5 workers and 6 shards. The further objects are offline players with nine items each,
+without padding. The first run of each size imported its world, and the others restarted on the same files.
+
+```sh
+bin/leasehold bench --scale 0.25 --small-objects 19500000 --warm-up 40 --duration 20 --seed SEED --data-dir large
+bin/leasehold bench --scale 0.25 --small-objects 0 --warm-up 40 --duration 20 --seed SEED --data-dir usual
+```
+
+| Objects | Seed | Cores, workers + stores | µs per turn | p50 / p99 / p99.9 | GiB, workers + stores | Disk writes, MB/s | Files, GiB | vCPU wait, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 500,000 | 17709 | 5.90 + 7.91 | 90.9 | 14.5 / 46.1 / 61.4 | 10.4 + 9.9 | 146 | 4.4 | 5 |
+| 20,000,000 | 14923 | 5.86 + 7.39 | 87.2 | 14.0 / 42.5 / 52.7 | 10.5 + 15.4 | 94 | 6.5 | 4 |
+| 500,000 | 26387 | 6.03 + 7.73 | 90.5 | 15.2 / 56.6 / 98.3 | 9.7 + 6.8 | 89 | 3.8 | 125 |
+| 20,000,000 | 6124 | 5.69 + 8.80 | 95.3 | 15.2 / 47.9 / 63.0 | 9.7 + 7.2 | 146 | 6.8 | 13 |
+| 500,000 | 21564 | 6.58 + 7.73 | 94.0 | 26.1 / 101 / 141 | 9.7 + 7.1 | 124 | 3.5 | 268 |
+| 20,000,000 | 17898 | 5.69 + 9.53 | 100.1 | 16.1 / 52.7 / 70.7 | 9.7 + 7.3 | 177 | 8.2 | 9 |
+
+All runs held the load without a retry, a violation or an expired registration. Other tenants disturbed two runs of the
+smaller world, which may hide a difference. The larger world's store CPU rose from run to run, with its disk writes;
+compaction is the likely cause, and three windows of 20 s do not show where it levels off. A restart took 7 to 9 s at both
+sizes.
+
+**The import's cost per object does not grow with the count.** 2,002,000 mostly small objects took 19 s, or 9.5 µs each,
+and 20,000,000 took 175 s, or 8.8 µs each (one run each, 5 workers). The import was therefore not changed.
