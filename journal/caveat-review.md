@@ -62,6 +62,29 @@ comes in between. So a holder stores its latest departures, no more than it has 
 position that it has forgotten. If every item follows that number, starting at the oldest is exact, which covers a loop
 that gives each page away. Otherwise `list` throws, where it used to repeat items.
 
+### Returned items
+
+An item that left and returned has two positions. Reading the cursor as the later one skipped the items in between.
+
+| Option (only the last was built) | Drawback |
+|---|---|
+| A returned item gets its old position | The contract says oldest first |
+| Throw whenever the item has two positions | A new listing whose page ends there fails too, each time |
+| **Remember the position per listing, and throw without one** | Exact within a handler; across handlers only while the record lasts |
+
+A handler logs the position of a full page's last item as an observation, so replay restores it (`InventoryPagingTest`).
+Snapshots therefore restate the last sequence number, which used to start over in an empty inventory. Across handlers, page
+ends are keyed by caller and function, and a departure keeps the item's first and last position (`CustodyTest`). A listing
+can still skip if its own record is gone, and either the departure is forgotten too or another listing has recorded only the
+new position. Throwing in the second case would break a job that lists in a method and continues in a timer.
+
+### An undecodable log
+
+A second failure of a quarantined activation discarded it without releasing the lease, so nothing consumed its inputs. It now
+continues on an empty log in memory, and its records have no data and restate the stored header. Calls fail, sends become
+dead letters, and reservations and creations are refused. `UnreadableLogTest` covers a log that fails at its load, and a
+state tree that fails at its first read.
+
 ### The log limit during an outage
 
 [Earlier](script-replay.md), holding back new work was rejected because it can deadlock, and because one stuck callee would
@@ -69,8 +92,13 @@ close a busy object. Neither applies if the object holds back only while its wor
 
 The first version failed its test. When the outage ended, the held calls ran before the delayed response arrived, and
 passed the limit. Releasing them later would also have delayed the callbacks that the handler waits for, so the limit is
-doubled for 60 s instead. A new owner that finds the log above the limit starts that period again. A long partition between
-two shard leaders that the worker can both reach is not recognized as an outage, and can still fail the handler.
+doubled for 60 s instead. A new owner that finds the log above the limit starts that period again.
+
+A partition between two shard leaders that the worker can both reach was not recognized at first, and `ShardOutageTest`
+reproduced the failed handler. A leader that lacks a link now tells its executors every second, and a report is valid for
+3 s. Every executor is registered with every shard, so this also covers a callee that waits for a third shard. Reports
+expire, so elections and reattachments need no extra message. Detection takes the connection's timeout plus that second; the second 64 MiB
+take about 45 s on the auction house (estimate).
 
 ### Headers of objects that never existed
 
@@ -86,19 +114,48 @@ because the failure count is what finds an `init` that kills workers.
 | The latest stored timestamp per second | One client with a constant offset fills every second |
 | **A bound from the replica's clock at each checkpoint, and fingerprints of the stored IDs above it** | Beyond 262,144 such IDs in a shard the bound rises, and calls read storage again |
 
+## Second reading
+
+Another model read the behavior changes of this review and of [script-review.md](script-review.md), the snapshot fix of
+[style-review.md](style-review.md) and the clients' changes of [tools-review.md](tools-review.md). It did not read the
+commits that split files, or the changes to the command line and the test kit.
+
+| Change | Result |
+|---|---|
+| `FILE.runtime` | **Data loss:** an imported dead letter replaced one that the target had for the same absent ID and version. It now takes another version, the same one in a repeated import (`ImportTest`) |
+| Deleted headers | Epochs and versions still rise: both maxima are checkpointed, and no order affects them. A replica that has evicted the ID numbers its log segments from 0 again, which no command can observe |
+| Previewed hooks | No finding in state, effects or replay. A provisional removal stays in the departure table, so it can displace a real one earlier |
+| Stored departures | An item that left twice kept only its later position; see [returned items](#returned-items) |
+| The pause at 64 MiB, deferred messages, the call filter, the timer snapshot, the clients | No finding |
+
+The tests for the dead letter, the partition, the undecodable log and a handler's paging failed with their fixes disabled.
+
+Every existing test that changed after commit `1711de0` is as strict as before about the code that remains. No fault
+test's seed, limit, timing or workload changed.
+
+| Test | Change |
+|---|---|
+| `HttpApiTest` | Expects percent-encoded names, and checks one more. The assertions on truncated streams went with that unused feature |
+| `CustodyTest`, `ExchangeAgentTest`, `TestWorld` | Use `adjustBalance` for the deleted `mint` and `burn`, with the same bounds |
+| `MutationTest` | Plants the same defects in the moved code |
+| `ReplayDeterminismTest` | 17,000 records of two keys, which still overflow the larger shape cache |
+| `LanguageTest` | Its reference context now shares the Truffle option, which removes a defect from it |
+| `ShardTarget`, `FrameTarget` | The same checks with other fixtures |
+| The others | Renames, signatures and added cases |
+
 ## Inherent, or left by decision
 
 | Caveat | Why it stays |
 |---|---|
 | Real worker deaths during both isolated probes quarantine a correct object | A dead worker cannot say why it died, so any finite test has false positives. The last probe lasts about two commits, at a random time. Retrying would end a worker each time for a true one, and a local cluster restarts none. The quarantine is listed, keeps state and handlers, and turns sends into dead letters |
-| Paging after an item that left and came back skips the items in between | The cursor is an item ID, so two listings can pass the same one and mean different positions. The latest arrival is the one reading that does not depend on who listed before |
+| A cursor that crosses handlers can lose the position of an item that returned | The cursor is an item ID, a query cannot write, and a holder's memory is bounded. See [returned items](#returned-items) |
 | A handler fails after 128 MiB of other traffic while no shard is down | Its callee is then quarantined, or it is itself a long job. Without a bound, the object could not be loaded |
 | Exports have no move history, and versions start over | Only `history` reads the first, and no input depends on the second except `object edit` |
 | Two of three disks lost or rolled back; one store node | No copy remains that could reveal it |
 | A majority of clocks more than 10 minutes ahead refuses UUIDv7s | The records are deleted by then, so accepting the IDs could repeat a call |
 | Ticks are not caught up after 60 s; events can become a gap | The contract says so, and both are visible to the script or subscriber |
 | An open circuit breaker fails calls to healthy objects | It takes overruns on five objects, and the error names the cause. The alternative stalls every object of the executor |
-| An object whose log cannot be decoded consumes no messages | They stay in the outboxes, and their senders are throttled. Only a defect of the runtime causes it |
+| An object whose log cannot be decoded holds responses and settlements | Consuming them would lose a decided move. If it is an item, each move of it takes effect at the holders, but its promise waits. Only a defect of the runtime causes it |
 | `--omit-open-work`, `--accept-data-loss`, `--allow-plaintext` | Off by default, and the default refuses instead. A call that the first one interrupts is now exported with a final error, so that its retry does not run again |
 | `/metrics` and `/guest-token` need no token | Nodes listen on loopback by default. Metrics have no object data, and a guest token names a new player |
 

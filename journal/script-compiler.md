@@ -110,9 +110,10 @@ caches, class reuse, unboxed numbers, delta buffer, handler ring or `SortedMap` 
 A wrong assumption came out of the third bug: the parser marks a module's own function declarations as `let`, so they
 never were constants. Compiled code reads them from the frame at each call. The gain from changing that is not measured.
 
-These differences from Node.js are also in unmodified GraalJS 25.0.3. The first was [fixed later](script-review.md):
+These differences from Node.js are also in unmodified GraalJS 25.0.3. All were later [fixed or made errors](script-review.md):
 
 - `reduceRight` can visit a trailing hole, and `splice` can turn a hole into `undefined`. Saved arrays have no holes.
 - `delete array[2 ** 32]` leaves the property.
 - The key in `{ 9007199254740993: 1 }` is not rounded.
-- One random program missed a `ReferenceError`, probably for `let [a, b = b]` in a `switch`. It was not reduced.
+- One random program missed a `ReferenceError`, probably for `let [a, b = b]` in a `switch`. That program was not kept, but
+  this form reproduces it in the interpreter.

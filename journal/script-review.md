@@ -29,8 +29,28 @@ The last three were found while fixing the holes:
    had already reported it; the wrong guess was that it compared 1 with 1.0. A first random test of objects found nothing. With
    mostly integers and 2% other values, 7 of 10,000 objects had a wrong property.
 
-40,000 sequences pass now. `docs/scripts.md` lists the defects that remain. The missed `ReferenceError` in
-[script-compiler.md](script-compiler.md) was not examined. Reading found nothing in the compiler or the delta encoder.
+40,000 sequences pass now. Reading found nothing in the compiler or the delta encoder.
+
+### The remaining defects of GraalJS
+
+A second model took these up. `EngineDefectTest` covers each, and showed the wrong result with the change disabled. The cost is
+not measured.
+
+| Defect | Cause | Change |
+|---|---|---|
+| An array emptied by an interpreted, computed or reflective write of `length` | As above. Only integer storage reads the old offset | `ArrayNodes`, compiled element writes and five built-ins reset it, also through a proxy |
+| `delete array[2 ** 32]` left the property | The deletion takes every ten-digit key for an index | A `TypeError` |
+| `{ 9007199254740993: 1 }` kept all digits | The lexer makes it a `long` | Validation refuses it |
+| No `ReferenceError` for `case 1: let [a, b = b] = []` | In a `switch`, the interpreter first sets a pattern's variables to `undefined` | Validation refuses a reference that can run before the initialization |
+
+Refusing every pattern in a case would reject common, correct code. The narrower rule still refuses a closure that is created
+before the declaration and called after it. Patching GraalJS's classes as they load was not tried, because it depends on load order.
+
+The first test of the emptied array passed without the fix, and unmodified GraalJS also ran the sequence of the directed test in
+`SparseArrayTest` correctly. The old offset matters only if it points at a cleared slot, so both tests now `pop` after the refill.
+
+A frozen original keeps its contents, and is another key than its copy in a `Map`. That stays: the design says that a stored
+value is copied and frozen, and these are the properties of a copy. `PlainDataTest` now asserts them.
 
 ## Leaks
 

@@ -6,6 +6,7 @@ import dev.leasehold.script.js.Values;
 import dev.leasehold.script.js.ViewTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ final class Continuation {
 
   /** Where this handler's searches with module-level regular expressions continue. */
   List<Object> patternIndexes = List.of();
+
+  /** The inventory sequence of each item that ended a full page of this handler, or null. */
+  @Nullable Map<String, Long> pageEnds;
 
   @Nullable SplittableRandom random;
 

@@ -5,9 +5,12 @@ import dev.leasehold.script.js.PropertyKey;
 import dev.leasehold.script.js.Realm;
 import dev.leasehold.script.js.Values;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds {@code ctx.holder}, {@code ctx.inventory} and {@code ctx.balances}. */
 final class CustodyFunctions {
@@ -76,9 +79,7 @@ final class CustodyFunctions {
           String type = Values.requireOptionalString("type", Values.getProperty(options, TYPE));
           String after = Values.requireOptionalString("after", Values.getProperty(options, AFTER));
           int limit = Values.requireLimit(Values.getProperty(options, LIMIT));
-          return createIdArray(
-              realm,
-              steps.get().hostAccess.observeIds(custody -> custody.listItems(type, after, limit)));
+          return createIdArray(realm, listPage(steps.get(), type, after, limit));
         });
     realm.defineFunction(
         inventory,
@@ -88,6 +89,39 @@ final class CustodyFunctions {
                 realm, steps.get().hostAccess.observeIds(CustodyView::listReservedItems)));
     realm.shareObject(inventory);
     return inventory;
+  }
+
+  /**
+   * Records the position of a full page's last item, which may leave and return before the next
+   * page.
+   */
+  private static List<String> listPage(
+      Step step, @Nullable String type, @Nullable String after, int limit) {
+    Map<String, Long> pageEnds = step.continuation.pageEnds;
+    Invocation invocation = step.handler.invocation;
+    PageRequest request =
+        new PageRequest(
+            type,
+            after,
+            pageEnds == null ? null : pageEnds.get(after),
+            limit,
+            invocation.caller(),
+            invocation.name());
+    List<String> items = step.hostAccess.observeIds(custody -> custody.listPage(request));
+    if (pageEnds != null) {
+      items.forEach(pageEnds::remove);
+    }
+    if (!items.isEmpty() && items.size() == limit) {
+      if (pageEnds == null) {
+        pageEnds = new HashMap<>(2);
+        step.continuation.pageEnds = pageEnds;
+      }
+      pageEnds.put(
+          items.getLast(),
+          step.hostAccess.observeNumber(
+              host -> host.getCustody().getItemSequence(items.getLast())));
+    }
+    return items;
   }
 
   private static Object createIdArray(Realm realm, List<String> ids) {

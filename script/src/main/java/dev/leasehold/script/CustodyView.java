@@ -15,7 +15,10 @@ public interface CustodyView {
    * Lists unreserved items, oldest first. An {@link IllegalArgumentException} is passed to the
    * script.
    */
-  List<String> listItems(@Nullable String type, @Nullable String after, int limit);
+  List<String> listPage(PageRequest request);
+
+  /** Returns the number that orders {@code item}, which must be held, by its latest arrival. */
+  long getItemSequence(String item);
 
   List<String> listReservedItems();
 

@@ -17,6 +17,7 @@ import dev.leasehold.script.js.PropertyKey;
 import dev.leasehold.script.js.Realm;
 import dev.leasehold.script.js.ScriptJson;
 import dev.leasehold.script.js.SharedData;
+import dev.leasehold.script.js.SyntaxChecker;
 import dev.leasehold.script.js.Values;
 import dev.leasehold.script.js.ViewFactory;
 import java.util.ArrayList;
@@ -138,6 +139,10 @@ final class GraalRelease implements LoadedRelease {
       try {
         Object definition =
             Values.getProperty(loader.evaluateModule(path), new PropertyKey("default"));
+        if (loadWatchdog != null) {
+          errors.addAll(
+              SyntaxChecker.checkModule(realm, path, requireNonNull(release.sources().get(path))));
+        }
         Matcher typePath = ObjectType.PATH.matcher(path);
         if (typePath.matches() && definitions.contains(definition)) {
           // Instances intern their type's name too, so a lookup compares no characters.

@@ -29,6 +29,14 @@ class PlainDataTest {
                 ctx.state.pending = pending.filter((other) => other !== entry);
                 return [...found, ctx.state.pending.length];
               },
+              async changeCopy(ctx) {
+                const entry = { id: 1 };
+                ctx.state.entry = entry;
+                await ctx.call('echo/1', 'echo');
+                const copy = ctx.state.entry;
+                copy.id = 2;
+                return [entry.id, Object.isFrozen(entry), Object.is(entry, copy), new Set([entry, copy]).size];
+              },
               countNames({ state: { scores } }) {
                 scores.constructor = (scores.constructor ?? 0) + 1;
                 return [scores, 'toString' in scores, scores.valueOf === undefined, Object.getPrototypeOf(scores)];
@@ -61,6 +69,11 @@ class PlainDataTest {
     assertThat(object.call("findStoredEntry"))
         .isEqualTo(
             "[[true,true,false,false],[true,true,false,false],[false,false,true,true],1,-1,1,true,2]");
+  }
+
+  @Test
+  void keepsFrozenOriginalSeparateFromItsCopy() {
+    assertThat(object.call("changeCopy")).isEqualTo("[1,true,false,2]");
   }
 
   @Test

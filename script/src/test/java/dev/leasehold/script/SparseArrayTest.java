@@ -81,7 +81,8 @@ class SparseArrayTest {
               const list = Array.of(1, 2);
               list.shift();
               clear(list);
-              list.push(7);
+              list.push(7, 8);
+              list.pop();
               list[2] = 9;
               return String(list);
             });

@@ -131,7 +131,16 @@ class TestHost implements ScriptHost, CustodyView {
   }
 
   @Override
-  public List<String> listItems(String type, String after, int limit) {
+  public long getItemSequence(String item) {
+    return List.copyOf(items).indexOf(item) + 1L;
+  }
+
+  @Override
+  public List<String> listPage(PageRequest request) {
+    return listItems(request.type(), request.after(), request.limit());
+  }
+
+  List<String> listItems(String type, String after, int limit) {
     if (after != null && !items.contains(after)) {
       throw new IllegalArgumentException("after is not held");
     }

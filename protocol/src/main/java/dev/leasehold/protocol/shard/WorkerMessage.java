@@ -144,4 +144,11 @@ public sealed interface WorkerMessage extends Message {
    */
   @Tag(25)
   record Throttle(List<String> objectIds, int delayMillis) implements WorkerMessage {}
+
+  /**
+   * Leader to executor: the leader has no link to another shard's leader, so a call between any two
+   * objects may be delayed. It is repeated within {@code durationMillis} while that lasts.
+   */
+  @Tag(26)
+  record ChannelOutage(int durationMillis) implements WorkerMessage {}
 }

@@ -7,6 +7,7 @@ import com.oracle.js.parser.ir.Expression;
 import com.oracle.js.parser.ir.IdentNode;
 import com.oracle.js.parser.ir.IndexNode;
 import com.oracle.js.parser.ir.OptionalExpression;
+import dev.leasehold.script.js.ArrayNodes;
 import dev.leasehold.script.js.FunctionCode;
 import dev.leasehold.script.js.Values;
 import dev.leasehold.script.runtime.CallSite;
@@ -188,8 +189,7 @@ final class CallCompiler {
             InterpretedOperation.class,
             linkage ->
                 new InterpretedOperation(
-                    linkage.getRealm(),
-                    (factory, left, right) -> factory.createDeleteProperty(left, right, true)));
+                    linkage.getRealm(), (_, left, right) -> new ArrayNodes.Deletion(left, right)));
     emitter.markLine(node);
     emitter.invoke(InterpretedOperation.class, "execute", operation, receiver, key);
   }

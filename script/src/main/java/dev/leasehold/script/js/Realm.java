@@ -104,8 +104,7 @@ public final class Realm implements AutoCloseable {
 
   static {
     // Truffle 25.0.3 can overwrite an unboxed number with 0 when another property of its object is
-    // deleted. It reads
-    // this property once, for the first context. See journal/script-review.md.
+    // deleted. It reads this property once, for the first shape. See journal/script-review.md.
     System.setProperty("truffle.object.PrimitiveLocations", "false");
   }
 

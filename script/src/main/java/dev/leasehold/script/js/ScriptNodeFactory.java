@@ -2,17 +2,23 @@ package dev.leasehold.script.js;
 
 import com.oracle.truffle.api.frame.VirtualFrame;
 import com.oracle.truffle.api.instrumentation.Tag;
+import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.nodes.JavaScriptNode;
 import com.oracle.truffle.js.nodes.NodeFactory;
 import com.oracle.truffle.js.nodes.NodeFactory.BinaryOperation;
 import com.oracle.truffle.js.nodes.NodeFactory.UnaryOperation;
 import com.oracle.truffle.js.nodes.access.JSConstantNode;
+import com.oracle.truffle.js.nodes.access.JSTargetableNode;
+import com.oracle.truffle.js.nodes.access.JSWriteFrameSlotNode;
+import com.oracle.truffle.js.nodes.access.WriteElementNode;
+import com.oracle.truffle.js.nodes.access.WritePropertyNode;
 import com.oracle.truffle.js.nodes.binary.JSEqualNode;
 import com.oracle.truffle.js.nodes.binary.JSIdenticalNode;
 import com.oracle.truffle.js.nodes.function.BlockScopeNode;
 import com.oracle.truffle.js.nodes.function.FunctionBodyNode;
 import com.oracle.truffle.js.runtime.JSContext;
 import com.oracle.truffle.js.runtime.JSFrameUtil;
+import com.oracle.truffle.js.runtime.Strings;
 import com.oracle.truffle.js.runtime.objects.Undefined;
 import java.util.Set;
 
@@ -72,6 +78,45 @@ final class ScriptNodeFactory extends NodeFactory {
               new Equality(operation == BinaryOperation.NOT_IDENTICAL, left, right));
       default -> super.createBinary(context, operation, left, right);
     };
+  }
+
+  @Override
+  public WritePropertyNode createWriteProperty(
+      JavaScriptNode target,
+      TruffleString name,
+      JavaScriptNode value,
+      JSContext context,
+      boolean isStrict) {
+    return name.equals(Strings.LENGTH)
+        ? new ArrayNodes.LengthWrite(target, value, context)
+        : super.createWriteProperty(target, name, value, context, isStrict);
+  }
+
+  @Override
+  public WriteElementNode createWriteElementNode(
+      JavaScriptNode target,
+      JavaScriptNode key,
+      JavaScriptNode value,
+      JSContext context,
+      boolean isStrict) {
+    return new ArrayNodes.ElementWrite(target, key, value, context);
+  }
+
+  @Override
+  public WriteElementNode createCompoundWriteElementNode(
+      JavaScriptNode target,
+      JavaScriptNode key,
+      JavaScriptNode value,
+      JSWriteFrameSlotNode keyWriter,
+      JSContext context,
+      boolean isStrict) {
+    return new ArrayNodes.CompoundElementWrite(target, key, value, keyWriter, context);
+  }
+
+  @Override
+  public JSTargetableNode createDeleteProperty(
+      JavaScriptNode target, JavaScriptNode key, boolean isStrict) {
+    return new ArrayNodes.Deletion(target, key);
   }
 
   /** {@code ===} or {@code ==}, with the rule of {@link CopiedValues}. */

@@ -5,6 +5,7 @@ import com.oracle.truffle.js.nodes.access.WriteElementNode;
 import com.oracle.truffle.js.runtime.Errors;
 import com.oracle.truffle.js.runtime.JSRuntime;
 import com.oracle.truffle.js.runtime.builtins.JSArrayObject;
+import dev.leasehold.script.js.ArrayFunctions;
 import dev.leasehold.script.js.DictionaryTraps;
 import dev.leasehold.script.js.Realm;
 import dev.leasehold.script.js.Values;
@@ -44,5 +45,6 @@ public final class ElementAccess {
       genericWriter = realm.adoptNode(WriteElementNode.create(realm.context, true));
     }
     genericWriter.executeWithTargetAndIndexAndValue(receiver, key, value);
+    ArrayFunctions.resetStorageIfEmpty(receiver);
   }
 }

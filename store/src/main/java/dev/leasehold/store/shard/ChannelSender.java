@@ -30,6 +30,10 @@ final class ChannelSender implements Link.Listener {
     term.scheduleRepeating(SenderThrottle.REPORT_INTERVAL_MILLIS, this::throttleFullOutboxes);
   }
 
+  boolean hasAllLinks() {
+    return Arrays.stream(channels).allMatch(channel -> channel.link != null);
+  }
+
   void sendEnvelope(int targetShardId, ChannelMessage.Envelope envelope) {
     channels[targetShardId].add(envelope);
   }

@@ -10,11 +10,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Dead letters by object and version: recent changes in memory, over the latest checkpoint. */
 final class DeadLetterTable {
   private static final int MAX_PAGE_BYTES = 4 << 20;
+
+  /**
+   * Keeps a displaced letter apart from the next exported ones, which may have the same payload.
+   */
+  private static final long IMPORT_VERSION_STRIDE = 1L << 20;
 
   /**
    * For each incomplete checkpoint, and then the next one: changed keys. An empty value is a
@@ -33,6 +39,32 @@ final class DeadLetterTable {
     generations
         .getLast()
         .put(StorageKeys.encodeNumberedKey(StorageKeys.DEAD_LETTER, objectId, version), payload);
+  }
+
+  /**
+   * Stores an imported letter without replacing another one, and returns the version that it got. A
+   * repeated call has the same result.
+   */
+  long importLetter(String objectId, long exportedVersion, byte[] payload) {
+    for (long version = exportedVersion; ; version += IMPORT_VERSION_STRIDE) {
+      byte[] stored = readPayload(objectId, version);
+      if (stored.length == 0 || Arrays.equals(stored, payload)) {
+        put(objectId, version, payload);
+        return version;
+      }
+    }
+  }
+
+  /** Returns an empty array if there is no such letter. */
+  private byte[] readPayload(String objectId, long version) {
+    byte[] key = StorageKeys.encodeNumberedKey(StorageKeys.DEAD_LETTER, objectId, version);
+    for (NavigableMap<byte[], byte[]> changes : generations.reversed()) {
+      byte[] payload = changes.get(key);
+      if (payload != null) {
+        return payload;
+      }
+    }
+    return Objects.requireNonNullElse(view.get(key), StorageKeys.EMPTY);
   }
 
   void delete(String objectId, long version) {

@@ -74,10 +74,11 @@ final class ImportApplier {
     switch (record) {
       case RuntimeRecord.UsedCallId call -> importCall(call);
       case RuntimeRecord.DeadLetter letter -> {
-        state.deadLetters.put(object.id, letter.version(), letter.payload());
+        long version =
+            state.deadLetters.importLetter(object.id, letter.version(), letter.payload());
         // The version is a letter's key, so later letters need higher ones.
         leases.raiseEpoch(object);
-        object.version = Math.max(object.version, letter.version());
+        object.version = Math.max(object.version, version);
         leases.revokeLease(object);
       }
       case RuntimeRecord.EventCount events -> {

@@ -23,6 +23,8 @@ import java.util.List;
  * and other shards send again.
  */
 final class ShardLeader implements Leader, ShardObserver {
+  private static final int OUTAGE_REPORT_INTERVAL_MILLIS = 1_000;
+
   private final LeaderTerm term;
   private final Placement placement;
   private final WorkerSessions sessions;
@@ -58,6 +60,7 @@ final class ShardLeader implements Leader, ShardObserver {
     new Rebalancer(term, placement).start();
     router = context.routerFactory().get();
     router.start(_ -> sender);
+    term.scheduleRepeating(OUTAGE_REPORT_INTERVAL_MILLIS, this::reportChannelOutage);
 
     // The channel from this shard to itself needs no connection.
     Link toSender = message -> sender.onMessage(context.shardId(), message);
@@ -69,6 +72,13 @@ final class ShardLeader implements Leader, ShardObserver {
       if (object.hasPendingWork()) {
         placement.requestOwner(object);
       }
+    }
+  }
+
+  private void reportChannelOutage() {
+    if (!sender.hasAllLinks()) {
+      var outage = new WorkerMessage.ChannelOutage(3 * OUTAGE_REPORT_INTERVAL_MILLIS);
+      placement.getSessions().forEach(session -> session.send(outage));
     }
   }
 

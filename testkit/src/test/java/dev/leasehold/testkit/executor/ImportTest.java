@@ -147,6 +147,28 @@ class ImportTest extends ExecutorTestBase {
   }
 
   @Test
+  void importedDeadLetterDoesNotReplaceOneWithTheSameVersion() {
+    ImportTest source = new ImportTest();
+    source.call("actor/a", "send", "{'target':'actor/late','method':'exported','args':{}}");
+    source.cluster.waitUntilIdle();
+    source.takeCut(1);
+    var page =
+        (ShardResponse.RuntimeRecordPage)
+            source.cluster.sendRequest(
+                LATE_SHARD_ID, new ShardRequest.ReadCutRuntimeRecords(1, new byte[0]));
+    call("actor/a", "send", "{'target':'actor/late','method':'local','args':{}}");
+    cluster.waitUntilIdle();
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      cluster.sendRequest(LATE_SHARD_ID, new ShardRequest.ImportRuntimeRecords(page.records()));
+    }
+
+    assertThat(listDeadLetters())
+        .extracting(DeadLetterContent::method)
+        .containsExactly("local", "exported");
+  }
+
+  @Test
   void releasedIdIsCreatedByItsWaitingCall() {
     setReserved(true);
     var clientCall = submitCall(LATE_ID, "append", "{'entry':'call'}");

@@ -68,6 +68,41 @@ class ShardOutageTest {
     }
   }
 
+  @Test
+  void handlerOfABusyObjectOutlastsAPartitionBetweenTwoLeaders() {
+    try (SimulatedWorld world = new SimulatedWorld(List.of(Map.of("scripts/orc.js", SCRIPT)))) {
+      SimulatedCluster cluster =
+          new SimulatedCluster(
+              1, world, new SimulatedCluster.Options(3, SHARD_COUNT, 1, 500_000, LIMITS));
+      String callerLeader = cluster.shards.get(0).findLeaderName();
+      SimulatedGroup calleeShard = cluster.shards.get(1);
+      while (callerLeader.equals(calleeShard.findLeaderName())) {
+        calleeShard.deposeLeader(Scheduler.MILLISECOND);
+        cluster.runFor(Duration.ofSeconds(1));
+      }
+      String calleeLeader = calleeShard.findLeaderName();
+      var partition =
+          List.of(
+              new SimulatedNetwork.Direction(callerLeader, calleeLeader),
+              new SimulatedNetwork.Direction(calleeLeader, callerLeader));
+      cluster.network.block(partition);
+      // The connection closes after five missed heartbeats.
+      cluster.runFor(Duration.ofSeconds(7));
+      String caller = findObjectId(0);
+      var relay = cluster.submitCall(caller, "relay", '"' + findObjectId(1) + '"');
+      var writes =
+          IntStream.range(0, 20).mapToObj(_ -> cluster.submitCall(caller, "write", "{}")).toList();
+      cluster.runFor(Duration.ofSeconds(1));
+
+      assertThat(cluster.workers.get("worker-0").executor.isReady()).isTrue();
+      assertThat(relay).isNotDone();
+      cluster.network.unblock(partition);
+      assertThat(writes.stream().map(write -> readResult(cluster.waitFor(write))))
+          .isEqualTo(IntStream.rangeClosed(1, 20).boxed().toList());
+      assertThat(readResult(cluster.waitFor(relay))).isOne();
+    }
+  }
+
   private static int readResult(ObjectReply reply) {
     assertThat(reply).isInstanceOf(ObjectReply.Success.class);
     return Integer.parseInt(new String(((ObjectReply.Success) reply).result(), UTF_8));

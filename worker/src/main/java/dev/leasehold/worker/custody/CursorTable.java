@@ -1,57 +1,122 @@
 package dev.leasehold.worker.custody;
 
+import dev.leasehold.script.PageRequest;
+import dev.leasehold.worker.custody.CustodyChange.PutItem;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The positions of items that have left an inventory, so that a listing can continue after one of
- * them.
+ * The earlier positions of items that have left an inventory, so that a listing can continue after
+ * one of them, also if it has returned.
  *
  * <p>The latest departures are stored with the object. A busy holder replaces those within a
- * second, so the ends of recent pages are kept too, in memory only: a query cannot write.
+ * second, and an item that has returned has several positions, so the ends of recent pages are kept
+ * too, in memory only: a query cannot write.
  */
 final class CursorTable {
   private static final int MIN_DEPARTURE_COUNT = 16;
   private static final int MAX_ENTRY_COUNT = 256;
 
-  // Both map an item to its sequence, oldest entry first.
-  private final LinkedHashMap<String, Long> departures = new LinkedHashMap<>(2);
-  private final LinkedHashMap<String, Long> pageEnds = new LinkedHashMap<>(2);
+  /** The lowest and highest sequence that a cursor may denote. */
+  record SequenceRange(long first, long last) {
+    SequenceRange(long sequence) {
+      this(sequence, sequence);
+    }
 
-  private long maxForgottenSequence;
-
-  /**
-   * Keeps about as many departures as the holder has items, so that they at most double a snapshot.
-   */
-  void addDeparture(String item, long sequence, int itemCount) {
-    departures.putLast(item, Math.max(sequence, departures.getOrDefault(item, 0L)));
-    while (departures.size() > Math.clamp(itemCount, MIN_DEPARTURE_COUNT, MAX_ENTRY_COUNT)) {
-      maxForgottenSequence = Math.max(maxForgottenSequence, departures.pollFirstEntry().getValue());
+    SequenceRange mergeWith(@Nullable SequenceRange other) {
+      return other == null
+          ? this
+          : new SequenceRange(Math.min(first, other.first), Math.max(last, other.last));
     }
   }
 
-  void addPageEnd(String item, long sequence, int itemCount) {
-    pageEnds.putLast(item, sequence);
+  private record PageEnd(String item, @Nullable String caller, String handlerName) {
+    PageEnd(String item, PageRequest request) {
+      this(item, request.caller(), request.handlerName());
+    }
+  }
+
+  // Both have their oldest entry first.
+  private final LinkedHashMap<String, SequenceRange> departures = new LinkedHashMap<>(2);
+  private final LinkedHashMap<PageEnd, Long> pageEnds = new LinkedHashMap<>(2);
+  private long maxForgottenSequence;
+
+  /** Keeps about as many departures as the holder has items, to bound their share of a snapshot. */
+  void addDeparture(String item, long sequence, int itemCount) {
+    departures.putLast(item, new SequenceRange(sequence).mergeWith(departures.get(item)));
+    while (departures.size() > Math.clamp(itemCount, MIN_DEPARTURE_COUNT, MAX_ENTRY_COUNT)) {
+      maxForgottenSequence =
+          Math.max(maxForgottenSequence, departures.pollFirstEntry().getValue().last());
+    }
+  }
+
+  void addPageEnd(PutItem entry, PageRequest request, int itemCount) {
+    pageEnds.putLast(new PageEnd(entry.item(), request), entry.sequence());
     if (pageEnds.size() > Math.min(itemCount, MAX_ENTRY_COUNT)) {
       pageEnds.pollFirstEntry();
     }
   }
 
-  @Nullable Long findSequence(String item) {
-    Long sequence = departures.get(item);
-    return sequence == null ? pageEnds.get(item) : sequence;
+  /**
+   * Records that {@code request} has listed {@code entry}, if the item had another position before.
+   */
+  void updatePageEnd(PutItem entry, PageRequest request, int itemCount) {
+    // A return takes two moves.
+    if (entry.moveCount() >= 2
+        && (departures.containsKey(entry.item())
+            || (!pageEnds.isEmpty() && pageEnds.containsKey(new PageEnd(entry.item(), request))))) {
+      addPageEnd(entry, request, itemCount);
+    }
   }
 
   /**
-   * Returns an upper bound of the sequence of every departed item that {@link #findSequence} does
-   * not know.
+   * Removes and returns the sequence at which the request's caller and function listed {@code
+   * item}.
    */
-  long getMaxForgottenSequence() {
-    return maxForgottenSequence;
+  @Nullable Long takePageEnd(String item, PageRequest request) {
+    return pageEnds.remove(new PageEnd(item, request));
   }
 
-  CustodyChange.AddDepartures takeSnapshot() {
-    return new CustodyChange.AddDepartures(new LinkedHashMap<>(departures), maxForgottenSequence);
+  /**
+   * Returns where {@code item} may have ended a page of an unknown listing.
+   *
+   * @param entry the item's entry, or null if it is not held
+   */
+  SequenceRange findSequences(String item, @Nullable PutItem entry) {
+    SequenceRange stored = departures.get(item);
+    if (entry != null) {
+      stored = new SequenceRange(entry.sequence()).mergeWith(stored);
+    }
+    SequenceRange listed = null;
+    for (Map.Entry<PageEnd, Long> pageEnd : pageEnds.entrySet()) {
+      if (pageEnd.getKey().item().equals(item)) {
+        listed = new SequenceRange(pageEnd.getValue()).mergeWith(listed);
+      }
+    }
+    if (listed != null) {
+      // Another listing's page end does not show that the latest position was never listed.
+      return stored == null ? listed : new SequenceRange(stored.last()).mergeWith(listed);
+    }
+    return stored == null ? new SequenceRange(0, maxForgottenSequence) : stored;
+  }
+
+  /** Returns the first position of each item that has several, and then the last one of all. */
+  List<CustodyChange.AddDepartures> takeSnapshot() {
+    Map<String, Long> firstSequences = new LinkedHashMap<>();
+    Map<String, Long> lastSequences = new LinkedHashMap<>();
+    departures.forEach(
+        (item, range) -> {
+          if (range.first() < range.last()) {
+            firstSequences.put(item, range.first());
+          }
+          lastSequences.put(item, range.last());
+        });
+    var last = new CustodyChange.AddDepartures(lastSequences, maxForgottenSequence);
+    return firstSequences.isEmpty()
+        ? List.of(last)
+        : List.of(new CustodyChange.AddDepartures(firstSequences, 0), last);
   }
 
   /** Returns the highest sequence that {@code snapshot} mentions. */

@@ -7,6 +7,7 @@ import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.custody.MoveRecord;
 import dev.leasehold.script.CustodyView;
+import dev.leasehold.script.PageRequest;
 import dev.leasehold.worker.custody.CustodyChange.AddMoveRecord;
 import dev.leasehold.worker.custody.CustodyChange.PutItem;
 import dev.leasehold.worker.custody.CustodyChange.RemoveItem;
@@ -140,51 +141,76 @@ public final class Custody implements CustodyView {
   }
 
   /**
-   * Lists items that are not reserved, oldest first.
+   * Lists items that are not reserved, oldest first, without effect on any script's listing.
    *
    * @param after the last item of the previous page, which may have left since
-   * @throws IllegalArgumentException if the position of {@code after} is forgotten, and the page
-   *     depends on it
+   * @throws IllegalArgumentException if the position of {@code after} is forgotten or ambiguous,
+   *     and the page depends on it
    */
-  @Override
   public List<String> listItems(@Nullable String type, @Nullable String after, int limit) {
+    return collectItems(type, after == null ? 0 : findCursorSequence(after, type), limit, null);
+  }
+
+  /** Like {@link #listItems}, but continues where the same listing saw its cursor. */
+  @Override
+  public List<String> listPage(PageRequest request) {
+    List<String> items =
+        collectItems(request.type(), takeCursorSequence(request), request.limit(), request);
+    if (inventory != null && !items.isEmpty() && items.size() == request.limit()) {
+      getCursors().addPageEnd(getEntry(items.getLast()), request, inventory.size());
+    }
+    return items;
+  }
+
+  @Override
+  public long getItemSequence(String item) {
+    return getEntry(item).sequence();
+  }
+
+  private List<String> collectItems(
+      @Nullable String type, long afterSequence, int limit, @Nullable PageRequest request) {
     List<String> items = new ArrayList<>();
     if (inventory != null) {
-      long sequence = after == null ? 0 : findCursorSequence(after, type);
-      for (PutItem entry : inventory.getEntriesAfter(sequence, type)) {
+      for (PutItem entry : inventory.getEntriesAfter(afterSequence, type)) {
         if (items.size() >= limit) {
           break;
         }
         if (!isReserved(entry.item())) {
           items.add(entry.item());
+          if (cursors != null && request != null) {
+            cursors.updatePageEnd(entry, request, inventory.size());
+          }
         }
-      }
-      if (limit > 0 && items.size() == limit) {
-        getCursors()
-            .addPageEnd(items.getLast(), getEntry(items.getLast()).sequence(), inventory.size());
       }
     }
     return items;
   }
 
+  private long takeCursorSequence(PageRequest request) {
+    String after = request.after();
+    if (after == null) {
+      return 0;
+    }
+    Long callerSequence = cursors == null ? null : cursors.takePageEnd(after, request);
+    Long sequence = request.afterSequence() == null ? callerSequence : request.afterSequence();
+    return sequence == null ? findCursorSequence(after, request.type()) : sequence;
+  }
+
   private long findCursorSequence(String after, @Nullable String type) {
-    PutItem entry = findEntry(after);
-    if (entry != null) {
-      return entry.sequence();
+    if (inventory == null) {
+      return 0;
     }
-    Long sequence = getCursors().findSequence(after);
-    if (sequence != null) {
-      return sequence;
-    }
-    Iterator<PutItem> candidates = requireNonNull(inventory).getEntriesAfter(0, type).iterator();
-    if (candidates.hasNext()
-        && candidates.next().sequence() < getCursors().getMaxForgottenSequence()) {
+    CursorTable.SequenceRange range = getCursors().findSequences(after, findEntry(after));
+    Iterator<PutItem> candidates = inventory.getEntriesAfter(range.first(), type).iterator();
+    if (candidates.hasNext() && candidates.next().sequence() < range.last()) {
+      String problem =
+          range.first() == 0
+              ? "is neither in the inventory nor among the items that left it recently"
+              : "has left the inventory and returned, so its position is ambiguous";
       throw new IllegalArgumentException(
-          "after ("
-              + after
-              + ") is neither in the inventory nor among the items that left it recently; list from the start again");
+          "after (" + after + ") " + problem + "; list from the start again");
     }
-    return 0;
+    return range.last();
   }
 
   private CursorTable getCursors() {
@@ -348,7 +374,10 @@ public final class Custody implements CustodyView {
   public void beginSnapshot() {
     snapshotSequence = 0;
     if (cursors != null) {
-      appendChange(cursors.takeSnapshot(), null);
+      cursors.takeSnapshot().forEach(change -> appendChange(change, null));
+    }
+    if (lastSequence > 0) {
+      appendChange(new CustodyChange.SetLastSequence(lastSequence), null);
     }
     if (holder != null) {
       appendChange(new SetHolder(holder, moveCount), null);
@@ -406,6 +435,8 @@ public final class Custody implements CustodyView {
         inventory.putEntry(entry);
         lastSequence = Math.max(lastSequence, entry.sequence());
       }
+      case CustodyChange.SetLastSequence(long sequence) ->
+          lastSequence = Math.max(lastSequence, sequence);
       case CustodyChange.AddDepartures departures ->
           lastSequence = Math.max(lastSequence, getCursors().loadSnapshot(departures));
       case RemoveItem(String item, _) -> {

@@ -34,4 +34,10 @@ sealed interface CustodyChange {
   @Tag(5)
   record AddDepartures(Map<String, Long> sequences, long maxForgottenSequence)
       implements CustodyChange {}
+
+  /**
+   * Keeps sequences rising after the inventory was empty, because a suspended handler may hold one.
+   */
+  @Tag(6)
+  record SetLastSequence(long sequence) implements CustodyChange {}
 }

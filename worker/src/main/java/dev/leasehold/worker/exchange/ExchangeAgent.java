@@ -193,6 +193,30 @@ public final class ExchangeAgent {
     }
   }
 
+  /**
+   * Returns whether {@code step} can be answered without the object's log, by {@link #refuseStep}.
+   */
+  public static boolean isRefusable(byte[] step) {
+    ExchangeStep decoded = ExchangeStep.CODEC.decode(step);
+    return decoded instanceof ExchangeStep.Reserve || decoded instanceof ExchangeStep.Create;
+  }
+
+  /** Refuses a reservation or creation for {@code objectId}, whose log cannot be read. */
+  public static void refuseStep(ExchangeHost host, String objectId, byte[] step) {
+    Failure failure = Refusals.unreadableLog(objectId);
+    switch (ExchangeStep.CODEC.decode(step)) {
+      case ExchangeStep.Reserve(ExchangeId id, int attempt, _, _) ->
+          host.sendStep(
+              id.initiator(),
+              ExchangeStep.CODEC.encode(new ExchangeStep.Refused(id.sequence(), attempt, failure)));
+      case ExchangeStep.Create(ExchangeId id, _, _) ->
+          host.sendStep(
+              id.initiator(),
+              ExchangeStep.CODEC.encode(new ExchangeStep.CreateResult(id.sequence(), failure)));
+      default -> throw new IllegalArgumentException("step is neither a Reserve nor a Create");
+    }
+  }
+
   /** Returns whether an exchange, reservation or hook is open. */
   public boolean hasOpenWork() {
     return state != null && state.hasOpenWork();

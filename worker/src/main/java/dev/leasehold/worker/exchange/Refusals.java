@@ -40,6 +40,11 @@ final class Refusals {
         ",\"hook\":\"" + hook.getScriptName() + "\",\"leg\":" + legJson);
   }
 
+  static Failure unreadableLog(String objectId) {
+    return createRefusal(
+        "rejected", objectId + " is quarantined, and its log cannot be read", objectId, "");
+  }
+
   static Failure inventoryFull(String objectId) {
     return createRefusal(
         "rejected",

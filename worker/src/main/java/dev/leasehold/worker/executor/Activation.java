@@ -62,6 +62,16 @@ final class Activation {
   /** Whether the object was imported and has had no input since. Its records keep release 0. */
   boolean isFreshImport;
 
+  /**
+   * Whether the log of this quarantined object has failed to decode or apply. An empty log replaces
+   * it in memory, and records leave the stored log and header as they are.
+   */
+  boolean isLogUnusable;
+
+  // As of the latest record. They are kept current only during a quarantine.
+  int storedStatusFlags;
+  long storedWakeTimeMillis;
+
   boolean isTickSuspended;
   long tickNotBeforeNanos;
   long lastUseNanos;
@@ -98,6 +108,8 @@ final class Activation {
     quarantine = header.quarantine();
     recordVersion = header.version();
     tickNumber = header.tickNumber();
+    storedStatusFlags = header.flags() & ObjectFlags.STATUS_MASK;
+    storedWakeTimeMillis = header.wakeTimeMillis();
     release = header.release();
     exists = (header.flags() & ObjectFlags.EXISTS) != 0;
     isDestroyed = (header.flags() & ObjectFlags.DESTROYED) != 0;

@@ -276,8 +276,25 @@ final class ActivationDriver implements Scheduler.Tasks {
           .isolation()
           .quarantine(
               activation, new Quarantine(services.releases().getActiveNumber(), reason, handlerId));
-    } else {
+    } else if (activation.isLogUnusable || activation.isDiscarded) {
       activation.registration.discardActivation(activation);
+    } else {
+      continueWithoutLog(activation);
     }
+  }
+
+  /**
+   * Lets a quarantined object reject its requests, so that their senders do not wait for a repair.
+   */
+  private void continueWithoutLog(Activation activation) {
+    activation.isLogUnusable = true;
+    if (activation.isLoaded()) {
+      activation.setLog(ObjectLog.createEmpty(activation.objectId));
+    } else {
+      // The failed attempt has taken the granted log, so this loads an empty one.
+      loadActivation(activation);
+    }
+    activation.boundRelease = Activation.UNBOUND;
+    scheduler.wakeNow(activation);
   }
 }

@@ -7,6 +7,7 @@ import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.ScriptFailure;
+import dev.leasehold.worker.exchange.ExchangeAgent;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one input of a mailbox as a turn. */
@@ -46,11 +47,19 @@ final class InputRunner {
       return true;
     }
     turn.begin(activation);
-    switch (input) {
-      case Input.FromObject message -> runMessage(activation, message);
-      case Input.FromClient call -> runClientRequest(activation, call);
+    try {
+      switch (input) {
+        case Input.FromObject message -> runMessage(activation, message);
+        case Input.FromClient call -> runClientRequest(activation, call);
+      }
+      turn.finish();
+    } catch (RuntimeException error) {
+      // A quarantined activation keeps its lease, so the shard does not deliver the input again.
+      if (activation.quarantine != null && services.admission().admitInput(activation, input)) {
+        activation.mailbox.hold(input);
+      }
+      throw error;
     }
-    turn.finish();
     activation.lastUseNanos = services.clock().getNanoTime();
     return true;
   }
@@ -129,8 +138,11 @@ final class InputRunner {
             case ObjectMessage.Request request ->
                 activation.isAwaitingMigration && !isAwaitedByOldHandler(request);
             case ObjectMessage.Result _, ObjectMessage.Rejection _ ->
-                activation.blockingFailure != null && activation.getScript().getHandlerCount() > 0;
-            case ObjectMessage.ExchangeStep _ -> false;
+                activation.isLogUnusable
+                    || (activation.blockingFailure != null
+                        && activation.getScript().getHandlerCount() > 0);
+            case ObjectMessage.ExchangeStep step ->
+                activation.isLogUnusable && !ExchangeAgent.isRefusable(step.step());
           };
     };
   }
@@ -163,6 +175,8 @@ final class InputRunner {
           handlers.resolveOperation(response.operation(), response.result());
       case ObjectMessage.Rejection response ->
           handlers.rejectOperation(response.operation(), response.failure());
+      case ObjectMessage.ExchangeStep step when activation.isLogUnusable ->
+          ExchangeAgent.refuseStep(handlers.getExchangeHost(), activation.objectId, step.step());
       case ObjectMessage.ExchangeStep step ->
           activation
               .getLog()

@@ -62,7 +62,7 @@ public final class ObjectExecutor implements AutoCloseable {
           services
               .scheduler()
               .start(
-                  new ActivationDriver(context, services, this::hasAllLeases),
+                  new ActivationDriver(context, services, this::areAllShardsReachable),
                   () -> registrations.forEach(ShardRegistration::flush));
           publishStatus(loop.getNanoTime(), 0);
           evictUnusedEntries();
@@ -91,6 +91,10 @@ public final class ObjectExecutor implements AutoCloseable {
    */
   public boolean isReady() {
     return hasLoadedRelease && hasAllLeases();
+  }
+
+  private boolean areAllShardsReachable() {
+    return hasAllLeases() && registrations.stream().noneMatch(ShardRegistration::hasChannelOutage);
   }
 
   private boolean hasAllLeases() {

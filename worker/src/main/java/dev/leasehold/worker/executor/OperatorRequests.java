@@ -38,7 +38,15 @@ final class OperatorRequests {
   void runRequest(Activation activation, ObjectRequest request, ReplyAddress replyAddress) {
     ScriptFailure failure = null;
     byte[] result = JSON_NULL;
-    if (!activation.exists) {
+    if (activation.isLogUnusable) {
+      failure =
+          ScriptFailure.createScriptError(
+              "The log of "
+                  + activation.objectId
+                  + " cannot be read; the log file of "
+                  + workerName
+                  + " has the cause");
+    } else if (!activation.exists) {
       failure = RequestFailures.createMissingObject(activation);
     } else {
       switch (request) {

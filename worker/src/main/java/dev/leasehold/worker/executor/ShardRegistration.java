@@ -44,12 +44,14 @@ final class ShardRegistration {
   private int linkNumber;
   private boolean isAttached;
   private boolean isDraining;
+  private long channelOutageEndNanos;
   private WorldSettings settings = WorldSettings.INITIAL;
 
   ShardRegistration(int shardId, ExecutorContext context, ExecutorServices services) {
     this.shardId = shardId;
     this.context = context;
     this.services = services;
+    channelOutageEndNanos = services.clock().getNanoTime();
     activations = new ActivationTable(this, services, context.metrics(), credit);
     batches = new BatchStream(context.metrics());
   }
@@ -73,6 +75,11 @@ final class ShardRegistration {
   /** Callable from any thread. */
   @Nullable RegistrationLease getLease() {
     return lease;
+  }
+
+  /** Returns whether the shard's leader has recently reported that it cannot reach another one. */
+  boolean hasChannelOutage() {
+    return services.clock().getNanoTime() - channelOutageEndNanos < 0;
   }
 
   boolean canRunTurns() {
@@ -158,6 +165,9 @@ final class ShardRegistration {
       case WorkerMessage.Grant grant -> grant.objects().forEach(activations::acceptGrant);
       case WorkerMessage.Revoked revoked -> activations.revokeLease(revoked.lease());
       case WorkerMessage.SettingsChanged changed -> applySettings(changed.settings());
+      case WorkerMessage.ChannelOutage outage ->
+          channelOutageEndNanos =
+              services.clock().getNanoTime() + outage.durationMillis() * TurnClock.NANOS_PER_MILLI;
       case WorkerMessage.Shed shed -> activations.shedActivations(shed);
       case WorkerMessage.Throttle throttle -> activations.delayTicks(throttle);
       default ->

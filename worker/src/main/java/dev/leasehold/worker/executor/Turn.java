@@ -7,6 +7,7 @@ import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.protocol.shard.TurnRecord;
 import dev.leasehold.worker.log.ObjectLog;
@@ -187,10 +188,19 @@ final class Turn {
 
   private void appendRecord(Activation target, int actionFlags, boolean continuesSnapshot) {
     ObjectLog log = target.getLog();
-    int flags =
-        log.writeRecordData(data, scratch, continuesSnapshot)
-            | target.getStatusFlags()
-            | actionFlags;
+    int flags;
+    long wakeTimeMillis;
+    if (target.isLogUnusable) {
+      flags = target.storedStatusFlags;
+      wakeTimeMillis = target.storedWakeTimeMillis;
+    } else {
+      flags = log.writeRecordData(data, scratch, continuesSnapshot) | target.getStatusFlags();
+      wakeTimeMillis = log.getWakeTimeMillis();
+    }
+    if (target.quarantine != null) {
+      target.storedStatusFlags = flags & ObjectFlags.STATUS_MASK;
+      target.storedWakeTimeMillis = wakeTimeMillis;
+    }
     target.isFreshImport &= !log.hasOpenWork();
     target.recordVersion++;
     target.registration.appendRecord(
@@ -200,8 +210,8 @@ final class Turn {
             target.recordVersion,
             target.isFreshImport ? 0 : target.release,
             input,
-            flags,
-            log.getWakeTimeMillis(),
+            flags | actionFlags,
+            wakeTimeMillis,
             data.size() == 0 ? NO_DATA : data.toByteArray(),
             messages,
             replies,

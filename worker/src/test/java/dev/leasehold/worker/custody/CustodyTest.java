@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.script.PageRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +68,52 @@ final class CustodyTest {
   }
 
   @Test
+  void eachCallerContinuesWhereItListedAReturnedItem() {
+    List.of("ring/1", "ring/2", "ring/3", "ring/4").forEach(item -> custody.addItem(item, 0));
+    assertThat(listPage(custody, "early", null, 2)).containsExactly("ring/1", "ring/2");
+    custody.removeItem("ring/2");
+    custody.addItem("ring/2", 2);
+    custody.addItem("ring/5", 0);
+    assertThat(listPage(custody, "late", null, 4)).endsWith("ring/2");
+
+    assertThat(listPage(custody, "early", "ring/2", 3))
+        .containsExactly("ring/3", "ring/4", "ring/2");
+    assertThat(listPage(custody, "early", "ring/2", 3)).containsExactly("ring/5");
+    assertThat(listPage(custody, "late", "ring/2", 4)).containsExactly("ring/5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnedCursorFailsOnAnotherWorkerUntilItIsListedAgain(boolean loadsSnapshot) {
+    List.of("ring/1", "ring/2", "ring/3").forEach(item -> custody.addItem(item, 0));
+    for (String item : List.of("ring/1", "ring/2")) {
+      custody.removeItem(item);
+      custody.addItem(item, 2);
+    }
+    custody.removeItem("ring/2");
+    Custody loaded = loadsSnapshot ? loadSnapshot() : loadChanges();
+
+    for (String item : List.of("ring/1", "ring/2")) {
+      assertThatThrownBy(() -> listPage(loaded, "player", item, 9))
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContaining("ambiguous");
+    }
+    assertThat(listPage(loaded, "player", null, 9)).containsExactly("ring/3", "ring/1");
+    assertThat(listPage(loaded, "player", "ring/1", 9)).isEmpty();
+  }
+
+  @Test
+  void sequencesKeepRisingAfterASnapshotOfAnEmptyInventory() {
+    custody.addItem("ring/1", 0);
+    long sequence = custody.getItemSequence("ring/1");
+    custody.removeItem("ring/1");
+    Custody loaded = loadSnapshot();
+    loaded.addItem("ring/2", 0);
+
+    assertThat(loaded.getItemSequence("ring/2")).isGreaterThan(sequence);
+  }
+
+  @Test
   void largeInventoryHasSmallDeltasAndSnapshotChunks() {
     for (int index = 0; index < 200_000; index++) {
       custody.addItem("sword/" + index, 0);
@@ -100,6 +147,10 @@ final class CustodyTest {
         .isInstanceOf(IllegalStateException.class);
     custody.adjustBalance("gold", Custody.MAX_BALANCE - 5);
     assertThat(custody.getBalanceCapacity("gold")).isZero();
+  }
+
+  private static List<String> listPage(Custody holder, String caller, String after, int limit) {
+    return holder.listPage(new PageRequest(null, after, null, limit, caller, "list"));
   }
 
   private Custody loadSnapshot() {

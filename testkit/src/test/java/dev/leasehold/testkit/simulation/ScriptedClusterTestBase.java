@@ -1,0 +1,50 @@
+package dev.leasehold.testkit.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.worker.executor.ExecutorLimits;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+
+/**
+ * Runs one script as the type {@code box} on a simulated cluster. JSON in these tests uses single
+ * quotes.
+ */
+abstract class ScriptedClusterTestBase {
+  private final SimulatedWorld world;
+  final SimulatedCluster cluster;
+
+  ScriptedClusterTestBase(String script) {
+    world = new SimulatedWorld(List.of(Map.of("scripts/box.js", script)));
+    cluster =
+        new SimulatedCluster(
+            1,
+            world,
+            new SimulatedCluster.Options(
+                3, 1, 1, 500_000, new ExecutorLimits(3_000, 12_000, 5_000, 40, 1 << 20)));
+  }
+
+  @AfterEach
+  void closeWorld() {
+    world.close();
+  }
+
+  CompletableFuture<ObjectReply> submitCall(String objectId, String method, String arguments) {
+    return cluster.submitCall(objectId, method, arguments.replace('\'', '"'));
+  }
+
+  /** Returns the result, or the message of a failure. */
+  String awaitOutcome(CompletableFuture<ObjectReply> reply) {
+    return switch (cluster.waitFor(reply)) {
+      case ObjectReply.Success success -> new String(success.result(), UTF_8).replace('"', '\'');
+      case ObjectReply.Failure failure -> failure.message();
+    };
+  }
+
+  String callMethod(String objectId, String method, String arguments) {
+    return awaitOutcome(submitCall(objectId, method, arguments));
+  }
+}

@@ -1,0 +1,91 @@
+package dev.leasehold.testkit.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.ObjectImage;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.worker.log.ObjectLog;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An object whose log cannot be decoded rejects its requests, and keeps that log for a repair. */
+class UnreadableLogTest extends ScriptedClusterTestBase {
+  private static final String OBJECT_ID = "box/damaged";
+  private static final int FLAGS = ObjectFlags.EXISTS | ObjectFlags.OPEN_WORK;
+  private static final long WAKE_TIME_MILLIS = 4_000_000_000_000L;
+
+  UnreadableLogTest() {
+    super(
+        """
+        import { defineObject } from "leasehold";
+        export default defineObject({
+          methods: {
+            ping() {},
+            async contact(ctx, to) {
+              ctx.send(to, "ping");
+              ctx.balances.mint("gold", 1);
+              const outcomes = await Promise.allSettled([
+                ctx.call(to, "ping"),
+                ctx.exchange(() => ({ transfers: [{ currency: "gold", amount: 1, from: ctx.id, to }] })),
+                ctx.create(to, {}),
+              ]);
+              return [...outcomes.map(({ reason }) => reason.reason ?? reason.code), ctx.balances.get("gold")];
+            },
+          },
+        });
+        """);
+  }
+
+  /** An unknown section fails the load. A damaged state tree fails only when it is first read. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rejectsRequestsAndKeepsLogAndHeader(boolean failsToLoad) {
+    byte[] log = failsToLoad ? new byte[] {99} : createLogWithDamagedState();
+    cluster.sendRequest(
+        0,
+        new ShardRequest.ImportObjects(
+            List.of(new ShardRequest.ImportedObject(OBJECT_ID, FLAGS, 0, WAKE_TIME_MILLIS, log))));
+
+    assertThat(
+            awaitOutcome(
+                cluster.submitRequest(
+                    OBJECT_ID, GatewayMessage.CallMode.READ, new ObjectRequest.Inspect())))
+        .contains("cannot be read");
+    assertThat(callMethod(OBJECT_ID, "ping", "{}")).contains("is quarantined");
+    assertThat(callMethod("box/sender", "contact", "'box/damaged'"))
+        .isEqualTo("['script_error','rejected','rejected',1]");
+    cluster.runFor(Duration.ofSeconds(5));
+
+    var letters =
+        (ShardResponse.DeadLetterPage)
+            cluster.sendRequest(0, new ShardRequest.ListDeadLetters("", 0, 10));
+    assertThat(letters.deadLetters()).hasSize(1);
+    cluster.sendRequest(0, new ShardRequest.HoldChannels(1));
+    cluster.sendRequest(0, new ShardRequest.CaptureCut(1));
+    cluster.sendRequest(0, new ShardRequest.ResumeChannels(1));
+    ObjectImage image =
+        ((ShardResponse.ImagePage) cluster.sendRequest(0, new ShardRequest.ReadCutObjects(1, "")))
+            .objects()
+            .getFirst();
+    assertThat(image.log()).containsExactly(log);
+    assertThat(image.header().flags()).isEqualTo(FLAGS);
+    assertThat(image.header().wakeTimeMillis()).isEqualTo(WAKE_TIME_MILLIS);
+  }
+
+  private static byte[] createLogWithDamagedState() {
+    ObjectLog log = ObjectLog.createEmpty(OBJECT_ID);
+    log.getScript().setStateJson("{\"key\":null}".getBytes(UTF_8), 1);
+    byte[] bytes = log.encodeChanges();
+    // No value has tag 15.
+    bytes[new String(bytes, StandardCharsets.ISO_8859_1).indexOf("key") + "key".length()] = 15;
+    return bytes;
+  }
+}
