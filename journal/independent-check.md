@@ -132,3 +132,51 @@ and ran none of them. These are less strict than before:
 `EventChecker` implies the check that it replaced in `OrderChecker`, and adds completeness and content. Without its lock,
 `HistoryRecorder` keeps each thread's order and appends each event with one write. The new exemption in
 `requireNoFailedAttempt` cannot apply to `hot-swap`, whose fault names no worker. `PacerTest` was rewritten for a new policy.
+
+## Third check: an audit and extension of that program
+
+A third model that wrote no product code listed the promises of the design and `docs/` again, and compared them with what
+the program records.
+
+| Finding | Change |
+|---|---|
+| Most checks accepted an empty record, and one `gap` could stand for all events | `coverage` requires a minimum of each kind of evidence. The minimums were set before the first run |
+| Nothing showed that fencing was ever needed | The store's count of rejected writes is recorded, and a new fault causes one; see below |
+| No attempt had returned `outcome_unknown` | A tenth of the writes have a timeout of 1 to 20 ms |
+| Versions, epochs and dead letters were not checked; a node that exited during the last fault went unnoticed | `versions`, `epochs`, `timers`; a status query after the last fault |
+| No corruption covered call ID conflicts and expiry, `/readyz`, remaining reservations or restored replies | 70 corruptions in place of 23 |
+| All objects were small, and changed owner only a few times per run | Six scenarios repeat on new objects during the faults, and move them between workers about 260 times per run |
+| Export and import, and future-dated call IDs, were not covered | The final world is imported into a cluster with another shard count. An eighth of the call IDs are 4 minutes ahead |
+
+### The 10 s pause did not test fencing
+
+The store rejected no write in the first extended run. The first guess was that the worker had been idle when it was
+paused, but with 29 slow calls pending the count was still 0. The likely cause is that the store closes a connection after
+8 s of silence, so the resumed worker learns of its expiry before a write arrives. An added pause of 4.5 s, inside a turn,
+gave one rejected write. The count is reported but not required, because the pause can fall between two turns.
+
+### Control on code with known defects
+
+The scenarios ran for 18 s, with moves but no faults, against 1711de0. That commit precedes the fixes in
+[style-review.md](style-review.md), [caveat-review.md](caveat-review.md) and [script-review.md](script-review.md).
+
+| Scenario | Rounds | Violations | What the client saw |
+|---|---|---|---|
+| `timers` | 9 | 2 | A timer fired twice on an object of 256 KiB, and three times on one with a suspended handler |
+| `capacity` | 12 | 9 | For example, 3 items in a chest for 2 |
+| `paging` | 9 | 9 | Every page began with the oldest item |
+| `creation` | 14 | 7 | The send created the object, and `create` was refused with `already_exists` |
+| `replay` | 12 | 36 | `indexOf` gave -1, an object gained a prototype, and a regular expression repeated its first match |
+| `containment` | 13 | 0 | No defect was known |
+
+The timer defect had been reproduced only in unit tests until then.
+
+### Runs during the extension
+
+All three ran on 725ea51, and each rejected its 70 corrupted records. No run failed or was repeated.
+
+| Seed | Worker pauses | Operations | Scenario rounds | Rejected writes | Violations |
+|---|---|---|---|---|---|
+| 5 | 10 s | 2,498 | 156 | 0 | 0 |
+| 6 | 10 s, with slow calls | 2,508 | 154 | 0 | 0 |
+| 7 | 10 s; 4.5 s with slow calls | 2,587 | 151 | 1 | 0 |

@@ -1,19 +1,23 @@
 // Checks a record against each promise. It does no I/O. Each check yields one message per violation.
-import { isDeepStrictEqual } from "node:util";
+import { compareLists, compareValues } from "./compare.js";
 import {
   CLOCKS,
   getFinalTickDelay,
   getInitialHolder,
+  getOutcomeName,
   getScheduleOrigin,
+  IMPORT_TOKEN,
   INITIAL_GOLD,
   isFinal,
   isNotExecuted,
   ITEMS,
   LEDGERS,
+  listRounds,
   MIRRORS,
   TICK_INTERVAL_MS,
   TRADERS,
 } from "./record.js";
+import { SCENARIOS } from "./scenarios/index.js";
 
 /** @import { Attempt, Operation, RunRecord, Snapshot } from "./record.js" */
 /** @typedef {(record: RunRecord, snapshot: Snapshot) => Iterable<string>} Check */
@@ -26,19 +30,6 @@ const findSuccess = (operation) => operation.attempts.find((attempt) => attempt.
 
 /** @param {Attempt} attempt */
 const getOutcome = ({ code, body }) => [code, body.result, body.version, body.reason, body.details];
-
-/** @param {string} subject @param {unknown} actual @param {unknown} expected */
-function* compareValues(subject, actual, expected) {
-  if (!isDeepStrictEqual(actual, expected)) {
-    yield `${subject}: got ${JSON.stringify(actual)}, expected ${JSON.stringify(expected)}`;
-  }
-}
-
-/** Reports the first difference. @param {string} subject @param {unknown[]} actual @param {unknown[]} expected */
-function* compareLists(subject, actual, expected) {
-  const index = [...actual, undefined].findIndex((value, index) => value !== expected[index]);
-  if (index >= 0) yield* compareValues(`${subject}[${index}]`, actual[index], expected[index]);
-}
 
 /** Returns the effects of one complete execution, each as "object token". @param {Operation} operation */
 function listExpectedEffects({ object, method, args: { token, via } }) {
@@ -105,6 +96,31 @@ function* checkRealTimeOrder(record) {
   }
 }
 
+/** Replies with one version show one state, and a higher version never shows an earlier state. @type {Check} */
+function* checkVersions(record) {
+  const replies = listObservations(record)
+    .filter(({ operation }) => operation.method !== "runChain")
+    .map(({ object, length, operation }) => ({ object, length, version: findSuccess(operation)?.body.version }));
+  for (const id of LEDGERS) {
+    const sorted = replies
+      .filter(({ object }) => object === id)
+      .sort((a, b) => a.length - b.length || a.version - b.version);
+    for (const [index, later] of sorted.slice(1).entries()) {
+      const earlier = sorted[index];
+      if (later.length > earlier.length && !(later.version > earlier.version)) {
+        yield `${id} had length ${earlier.length} at version ${earlier.version}, and ${later.length} at ${later.version}`;
+      }
+    }
+  }
+}
+
+/** The epoch never falls, and rises with each change of owner. @type {Check} */
+function* checkEpochs({ leases }) {
+  for (const [index, lease] of leases.slice(1).entries()) {
+    if (!(lease.epoch > leases[index].epoch)) yield* compareValues(`lease of ${LEDGERS[0]}`, lease, leases[index]);
+  }
+}
+
 /** No effect occurs twice, or without an attempt that may have been executed. @type {Check} */
 function* checkAtMostOnce(record, snapshot) {
   const possiblyExecuted = record.operations.filter(
@@ -135,9 +151,9 @@ function* checkCompletion(record, snapshot) {
     const name = describeOperation(operation);
     const finalAttempts = operation.attempts.filter(isFinal);
     if (finalAttempts.length === 0 && !operation.singleAttempt) yield `${name} has no final response`;
-    for (const { code, body } of finalAttempts) {
-      if (!(allowedOutcomes[operation.method] ?? ["ok"]).includes(code === "refused" ? body.reason : code)) {
-        yield `${name} returned ${JSON.stringify(body)}`;
+    for (const attempt of finalAttempts) {
+      if (!(allowedOutcomes[operation.method] ?? ["ok"]).includes(getOutcomeName(attempt))) {
+        yield `${name} returned ${JSON.stringify(attempt.body)}`;
       }
     }
     const expected = listExpectedEffects(operation);
@@ -212,7 +228,11 @@ function* checkCustody(record, snapshot) {
     }
   }
   for (const id of TRADERS) yield* compareValues(`reserved items of ${id}`, objects[id].reserved, []);
-  yield* compareValues("audit violations and item count", [audit.violations, audit.itemCount], [[], ITEMS.length]);
+  yield* compareValues(
+    "audit violations and item count",
+    [audit.violations, audit.itemCount],
+    [[], ITEMS.length + snapshot.partCount],
+  );
 }
 
 /** Each balance and each hook call follows from the committed trades, so the total is conserved. @type {Check} */
@@ -302,20 +322,91 @@ function* checkRestore(record) {
   ]) {
     yield* check(started, restored);
   }
-  for (const retry of record.restoredRetries) {
+  yield* compareRetries(record, record.restoredRetries);
+}
+
+/** Compares replies from another cluster with the original ones. @param {RunRecord} record @param {Operation[]} retries */
+function* compareRetries(record, retries) {
+  for (const retry of retries) {
     const original = record.operations.find(({ callId }) => callId === retry.callId)?.attempts.find(isFinal);
-    yield* compareValues(
-      `restored reply of ${describeOperation(retry)}`,
-      retry.attempts.filter(isFinal).map(getOutcome),
-      [original && getOutcome(original)],
-    );
+    yield* compareValues(`saved reply of ${describeOperation(retry)}`, retry.attempts.filter(isFinal).map(getOutcome), [
+      original && getOutcome(original),
+    ]);
   }
 }
 
-/** @satisfies {Record<string, Check>} */
+/** Export and import keep objects, call IDs, destroyed IDs, dead letters and event numbers. @type {Check} */
+function* checkImport(record, { ledgers, objects, deadLetters }) {
+  const { snapshot, retries, destroyedCalls, events } = record.imported;
+  const getContent = (/** @type {any} */ object) =>
+    object && [object.state, object.holder, object.inventory, object.balances];
+  for (const id of LEDGERS) yield* compareLists(id, snapshot.ledgers[id].entries, ledgers[id].entries);
+  for (const id of Object.keys(objects).filter((id) => !CLOCKS.includes(id))) {
+    yield* compareValues(id, getContent(snapshot.objects[id]), getContent(objects[id]));
+  }
+  for (const check of [checkTickNumbers, checkCustody, checkMigrations]) yield* check(record, snapshot);
+  yield* compareValues("dead letters", snapshot.deadLetters, deadLetters);
+  yield* compareRetries(record, retries);
+  for (const { url, code } of destroyedCalls) yield* compareValues(url, code, "not_found");
+  const id = ledgers[LEDGERS[0]].entries.length + 1;
+  yield* compareValues("events after the import", events, [{ id, name: "appended", data: { token: IMPORT_TOKEN } }]);
+}
+
+/** The other checks accept an empty record, so this one requires enough of each kind of evidence. @type {Check} */
+function* checkCoverage(record) {
+  for (const [name, count, minCount] of countEvidence(record)) {
+    if (!(count >= minCount)) yield `${name}: got ${count}, expected at least ${minCount}`;
+  }
+}
+
+/** @param {RunRecord} record @returns {Iterable<[name: string, count: number, minCount: number]>} */
+export function* countEvidence(record) {
+  const { operations, imported } = record;
+  const countOperations = (/** @type {(operation: Operation) => unknown} */ predicate) =>
+    operations.filter(predicate).length;
+  for (const method of ["readLast", "append", "appendWithTimer", "runChain", "trade"]) {
+    yield [
+      `successful ${method} calls`,
+      countOperations((operation) => operation.method === method && findSuccess(operation)),
+      20,
+    ];
+  }
+  yield ["undone turns", countOperations(({ attempts }) => attempts.map(getOutcomeName).includes("undone")), 20];
+  yield [
+    "calls with several final replies",
+    countOperations(({ attempts }) => attempts.filter(isFinal).length > 1),
+    50,
+  ];
+  yield ["calls reported as not executed", countOperations(({ attempts }) => attempts.every(isNotExecuted)), 6];
+  yield ["ticks", CLOCKS.reduce((sum, id) => sum + record.final.objects[id].tickNumber, 0), 30 * CLOCKS.length];
+  yield ["events", record.events.filter(({ name }) => name !== "gap").length, 100];
+  yield [`epochs of ${LEDGERS[0]}`, new Set(record.leases.map(({ epoch }) => epoch)).size, 3];
+  yield ["retries after the restore", record.restoredRetries.length, 10];
+  yield ["retries after the import", imported.retries.length, 50];
+  yield ["calls of destroyed objects after the import", imported.destroyedCalls.length, 5];
+  for (const name of Object.keys(SCENARIOS)) {
+    const rounds = listRounds(record, name);
+    yield [`${name} rounds`, rounds.length, 5];
+    yield [`${name} owner changes`, rounds.reduce((sum, round) => sum + round.ownerChangeCount, 0), 3];
+  }
+}
+
+/** @param {string} name of a scenario @returns {Check} */
+function createScenarioCheck(name) {
+  return function* (record, snapshot) {
+    for (const { index, data, error } of listRounds(record, name)) {
+      if (error) yield `round ${index} failed: ${error}`;
+      else yield* SCENARIOS[name].checkRound(data, snapshot);
+    }
+  };
+}
+
+/** @type {Record<string, Check>} */
 export const CHECKS = {
   durability: checkDurability,
   realTimeOrder: checkRealTimeOrder,
+  versions: checkVersions,
+  epochs: checkEpochs,
   atMostOnce: checkAtMostOnce,
   savedReplies: checkSavedReplies,
   completion: checkCompletion,
@@ -329,4 +420,7 @@ export const CHECKS = {
   migrations: checkMigrations,
   events: checkEvents,
   restore: checkRestore,
+  import: checkImport,
+  ...Object.fromEntries(Object.keys(SCENARIOS).map((name) => [name, createScenarioCheck(name)])),
+  coverage: checkCoverage,
 };

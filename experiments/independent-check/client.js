@@ -21,9 +21,10 @@ export function createUuidV7(timeMs) {
 export class Client {
   #requestCount = 0;
 
-  /** @param {string[]} urls of the workers @param {string} token */
-  constructor(urls, token) {
-    this.urls = urls;
+  /** @param {{name: string, url: string}[]} workers @param {string} token */
+  constructor(workers, token) {
+    this.urls = workers.map(({ url }) => url);
+    this.workerNames = workers.map(({ name }) => name);
     this.headers = { authorization: `Bearer ${token}` };
   }
 
@@ -51,9 +52,14 @@ export class Client {
 
   /** Sends `operation` once and appends the attempt to it. @param {Operation} operation */
   async sendAttempt(operation, url = this.selectUrl()) {
+    /** @type {Record<string, string>} */
+    const headers = { ...this.headers, "idempotency-key": operation.callId };
+    if (operation.firstTimeoutMs && operation.attempts.length === 0) {
+      headers["leasehold-timeout-ms"] = String(operation.firstTimeoutMs);
+    }
     const attempt = await this.sendRequest(`${url}/v1/objects/${operation.object}/calls/${operation.method}`, {
       method: "POST",
-      headers: { ...this.headers, "idempotency-key": operation.callId },
+      headers,
       body: JSON.stringify(operation.args),
     });
     operation.attempts.push(attempt);
@@ -65,10 +71,16 @@ export class Client {
     return retryUntilFinal(() => this.sendAttempt(operation));
   }
 
-  /** @param {string} id */
+  /** Returns null if the object does not exist. @param {string} id */
   async inspectObject(id) {
     const attempt = await retryUntilFinal(() => this.sendRequest(`${this.selectUrl()}/v1/objects/${id}`));
-    return requireSuccess(attempt);
+    return attempt.code === "not_found" ? null : requireSuccess(attempt);
+  }
+
+  /** Sends the request of `leasehold object move` once, without starting a JVM. @param {string} id @param {string} worker */
+  moveObject(id, worker) {
+    const body = JSON.stringify({ id, worker });
+    return this.sendRequest(`${this.selectUrl()}/v1/admin/objects/move`, { method: "POST", body });
   }
 
   /**

@@ -20,7 +20,7 @@ export class Cluster {
   /** Returns the standard output, or throws if the exit status is not 0. @param {string[]} args */
   async runCommand(...args) {
     const [file, ...allArguments] = [...this.launcher, ...args, "--data-dir", this.dataDirectory];
-    return (await promisify(execFile)(file, allArguments)).stdout;
+    return (await promisify(execFile)(file, allArguments, { maxBuffer: 64 << 20 })).stdout;
   }
 
   /** @returns {Promise<{nodes: ClusterNode[], shards: {leader: string}[]}>} */
@@ -28,15 +28,17 @@ export class Cluster {
     return JSON.parse(await this.runCommand("cluster", "status", "--json"));
   }
 
-  /** Starts 3 workers and 3 store nodes on free ports, and returns their client. @param {string[]} options */
-  async startNodes(...options) {
-    await this.runCommand("cluster", "up", "--workers", "3", "--stores", "3", "--port", "0", ...options);
+  /** Starts `count` workers and `count` store nodes on free ports, and returns their client. @param {number} count @param {string[]} options */
+  async startNodes(count, ...options) {
+    await this.runCommand("cluster", "up", "--workers", `${count}`, "--stores", `${count}`, "--port", "0", ...options);
     const workers = (await this.getStatus()).nodes.filter((node) => node.role === "worker");
     const token = await readFile(`${this.dataDirectory}/admin.token`, "utf8");
-    return new Client(
-      workers.map((node) => node.url),
-      token.trim(),
-    );
+    return new Client(workers, token.trim());
+  }
+
+  /** Returns all rows of a listing command. @param {string} rowsField @param {string[]} args @returns {Promise<any[]>} */
+  async listRows(rowsField, ...args) {
+    return JSON.parse(await this.runCommand(...args, "--limit", "100000", "--json"))[rowsField];
   }
 
   /** Returns the report also when `audit` exits with 1 because it found a violation. */

@@ -1,8 +1,9 @@
 // Each corruption changes a valid record as a defect would. The named check must then report a violation.
-import { CLOCKS, isFinal, ITEMS, LEDGERS, MIRRORS, TICK_INTERVAL_MS, TRADERS } from "./record.js";
+import { CLOCKS, isFinal, ITEMS, LEDGERS, listRounds, MIRRORS, TICK_INTERVAL_MS, TRADERS } from "./record.js";
+import { SCENARIOS } from "./scenarios/index.js";
 
-/** @import { CHECKS } from "./checker.js" */
-/** @import { RunRecord } from "./record.js" */
+/** @import { Operation, RunRecord } from "./record.js" */
+/** @typedef {[check: string, description: string, corrupt: (record: RunRecord) => unknown]} Corruption */
 
 /** @param {RunRecord} record */
 const getEntries = (record) => record.final.ledgers[LEDGERS[0]].entries;
@@ -41,7 +42,22 @@ function changeRetryReply(record) {
   if (retry) retry.body.version = -1;
 }
 
-/** @type {[check: keyof typeof CHECKS, description: string, corrupt: (record: RunRecord) => unknown][]} */
+/** @param {Operation} operation */
+function changeVersion({ attempts }) {
+  for (const { body } of attempts.filter(isFinal)) body.version = 1_000_000;
+}
+
+/** @returns {Iterable<Corruption>} */
+function* listScenarioCorruptions() {
+  for (const [name, { corruptions }] of Object.entries(SCENARIOS)) {
+    for (const [description, corrupt] of Object.entries(corruptions)) {
+      yield [name, description, (record) => corrupt(listRounds(record, name)[0].data, record.final)];
+    }
+    yield [name, "a failed round", (record) => (listRounds(record, name)[0].error = "script_error")];
+  }
+}
+
+/** @type {Corruption[]} */
 export const CORRUPTIONS = [
   ["durability", "a lost write", (record) => getEntries(record).shift()],
   [
@@ -74,4 +90,33 @@ export const CORRUPTIONS = [
   ["migrations", "a repeated migration", (record) => record.final.ledgers[LEDGERS[0]].migrations.push(3)],
   ["events", "an event lost without a gap", (record) => record.events.splice(1, 1)],
   ["restore", "an inconsistent cut", (record) => record.restored.ledgers[LEDGERS[0]].entries.pop()],
+  ["restore", "a call executed again", (record) => changeVersion(record.restoredRetries[0])],
+  ["savedReplies", "an accepted conflicting call ID", (record) => (record.callIdProbes[0].attempt.code = "ok")],
+  ["savedReplies", "an accepted expired call ID", (record) => (record.callIdProbes[1].attempt.code = "ok")],
+  ["completion", "a call without a final response", (record) => (record.operations[0].attempts = [])],
+  ["sends", "reordered sends", (record) => record.final.objects[MIRRORS[0]].state.entries.reverse()],
+  ["custody", "a remaining reservation", (record) => record.final.objects[TRADERS[0]].reserved.push(ITEMS[0])],
+  ["custody", "a part without a holder", (record) => record.final.partCount++],
+  ["leaseLoss", "readiness without a lease", (record) => (record.leaseProbes[0].readyStatus = 200)],
+  ["events", "a repeated event", (record) => record.events.splice(1, 0, record.events[0])],
+  ["versions", "a version out of order", (record) => changeVersion(record.operations[0])],
+  ["epochs", "two owners in one epoch", ({ leases }) => leases.unshift({ ...leases[0], worker: "other" })],
+  ["epochs", "an epoch that fell", ({ leases }) => leases.push(leases[0])],
+  ["import", "a lost write", ({ imported }) => imported.snapshot.objects[MIRRORS[0]].state.entries.pop()],
+  ["import", "a call executed again", ({ imported }) => changeVersion(imported.retries[0])],
+  ["import", "a revived object", ({ imported }) => (imported.destroyedCalls[0].code = "ok")],
+  ["import", "a lost dead letter", ({ imported }) => imported.snapshot.deadLetters.pop()],
+  ["import", "event numbers that started again", ({ imported }) => (imported.events = [])],
+  [
+    "coverage",
+    "a run without trades",
+    (record) => (record.operations = record.operations.filter(({ method }) => method !== "trade")),
+  ],
+  ["coverage", "only gaps in place of events", (record) => record.events.forEach((event) => (event.name = "gap"))],
+  [
+    "coverage",
+    "moves that changed no owner",
+    (record) => record.rounds.forEach((round) => (round.ownerChangeCount = 0)),
+  ],
+  ...listScenarioCorruptions(),
 ];

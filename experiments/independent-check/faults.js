@@ -51,6 +51,19 @@ export async function injectFaults(cluster, workload, worldDirectory, record) {
       const { owner } = await findTargets();
       await Promise.all([pauseNodes([owner], () => sleep(10_000)), sleep(drawInteger(2000)).then(deployRelease)]);
     },
+    // Longer than the lease but shorter than the connection's 8 s timeout, so an outdated write reaches the store.
+    async "short-worker-pause"() {
+      const { nodes, owner } = await findTargets();
+      const earlierCount = await readRejectedWriteCount(nodes);
+      // A queue of slow calls makes it likely that the worker is paused inside a turn.
+      const slowCalls = Array.from({ length: 15 }, () =>
+        workload.client.sendUntilFinal(workload.addOperation(LEDGERS[0], "append", { spinCount: 1_000_000 })),
+      );
+      await Promise.race(slowCalls);
+      await pauseNodes([owner], () => sleep(4500));
+      await Promise.all([...slowCalls, sleep(2000)]);
+      record.rejectedWriteCount = (await readRejectedWriteCount(nodes)) - earlierCount;
+    },
     async "store-wipe"() {
       const { leader } = await findTargets();
       await killNodes([leader]);
@@ -88,6 +101,8 @@ export async function injectFaults(cluster, workload, worldDirectory, record) {
   for (const name of order) {
     record.faults.push(await measureInterval(name, faults[name]));
   }
+  // Throws if a node exited during the last fault.
+  await findTargets();
 }
 
 /** @param {Cluster} cluster */
@@ -128,9 +143,21 @@ async function probeWorker(workload, url) {
 }
 
 /** @param {string} url */
-async function readTurnCount(url) {
+const readTurnCount = (url) => readCounter(url, "leasehold_turns_total");
+
+/** @param {ClusterNode[]} nodes */
+async function readRejectedWriteCount(nodes) {
+  const stores = nodes.filter((node) => node.role === "store");
+  const counts = await Promise.all(
+    stores.map(({ url }) => readCounter(url, "leasehold_shard_rejected_writes_total", 0)),
+  );
+  return counts.reduce((sum, count) => sum + count);
+}
+
+/** Sums a metric over its labels. @param {string} url @param {string} name */
+async function readCounter(url, name, minSampleCount = 1) {
   const metrics = await (await fetch(`${url}/metrics`)).text();
-  const samples = [...metrics.matchAll(/^leasehold_turns_total\b.* (\S+)$/gm)];
-  if (samples.length === 0) throw new Error(`${url}/metrics has no leasehold_turns_total`);
+  const samples = [...metrics.matchAll(new RegExp(`^${name}\\b.* (\\S+)$`, "gm"))];
+  if (samples.length < minSampleCount) throw new Error(`${url}/metrics has no ${name}`);
   return samples.reduce((sum, sample) => sum + Number(sample[1]), 0);
 }

@@ -14,12 +14,32 @@
  * @property {any} args
  * @property {string} callId
  * @property {Attempt[]} attempts
+ * @property {number} [firstTimeoutMs] the server-side timeout of the first attempt
  * @property {boolean} [singleAttempt] true if the client does not retry, so the outcome may stay unknown
  *
  * @typedef {object} Snapshot The objects of an idle world, by ID.
  * @property {Record<string, {release: number, entries: string[], migrations: number[]}>} ledgers
- * @property {Record<string, any>} objects inspection documents of the other types
+ * @property {Record<string, any>} objects inspection documents of the other types, or null for an absent object
+ * @property {number} partCount the number of objects of the type `part`
+ * @property {any[]} deadLetters
  * @property {any} audit the output of `leasehold audit --json`
+ *
+ * @typedef {object} Round One execution of a scenario.
+ * @property {string} scenario
+ * @property {number} index
+ * @property {number} startMs
+ * @property {number} [endMs]
+ * @property {string[]} objectIds
+ * @property {Operation[]} operations
+ * @property {number} ownerChangeCount requested moves after which the epoch had risen
+ * @property {any} [data] the input of the scenario's check
+ * @property {string} [error] why the round ended without data
+ *
+ * @typedef {object} ImportRecord Observations of a cluster that imported the export of the final world.
+ * @property {Snapshot} snapshot
+ * @property {Operation[]} retries
+ * @property {Attempt[]} destroyedCalls calls of objects that were destroyed before the export
+ * @property {StreamEvent[]} events what the resumed subscriber received after one more append
  *
  * @typedef {{name: string, startMs: number, endMs: number}} Interval
  * @typedef {{id: number, name?: string, data?: any}} StreamEvent
@@ -27,6 +47,9 @@
  * @typedef {object} RunRecord
  * @property {number} seed
  * @property {Operation[]} operations
+ * @property {Round[]} rounds
+ * @property {{epoch: number, worker: string}[]} leases consecutive inspections of the first ledger
+ * @property {number} rejectedWriteCount writes that the store rejected during the worker's short pause and just after it
  * @property {Interval[]} faults
  * @property {(Interval & {release: number})[]} deployments
  * @property {Interval} backup
@@ -36,6 +59,7 @@
  * @property {Snapshot} final
  * @property {Snapshot} restored
  * @property {Operation[]} restoredRetries calls from before the backup, repeated on the restored cluster
+ * @property {ImportRecord} imported
  */
 
 /** @param {string} type @param {number} count */
@@ -48,6 +72,7 @@ export const TRADERS = createIds("trader", 5);
 export const ITEMS = createIds("item", 15);
 export const INITIAL_GOLD = 100;
 export const TICK_INTERVAL_MS = 1000;
+export const IMPORT_TOKEN = "after-import";
 
 /** @param {string} item */
 export const getInitialHolder = (item) => TRADERS[ITEMS.indexOf(item) % TRADERS.length];
@@ -58,6 +83,12 @@ export const isNotExecuted = (attempt) => ["unavailable", "overloaded"].includes
 /** @param {Attempt} attempt */
 export const isFinal = (attempt) =>
   !isNotExecuted(attempt) && !["outcome_unknown", "no_response"].includes(attempt.code);
+
+/** Returns the reason of a refusal, or else the code. @param {Attempt} attempt @returns {string} */
+export const getOutcomeName = ({ code, body }) => (code === "refused" ? body.reason : code);
+
+/** @param {RunRecord} record @param {string} scenario */
+export const listRounds = (record, scenario) => record.rounds.filter((round) => round.scenario === scenario);
 
 /**
  * Returns the time of tick 0 that the least delayed of `ticks` implies. A lost tick raises it by one interval, and an

@@ -9,6 +9,8 @@ import { CLOCKS, getInitialHolder, INITIAL_GOLD, ITEMS, LEDGERS, TRADERS } from 
 
 const OPERATION_INTERVAL_MS = 25;
 const MAX_PENDING_COUNT = 200;
+/** Some call IDs come from a client whose clock is this far ahead. */
+const CLOCK_SKEW_MS = 240_000;
 export const MAX_TIMER_DELAY_MS = 2000;
 
 /** Returns a seeded generator of integers from 0 to `bound - 1`. @param {string} seed */
@@ -38,7 +40,9 @@ export class Workload {
   addOperation(object, method, args = {}) {
     const token = `t${this.operations.length}`;
     const operation = createOperation(object, method, { token, ...args });
-    if (this.drawInteger(4) === 0) operation.callId = token;
+    const octile = this.drawInteger(8);
+    if (octile < 2) operation.callId = token;
+    if (octile === 2) operation.callId = createUuidV7(Date.now() + CLOCK_SKEW_MS);
     this.operations.push(operation);
     return operation;
   }
@@ -100,8 +104,13 @@ export class Workload {
     }
   }
 
-  /** Sends a tenth of the writes through two workers at once, and a fifth without retries. @param {Operation} operation */
+  /**
+   * Sends a tenth of the writes through two workers at once, and a fifth without retries. Independently, a tenth have a
+   * timeout that can expire during the execution.
+   * @param {Operation} operation
+   */
   async #sendWrite(operation) {
+    if (this.drawInteger(10) === 0) operation.firstTimeoutMs = 1 + this.drawInteger(20);
     const decile = this.drawInteger(10);
     if (decile < 2) {
       operation.singleAttempt = true;

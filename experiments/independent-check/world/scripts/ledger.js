@@ -28,7 +28,11 @@ export default defineObject({
   migrations,
   init: () => /** @type {Record<string, any>} */ ({ [ENTRIES]: [], migrations: [] }),
   methods: {
-    append: (ctx, { token }) => ({ release: RELEASE, observations: [appendToken(ctx, token)] }),
+    append(ctx, { token, spinCount = 0 }) {
+      let checksum = 0;
+      for (let index = 0; index < spinCount; index++) checksum = (31 * checksum + index) % 127;
+      return { release: RELEASE, checksum, observations: [appendToken(ctx, token)] };
+    },
     appendWithTimer(ctx, { token, delayMs }) {
       ctx.setTimer(token, delayMs, "append", { token: `${token}:timer` });
       return { release: RELEASE, observations: [appendToken(ctx, token)] };
