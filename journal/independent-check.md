@@ -1,5 +1,7 @@
 # Independent check
 
+The latest result is in the [last section](#result-on-294845d).
+
 A model that wrote no product code listed what the design and `docs/` promise, and checked the list against records of
 real processes, made with its own world scripts and its own HTTP and WebSocket client. `docs/testing.md` has the commands.
 Unless stated otherwise, a run had 3 workers and 3 store nodes on a 32-core virtual machine.
@@ -180,3 +182,51 @@ All three ran on 725ea51, and each rejected its 70 corrupted records. No run fai
 | 5 | 10 s | 2,498 | 156 | 0 | 0 |
 | 6 | 10 s, with slow calls | 2,508 | 154 | 0 | 0 |
 | 7 | 10 s; 4.5 s with slow calls | 2,587 | 151 | 1 | 0 |
+
+## Result on 294845d
+
+Two new seeds ran once each, with 3 workers, 3 store nodes and 3 shards on 2 vCPUs (AMD EPYC, 24 GiB). Each run had a worker
+kill followed by a store leader kill, worker pauses of 10 s and 4.5 s, a wiped leader disk, a pause of all store nodes, a kill
+of all nodes, two hot swaps with migrations, and a backup.
+
+| Seed | Operations | Attempts: no response; `unavailable`; `outcome_unknown`; `overloaded` | Scenario rounds; their calls; owner changes | Violations in 25 checks | Corrupted records rejected |
+|---|---|---|---|---|---|
+| 8 | 2,866 | 779; 980; 18; 0 | 173; 961; 292 | 0 | 70 of 70 |
+| 9 | 3,058 | 742; 936; 26; 27 | 180; 981; 303 | 0 | 70 of 70 |
+
+Every promise below held. The counts are sums over both runs.
+
+| Promise | Checks | Evidence |
+|---|---|---|
+| P1: an outdated write is rejected and never visible | `durability`, `atMostOnce`, `epochs` | The store rejected 3 writes of paused workers; 440 inspections of one lease showed 15 epochs |
+| P2: a reply survives any crash | `durability` | 3,434 acknowledged writes |
+| P2: a call ID takes effect at most once, and a retry gets the saved reply | `atMostOnce`, `savedReplies` | 649 calls with several final replies; 2 conflicting and 2 expired IDs |
+| `unavailable` and `overloaded` mean not executed; a throw undoes its turn | `atMostOnce` | 83 calls, reads included, with only those answers; 301 undone turns |
+| P3: one order per object, which every reader sees | `realTimeOrder`, `versions` | 1,650 reads, and all acknowledged ledger writes |
+| P3: ticks are consecutive, and neither lost nor doubled | `tickNumbers`, `tickSchedule` | 1,954 ticks of objects that no client called during the faults |
+| P4: one holder per item, and no cycle | `custody`, `containment` | 741 acknowledged trades; 73 races to form a cycle, each with exactly one refusal |
+| P5: without a lease, a worker runs nothing and answers `unavailable` | `leaseLoss` | 6 probes of a worker, with 12 calls |
+| P6: cycles of calls finish; trades are atomic, and hooks run once | `completion`, `tradeAtomicity` | 977 acknowledged A → B → A chains; the 741 trades |
+| P6: a handler behaves the same across a change of owner | `replay` | 62 handlers with 12 awaits each; 119 owner changes |
+| Sends are exactly-once and FIFO | `sends` | 5,960 sends |
+| A timer fires once, also with large state; a cancelled or replaced one does not | `timers`, `completion` | 402 firings during 167 owner changes, 41 cancellations before the firing, and 332 timers on ledgers |
+| A failed send or timer becomes one dead letter | `timers` | 88 dead letters |
+| A capacity counted in state is strict, and refuses nothing that fits | `capacity` | 65 races with 199 refusals |
+| Paging lists each item once | `paging` | 42 listings whose cursor items left; 118 owner changes |
+| Messages that follow `create` arrive after it; a destroyed ID is never reused | `creation` | 67 rounds |
+| A call sent after `deploy` runs the new release; migrations run once | `releases`, `migrations` | 4 deployments, 2 of them during a worker's pause |
+| Events arrive once and in order | `events` | 1,985 events, and no gap |
+| A backup is one consistent cut | `restore` | 2 restores; 193 retries got their saved replies |
+| Export and import keep objects, call IDs, destroyed IDs, dead letters and event numbers | `import` | About 1,800 objects, 197 retries, 67 destroyed IDs, 88 dead letters and 2 resumed subscribers |
+
+### What this check cannot see
+
+- **Other faults:** network partitions, power loss or a missing `fsync`, rolled-back, corrupt, full or slow disks, clock
+  jumps, membership changes, a stop of over 60 s, and any fault during a backup, export or import.
+- **Other features:** WebSocket, the client libraries, TLS, player tokens, script limits, quarantine, rollback, `requires`,
+  event gaps, and the log limit during a shard's outage.
+- **Scale:** the load is under 50 calls/s, so a rare race can go unnoticed, and 3 rejected writes are little evidence for
+  P1. Six nodes on two cores use only the C1 compiler. Recovery time and latency are not checked.
+- **Timing inside the scenarios:** most of their owner changes are requested moves, not crashes. The record does not show
+  whether a move interrupted a handler or a snapshot. For timers, the control shows that some do.
+- **The product's own reports:** the turn counter for P5, the count of rejected writes, and `audit` are taken as true.
