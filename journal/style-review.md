@@ -127,7 +127,7 @@ which is now one method. A search by name found only `removeGroup`; the constant
 
 | Finding | Reason |
 |---|---|
-| `Custody` has 482 lines | Items, balances and holder share one undo log. A split adds a pointer to every exchange turn |
+| `Custody` has 471 lines | Items, balances and holder share one undo log. Their data structures are in `Inventory`, `CursorTable` and `Balances` |
 | `HandlerRunner` also routes replies | Routing is the last part of completing a step, and the file is below 400 lines |
 | Two classes each are named `Scheduler`, `Call`, `Command` and `ClientConnection` | The second is in `testkit`, and each name is the standard one there |
 | The gateway tests' `ManualLoop` resembles the simulator's loop | `gateway` cannot depend on `testkit`, and it has 49 lines |

@@ -2,6 +2,7 @@ package dev.leasehold.worker.custody;
 
 import dev.leasehold.script.PageRequest;
 import dev.leasehold.worker.custody.CustodyChange.PutItem;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,7 @@ final class CursorTable {
   private static final int MAX_ENTRY_COUNT = 256;
 
   /** The lowest and highest sequence that a cursor may denote. */
-  record SequenceRange(long first, long last) {
+  private record SequenceRange(long first, long last) {
     SequenceRange(long sequence) {
       this(sequence, sequence);
     }
@@ -80,11 +81,31 @@ final class CursorTable {
   }
 
   /**
+   * Returns the sequence after which an unknown listing continues.
+   *
+   * @throws IllegalArgumentException if the possible positions of {@code after} give different
+   *     pages
+   */
+  long resolveCursor(String after, @Nullable String type, Inventory inventory) {
+    SequenceRange range = findSequences(after, inventory.getEntry(after));
+    Iterator<PutItem> candidates = inventory.getEntriesAfter(range.first(), type).iterator();
+    if (candidates.hasNext() && candidates.next().sequence() < range.last()) {
+      String problem =
+          range.first() == 0
+              ? "is neither in the inventory nor among the items that left it recently"
+              : "has left the inventory and returned, so its position is ambiguous";
+      throw new IllegalArgumentException(
+          "after (" + after + ") " + problem + "; list from the start again");
+    }
+    return range.last();
+  }
+
+  /**
    * Returns where {@code item} may have ended a page of an unknown listing.
    *
    * @param entry the item's entry, or null if it is not held
    */
-  SequenceRange findSequences(String item, @Nullable PutItem entry) {
+  private SequenceRange findSequences(String item, @Nullable PutItem entry) {
     SequenceRange stored = departures.get(item);
     if (entry != null) {
       stored = new SequenceRange(entry.sequence()).mergeWith(stored);

@@ -16,7 +16,6 @@ import dev.leasehold.worker.custody.CustodyChange.SetHolder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,20 +42,13 @@ public final class Custody implements CustodyView {
 
   private static final int ESTIMATED_ENTRY_BYTES = 32;
 
-  /** Invariant: {@code reserved <= total} and {@code total + incoming <= MAX_BALANCE}. */
-  private static final class Balance {
-    long total;
-    long reserved;
-    long incoming;
-  }
-
   private record UnwrittenChange(CustodyChange change, @Nullable CustodyChange inverse) {}
 
   // Collections are null until they are needed, because most objects hold nothing.
   private @Nullable Inventory inventory;
   private @Nullable CursorTable cursors;
   private @Nullable Set<String> reservedItems;
-  private @Nullable Map<String, Balance> balances;
+  private @Nullable Balances balances;
   private @Nullable List<UnwrittenChange> unwrittenChanges;
   private @Nullable NavigableMap<Long, MoveRecord> moveRecords;
   private @Nullable String holder;
@@ -197,20 +189,7 @@ public final class Custody implements CustodyView {
   }
 
   private long findCursorSequence(String after, @Nullable String type) {
-    if (inventory == null) {
-      return 0;
-    }
-    CursorTable.SequenceRange range = getCursors().findSequences(after, findEntry(after));
-    Iterator<PutItem> candidates = inventory.getEntriesAfter(range.first(), type).iterator();
-    if (candidates.hasNext() && candidates.next().sequence() < range.last()) {
-      String problem =
-          range.first() == 0
-              ? "is neither in the inventory nor among the items that left it recently"
-              : "has left the inventory and returned, so its position is ambiguous";
-      throw new IllegalArgumentException(
-          "after (" + after + ") " + problem + "; list from the start again");
-    }
-    return range.last();
+    return inventory == null ? 0 : getCursors().resolveCursor(after, type, inventory);
   }
 
   private CursorTable getCursors() {
@@ -259,41 +238,38 @@ public final class Custody implements CustodyView {
   /** Returns the amount that is not reserved. */
   @Override
   public long getBalance(String currency) {
-    Balance balance = findBalance(currency);
-    return balance == null ? 0 : balance.total - balance.reserved;
+    return findBalance(currency).getAvailable();
   }
 
   @Override
   public long getReservedBalance(String currency) {
-    Balance balance = findBalance(currency);
-    return balance == null ? 0 : balance.reserved;
+    return findBalance(currency).reserved();
   }
 
   /** Returns the amount that this object has agreed to receive in unsettled exchanges. */
   public long getIncomingBalance(String currency) {
-    Balance balance = findBalance(currency);
-    return balance == null ? 0 : balance.incoming;
+    return findBalance(currency).incoming();
   }
 
   /** Returns how much more this object can mint or agree to receive. */
   @Override
   public long getBalanceCapacity(String currency) {
-    Balance balance = findBalance(currency);
-    return balance == null ? MAX_BALANCE : MAX_BALANCE - balance.total - balance.incoming;
+    Balances.Balance balance = findBalance(currency);
+    return MAX_BALANCE - balance.total() - balance.incoming();
   }
 
   public int getCurrencyCount() {
-    return balances == null ? 0 : balances.size();
+    return balances == null ? 0 : balances.getCurrencyCount();
   }
 
   /** Returns the positive amounts that are not reserved, sorted by currency. */
   public Map<String, Long> getBalances() {
-    return collectAmounts(balance -> balance.total - balance.reserved);
+    return collectAmounts(Balances.Balance::getAvailable);
   }
 
   /** Returns the positive reserved amounts, sorted by currency. */
   public Map<String, Long> getReservedBalances() {
-    return collectAmounts(balance -> balance.reserved);
+    return collectAmounts(Balances.Balance::reserved);
   }
 
   /** Adds {@code difference}, which the caller has checked against the balance and its capacity. */
@@ -313,16 +289,13 @@ public final class Custody implements CustodyView {
 
   public void adjustReservedBalance(
       String currency, long reservedDifference, long incomingDifference) {
-    Balance balance = getOrAddBalance(currency);
-    balance.reserved += reservedDifference;
-    balance.incoming += incomingDifference;
-    removeIfZero(currency, balance);
+    getOrCreateBalances().adjustReservations(currency, reservedDifference, incomingDifference);
   }
 
   /** Returns whether this object has no item and no balance, reserved ones included. */
   public boolean holdsNothing() {
     return (inventory == null || inventory.size() == 0)
-        && collectAmounts(balance -> balance.total).isEmpty();
+        && collectAmounts(Balances.Balance::total).isEmpty();
   }
 
   /** Returns a position for {@link #rollBack}. It is valid until {@link #writeChanges}. */
@@ -387,7 +360,7 @@ public final class Custody implements CustodyView {
     }
     if (balances != null) {
       balances.forEach(
-          (currency, balance) -> appendChange(new SetBalance(currency, balance.total), null));
+          (currency, balance) -> appendChange(new SetBalance(currency, balance.total()), null));
     }
   }
 
@@ -445,11 +418,8 @@ public final class Custody implements CustodyView {
           inventory.removeEntry(item);
         }
       }
-      case SetBalance(String currency, long total) -> {
-        Balance balance = getOrAddBalance(currency);
-        balance.total = total;
-        removeIfZero(currency, balance);
-      }
+      case SetBalance(String currency, long total) ->
+          getOrCreateBalances().setTotal(currency, total);
       case SetHolder update -> {
         holder = update.holder();
         moveCount = update.moveCount();
@@ -484,30 +454,18 @@ public final class Custody implements CustodyView {
     return entry;
   }
 
-  private @Nullable Balance findBalance(String currency) {
-    return balances == null ? null : balances.get(currency);
+  private Balances.Balance findBalance(String currency) {
+    return balances == null ? Balances.Balance.ZERO : balances.getBalance(currency);
   }
 
-  private Balance getOrAddBalance(String currency) {
+  private Balances getOrCreateBalances() {
     if (balances == null) {
-      balances = new TreeMap<>();
+      balances = new Balances();
     }
-    return balances.computeIfAbsent(currency, _ -> new Balance());
+    return balances;
   }
 
-  private void removeIfZero(String currency, Balance balance) {
-    if (balances != null && balance.total == 0 && balance.reserved == 0 && balance.incoming == 0) {
-      balances.remove(currency);
-    }
-  }
-
-  private Map<String, Long> collectAmounts(ToLongFunction<Balance> getAmount) {
-    Map<String, Long> amounts = new LinkedHashMap<>();
-    if (balances != null) {
-      balances.forEach(
-          (currency, balance) -> amounts.put(currency, getAmount.applyAsLong(balance)));
-      amounts.values().removeIf(amount -> amount == 0);
-    }
-    return amounts;
+  private Map<String, Long> collectAmounts(ToLongFunction<Balances.Balance> amountReader) {
+    return balances == null ? new LinkedHashMap<>() : balances.collectAmounts(amountReader);
   }
 }
