@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.script.js.AbandonedStepError;
 import dev.leasehold.transport.ClusterRouter;
@@ -31,6 +33,7 @@ class IsolationTest {
       });
       """;
 
+  private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   private int deathCount;
 
   @Test
@@ -110,6 +113,27 @@ class IsolationTest {
   }
 
   @Test
+  void releaseDuringAProbeDoesNotCountAsADeath() {
+    try (SimulatedWorld world = new SimulatedWorld(List.of(Map.of("scripts/orc.js", SCRIPT)))) {
+      SimulatedCluster cluster =
+          new SimulatedCluster(
+              1, world, new SimulatedCluster.Options(3, 1, 1, 500_000, ExecutorLimits.DEFAULT));
+      cluster.waitFor(cluster.submitCall("orc/1", "touch", "{}"));
+      cluster.killNode("worker-0");
+      SimulatedWorker worker = startWorker(cluster, world, _ -> {});
+      cluster.runUntil(
+          "the start of the probe",
+          () -> meters.get("leasehold.activations").functionCounter().count() > 0);
+
+      cluster.waitFor(worker.executor.drain());
+
+      ObjectHeader header = cluster.listObjects(ShardRequest.ObjectFilter.ALL).getFirst().header();
+      assertThat(header.failureCount()).as("the next owner must probe the object").isEqualTo(1);
+      assertThat(header.flags() & ObjectFlags.PROBING).isZero();
+    }
+  }
+
+  @Test
   void partitionsDuringEveryProbeQuarantineNothing() {
     try (SimulatedWorld world = new SimulatedWorld(List.of(Map.of("scripts/orc.js", SCRIPT)))) {
       SimulatedCluster cluster =
@@ -158,16 +182,16 @@ class IsolationTest {
         });
   }
 
-  private static void startWorker(
+  private SimulatedWorker startWorker(
       SimulatedCluster cluster, SimulatedWorld world, Consumer<SimulatedProcess> onConsoleOutput) {
     SimulatedProcess process = new SimulatedProcess("worker-1", cluster.scheduler, 0);
-    new SimulatedWorker(
+    return new SimulatedWorker(
         process,
         () -> new ClusterRouter(process, cluster.network, cluster.storeNames),
         cluster.random.split(),
         world,
         ExecutorLimits.DEFAULT,
-        new WorkerMetrics(new SimpleMeterRegistry()),
+        new WorkerMetrics(meters),
         entry -> {
           if (!entry.level().equals(ScriptLogEntry.SCRIPT_ERROR)) {
             onConsoleOutput.accept(process);

@@ -260,6 +260,7 @@ final class ActivationDriver implements Scheduler.Tasks {
   private void releaseActivation(Activation activation) {
     turn.begin(activation);
     exchangeHost.clearDestroyedState();
+    Isolation.withdrawProbe(activation);
     turn.writeRecord(activation, ObjectFlags.RELEASE);
     activation.registration.discardActivation(activation);
   }

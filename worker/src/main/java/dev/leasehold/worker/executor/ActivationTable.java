@@ -207,6 +207,7 @@ final class ActivationTable {
 
   private boolean isCheapToMove(Activation activation) {
     return activation.isLoaded()
+        && activation.probe == null
         && activation.cost.getHotLoad(services.clock().getUptimeMillis()) == 0
         && !activation.mailbox.hasRunnableInput()
         && !activation.getLog().hasOpenWork()

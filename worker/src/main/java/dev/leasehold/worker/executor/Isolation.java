@@ -128,6 +128,16 @@ final class Isolation {
     }
   }
 
+  /** Takes back this owner's mark before a release, which the next owner would count as a death. */
+  static void withdrawProbe(Activation activation) {
+    Probe probe = activation.probe;
+    if (probe != null && (probe.stage == Stage.COMMITTING_MARK || probe.stage == Stage.RUNNING)) {
+      int failedProbeCount = activation.getSchedule().getProbeCount() - 1;
+      activation.getSchedule().setProbeCount(failedProbeCount);
+      probe.isMarked = failedProbeCount > 0;
+    }
+  }
+
   void abandonProbe(Activation activation) {
     if (activation.probe != null) {
       removeSuspect(activation);
