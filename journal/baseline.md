@@ -80,3 +80,22 @@ registration. Failed workers had 18,700 to 19,800 objects in the baseline, and 2
 
 The whole CPU gain is in the workers. Recovery from a pause is unchanged, because 2 s of it are the grace period. One run of
 `afca1aa` with `--tls` (seed 34) took 60.8 µs per turn, at p50 36.9 ms and p99 110 ms.
+
+## Against commit `294845d` at scale 1
+
+`bench --scale 1 --workers 20 --shards 6 --warm-up 75 --duration 30`, alternately, with seeds 51, 52 and 53. The baseline's first
+run met a contended host and timed out without a report. It held the load in no run.
+
+| Figure | Baseline, seeds 52 and 53 | `294845d` |
+|---|---|---|
+| Commands p99 | 150 s, 202 s | 153, 182, 146 ms |
+| Cores | 27.6, 27.5 | 20.6, 22.0, 20.7 |
+| CPU per turn, µs | 52.7, 50.1 | 34.0, 36.4, 34.2 |
+| Memory, GiB | 74.3, 75.1 | 29.2, 29.6, 31.1 |
+| Worker kill, s | 2.37, 2.45 | 1.44, 1.13, 1.22 |
+| Worker pause, s | 2.99, 2.91 | 2.58, 2.45, 2.41 |
+| Store leader kill, s | 1.36, 1.83 | 0.52, 0.56, 0.59 |
+| Violations | 0, 16,870 | 0, 0, 0 |
+
+The text of the baseline's violations was not kept. It has a known defect that [loses ticks under overload](cache-misses.md). Its
+recovery times can include [later moves](jit-warm-up.md).

@@ -219,6 +219,15 @@ Every promise below held. The counts are sums over both runs.
 | A backup is one consistent cut | `restore` | 2 restores; 193 retries got their saved replies |
 | Export and import keep objects, call IDs, destroyed IDs, dead letters and event numbers | `import` | About 1,800 objects, 197 retries, 67 destroyed IDs, 88 dead letters and 2 resumed subscribers |
 
+### Repetitions after two later changes
+
+Each seed is new and ran once.
+
+| Commit | This check | `simulate` | `chaos` | Power loss |
+|---|---|---|---|---|
+| 5cd58a0 | Seed 10 passed | Seeds 900001 to 910000 passed | 701 to 730 passed | 731 to 733 passed |
+| d948d11 | Seed 11: 2,975 operations, 0 violations in 25 checks, 70 of 70 corrupted records rejected | 1000001 to 1010000 passed, with 383,073 faults | 801 to 830 passed | 831 to 833 passed, with 58,846 operations |
+
 ### What this check cannot see
 
 - **Other faults:** network partitions, power loss or a missing `fsync`, rolled-back, corrupt, full or slow disks, clock

@@ -42,4 +42,5 @@ A node on its own host keeps equal priorities: when it is saturated, starved che
 
 A restart was reported as 25.0 s, but 301,000 activations had ended after 17 s. The benchmark took the time of the latest
 activation of a ticking object, and the rebalancer was still moving running objects away from the auction house. It now counts
-only an object's first run after its lease expired. Earlier restart figures, and the baseline's, use the old definition.
+only an object's first run after its lease expired. Earlier restart figures, and the baseline's, use the old definition. This was
+[not the whole cause](full-scale-runs.md#a-release-during-a-probe-counted-as-a-death).

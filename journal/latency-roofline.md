@@ -15,8 +15,8 @@ Medians of one 10 s phase, against the commits that each command waits for, coun
 | `buyOut` | 9 | 133 |
 
 That is a line of 14 ms per commit. Commands with 9 or more are 4.6% of the mix, so the p99 of all commands is above their median:
-25 ms would need a hop below 2.8 ms. The commit alone takes 3.1 to 4.5 ms here, of which the sync is about 0.5 ms; the rest
-is eight hand-offs between threads. An idle cluster on the same machine [takes 1.7 ms per hop](restate.md).
+25 ms would need a hop below 2.8 ms. The commit alone takes 3.1 to 4.5 ms here, of which the device's write and flush take about 0.5 ms; the rest
+is eight hand-offs between threads. An idle cluster on the same machine [takes 1.5 ms per hop](restate.md).
 
 The remainder of a hop is [batching delay](wake-up-pacing.md), about 6 ms, and waiting for a CPU. Removing the delay costs CPU
 that the machine lacks, and gained nothing. Schedstat shows shard threads waiting 2.2 s for each 3.8 s that they run, and log

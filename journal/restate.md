@@ -74,8 +74,8 @@ miss checkpoints, so the figure is not comparable. Its warm-up was profiled for 
 | Replication sockets | 388 | Socket calls and wake-ups: 75% |
 
 No method of ours has more than 5% of its threads' samples. The cost is in system calls: 512 calls in flight are spread over
-20 executors and 6 shards, so a frame carries few of them. Fewer executors or more calls in flight should lower it; neither
-was measured.
+20 executors and 6 shards, so a frame carries few of them. We guessed that fewer executors would lower it, but one run
+with 6, on another host, took 308 µs. More calls in flight were not measured.
 
 ## Why the chain misses it
 
