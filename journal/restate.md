@@ -80,5 +80,7 @@ with 6, on another host, took 308 µs. More calls in flight were not measured.
 ## Why the chain misses it
 
 A chain of five is nine turns in sequence, and each waits for the commit of the one before: 1.5 ms per turn on an idle
-cluster. The target needs 0.9 ms, or turns that run ahead of their predecessor's commit. The chain was not profiled, and
-neither was built.
+cluster. The target needs 0.9 ms, or turns that run ahead of their predecessor's commit. Neither was built.
+
+The only profile is from 2 vCPUs, where a chain took 52 ms under the profiler, and it includes the idle cluster's heartbeats.
+Replication sockets had 31% of the samples, log writers 19%, JRaft's two queues 8%, shard threads 17% and executors 14%.
