@@ -60,6 +60,10 @@ public final class ByteReader {
       int next = readByte();
       value |= (long) (next & 0x7F) << shift;
       if (next < 0x80) {
+        if (next == 0) {
+          throw new DecodingException(
+              "The record before offset " + position + " has added fields; this program knows 0");
+        }
         return value;
       }
     }
@@ -89,6 +93,26 @@ public final class ByteReader {
     int length = readLength();
     position += length;
     return length == 0 ? EMPTY : Arrays.copyOfRange(buffer, position - length, position);
+  }
+
+  /**
+   * Returns the number of added components in the record that begins here, and consumes its marker.
+   * For generated codecs; see {@link RecordLayout}.
+   */
+  public int readAddedCount(int height, int knownCount) {
+    if (limit - position < 2
+        || ((buffer[position] & 0xFF) ^ 0x80) >> RecordLayout.COUNT_BITS != height
+        || buffer[position + 1] != 0) {
+      return 0;
+    }
+    int addedCount = (buffer[position] & ((1 << RecordLayout.COUNT_BITS) - 1)) + 1;
+    if (addedCount > knownCount) {
+      throw new DecodingException(
+          "The record at offset %d has %d added fields; this program knows %d"
+              .formatted(position, addedCount, knownCount));
+    }
+    position += 2;
+    return addedCount;
   }
 
   private int checkLength(int length) {

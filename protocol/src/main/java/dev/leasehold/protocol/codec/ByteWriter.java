@@ -111,6 +111,14 @@ public final class ByteWriter {
     size += length;
   }
 
+  /** Writes a record's marker, if it needs one. For generated codecs; see {@link RecordLayout}. */
+  public void writeAddedCount(int height, int addedCount) {
+    if (addedCount > 0) {
+      writeByte(0x80 | (height << RecordLayout.COUNT_BITS) | (addedCount - 1));
+      writeByte(0);
+    }
+  }
+
   private void ensureCapacity(int byteCount) {
     if (byteCount > buffer.length - size) {
       buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), buffer.length * 2));

@@ -9,8 +9,9 @@ import static java.util.Objects.requireNonNull;
  * {@code long}, {@code boolean}, {@code double}, their boxes, {@code String}, {@code byte[]},
  * {@code List}, {@code Map} (iteration order is kept), enums (by ordinal), records, and sealed
  * interfaces whose records have a {@link Tag}. A reference may be {@code @Nullable}. Recursive
- * types are not supported, so the schema bounds the nesting depth of any input. Changing a
- * declaration changes the format.
+ * types are not supported, so the schema bounds the nesting depth of any input. A released format
+ * can gain {@link Added} components, tags and trailing enum constants. Any other change to a
+ * declaration makes existing bytes unreadable.
  *
  * <p>A codec is thread-safe. Keep it in a static final field.
  */

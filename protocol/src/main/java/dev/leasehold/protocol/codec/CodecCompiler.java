@@ -51,7 +51,7 @@ final class CodecCompiler {
     }
     if (type.isRecord()) {
       return RecordCodecGenerator.generateCodec(
-          type,
+          RecordLayout.of(type),
           Arrays.stream(type.getRecordComponents())
               .map(component -> compileType(component.getAnnotatedType()))
               .toList());
@@ -76,7 +76,12 @@ final class CodecCompiler {
         throw new IllegalArgumentException("Unsupported component type " + type);
       }
     } else {
-      codec = compileClass((Class<?>) type.getType());
+      Class<?> component = (Class<?>) type.getType();
+      // Without a tag before it, an empty record could take the marker of the next one.
+      if (component.isRecord() && RecordLayout.of(component).originalCount() == 0) {
+        throw new IllegalArgumentException("Empty " + component + " must be a tagged variant");
+      }
+      codec = compileClass(component);
     }
     return type.isAnnotationPresent(Nullable.class)
         ? ContainerCodecs.createNullableCodec(codec)
