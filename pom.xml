@@ -14,11 +14,16 @@
     <module>transport</module>
     <module>store</module>
     <module>script</module>
+    <module>object</module>
     <module>worker</module>
     <module>gateway</module>
-    <module>client</module>
-    <module>testkit</module>
+    <module>admin</module>
+    <module>server</module>
+    <module>clients/java</module>
     <module>cli</module>
+    <module>testkit</module>
+    <module>benchmark</module>
+    <module>tests/system</module>
   </modules>
 
   <properties>

@@ -12,36 +12,16 @@
   <dependencies>
     <dependency>
       <groupId>dev.leasehold</groupId>
-      <artifactId>leasehold-store</artifactId>
+      <artifactId>leasehold-cli</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.leasehold</groupId>
-      <artifactId>leasehold-worker</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.leasehold</groupId>
-      <artifactId>leasehold-gateway</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.leasehold</groupId>
-      <artifactId>leasehold-client</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
     </dependency>
   </dependencies>
-
   <build>
     <plugins>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- The simulator uses one thread, and no other module can be built beside this one. -->
+          <!-- The simulator uses one thread. -->
           <forkCount>2</forkCount>
         </configuration>
       </plugin>

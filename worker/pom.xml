@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>dev.leasehold</groupId>
-      <artifactId>leasehold-script</artifactId>
+      <artifactId>leasehold-object</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

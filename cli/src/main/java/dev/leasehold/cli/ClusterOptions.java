@@ -1,9 +1,9 @@
 package dev.leasehold.cli;
 
-import dev.leasehold.testkit.cluster.AdminClient;
-import dev.leasehold.testkit.cluster.HttpClients;
-import dev.leasehold.testkit.cluster.LocalCluster;
-import dev.leasehold.testkit.cluster.PrivateFiles;
+import dev.leasehold.admin.PrivateFiles;
+import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.admin.client.HttpClients;
+import dev.leasehold.admin.cluster.LocalCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

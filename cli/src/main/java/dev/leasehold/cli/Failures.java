@@ -1,6 +1,6 @@
 package dev.leasehold.cli;
 
-import dev.leasehold.testkit.cluster.AdminException;
+import dev.leasehold.admin.client.AdminException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;

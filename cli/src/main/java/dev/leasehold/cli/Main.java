@@ -17,8 +17,6 @@ import dev.leasehold.cli.admin.TicksCommand;
 import dev.leasehold.cli.admin.TokenCommand;
 import dev.leasehold.cli.admin.TopCommand;
 import dev.leasehold.cli.admin.WaitIdleCommand;
-import dev.leasehold.cli.bench.BenchCommand;
-import dev.leasehold.cli.bench.DemoCommand;
 import dev.leasehold.cli.cluster.ClusterCommand;
 import dev.leasehold.cli.data.AuditCommand;
 import dev.leasehold.cli.data.BackupCommand;
@@ -30,6 +28,8 @@ import dev.leasehold.cli.node.CertificatesCommand;
 import dev.leasehold.cli.node.DevCommand;
 import dev.leasehold.cli.node.StoreCommand;
 import dev.leasehold.cli.node.WorkerCommand;
+import java.util.ServiceLoader;
+import java.util.stream.Stream;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -66,13 +66,6 @@ import picocli.CommandLine.Command;
       RestoreCommand.class,
       AuditCommand.class,
       HistoryCommand.class,
-      ChaosCommand.class,
-      SimulateCommand.class,
-      CheckCommand.class,
-      DemoCommand.class,
-      BenchCommand.class,
-      CommandLine.HelpCommand.class,
-      AutoComplete.GenerateCompletion.class,
     })
 public final class Main extends RootCommand {
   private Main() {}
@@ -83,7 +76,12 @@ public final class Main extends RootCommand {
 
   /** Returns the command tree. Tests redirect its output and execute it in their own process. */
   public static CommandLine createCommandLine() {
-    return configure(new CommandLine(new Main()));
+    CommandLine commandLine = new CommandLine(new Main());
+    loadExtensionCommands().forEach(commandLine::addSubcommand);
+    return configure(
+        commandLine
+            .addSubcommand(CommandLine.HelpCommand.class)
+            .addSubcommand(AutoComplete.GenerateCompletion.class));
   }
 
   /**
@@ -91,13 +89,17 @@ public final class Main extends RootCommand {
    * commands is slow.
    */
   private static CommandLine selectCommandLine(String commandName) {
-    for (Class<?> type : Main.class.getAnnotation(Command.class).subcommands()) {
-      boolean isOwnCommand = type.getName().startsWith(Main.class.getPackageName());
-      if (isOwnCommand && type.getAnnotation(Command.class).name().equals(commandName)) {
-        return configure(new CommandLine(new RootCommand()).addSubcommand(type));
-      }
-    }
-    return createCommandLine();
+    return Stream.concat(
+            Stream.of(Main.class.getAnnotation(Command.class).subcommands()),
+            loadExtensionCommands())
+        .filter(type -> type.getAnnotation(Command.class).name().equals(commandName))
+        .findFirst()
+        .map(type -> configure(new CommandLine(new RootCommand()).addSubcommand(type)))
+        .orElseGet(Main::createCommandLine);
+  }
+
+  private static Stream<Class<?>> loadExtensionCommands() {
+    return ServiceLoader.load(ExtensionCommand.class).stream().map(ServiceLoader.Provider::type);
   }
 
   private static CommandLine configure(CommandLine commandLine) {

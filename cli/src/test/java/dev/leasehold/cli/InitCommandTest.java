@@ -2,9 +2,9 @@ package dev.leasehold.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.admin.client.WorldFiles;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.script.ScriptEngine;
-import dev.leasehold.testkit.cluster.WorldFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,10 +3,10 @@ package dev.leasehold.script;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.protocol.ObjectIds;
-import dev.leasehold.protocol.custody.Legs;
-import dev.leasehold.protocol.custody.Move;
-import dev.leasehold.protocol.custody.Requirement;
-import dev.leasehold.protocol.custody.Transfer;
+import dev.leasehold.protocol.asset.Legs;
+import dev.leasehold.protocol.asset.Move;
+import dev.leasehold.protocol.asset.Requirement;
+import dev.leasehold.protocol.asset.Transfer;
 import dev.leasehold.script.js.PropertyKey;
 import dev.leasehold.script.js.Values;
 import java.util.ArrayList;

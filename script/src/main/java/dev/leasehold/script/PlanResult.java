@@ -1,6 +1,6 @@
 package dev.leasehold.script;
 
-import dev.leasehold.protocol.custody.Legs;
+import dev.leasehold.protocol.asset.Legs;
 import org.jspecify.annotations.Nullable;
 
 /** The outcome of an exchange's plan function. Exactly one component is not null. */

@@ -2,7 +2,7 @@ package dev.leasehold.script;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.leasehold.protocol.custody.Legs;
+import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.script.js.AbandonedStepError;
 import dev.leasehold.script.js.Execution;
 import dev.leasehold.script.js.Promises;

@@ -1,9 +1,9 @@
 package dev.leasehold.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.admin.client.AdminException;
 import dev.leasehold.protocol.CallIds;
-import dev.leasehold.testkit.cluster.AdminClient;
-import dev.leasehold.testkit.cluster.AdminException;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.util.concurrent.ThreadLocalRandom;

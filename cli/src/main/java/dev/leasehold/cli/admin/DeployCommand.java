@@ -1,8 +1,8 @@
 package dev.leasehold.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.leasehold.testkit.cluster.AdminClient;
-import dev.leasehold.testkit.cluster.WorldFiles;
+import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.admin.client.WorldFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

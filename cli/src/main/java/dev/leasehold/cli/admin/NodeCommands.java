@@ -2,10 +2,10 @@ package dev.leasehold.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.cli.node.RecoverCommand;
 import dev.leasehold.protocol.control.NodeRole;
-import dev.leasehold.testkit.cluster.AdminClient;
-import dev.leasehold.testkit.cluster.LocalCluster;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package dev.leasehold.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.leasehold.testkit.cluster.AdminClient;
+import dev.leasehold.admin.client.AdminClient;
 import java.io.IOException;
 import java.util.Map;
 import picocli.CommandLine.Command;

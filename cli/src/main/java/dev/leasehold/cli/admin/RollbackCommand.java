@@ -2,7 +2,7 @@ package dev.leasehold.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import dev.leasehold.testkit.cluster.AdminClient;
+import dev.leasehold.admin.client.AdminClient;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

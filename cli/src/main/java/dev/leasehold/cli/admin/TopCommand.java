@@ -1,8 +1,8 @@
 package dev.leasehold.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.cli.Table;
-import dev.leasehold.testkit.cluster.AdminClient;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -1,6 +1,6 @@
 package dev.leasehold.cli.admin;
 
-import dev.leasehold.testkit.cluster.AdminClient;
+import dev.leasehold.admin.client.AdminClient;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;

@@ -1,9 +1,9 @@
 package dev.leasehold.cli.cluster;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.cli.ClusterOptions;
 import dev.leasehold.cli.OutputOptions;
-import dev.leasehold.testkit.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.concurrent.Callable;

@@ -1,14 +1,14 @@
 package dev.leasehold.cli.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.admin.client.WorldFiles;
+import dev.leasehold.admin.cluster.ClusterSize;
+import dev.leasehold.admin.cluster.LocalCluster;
+import dev.leasehold.admin.cluster.LocalNode;
+import dev.leasehold.admin.data.Restorer;
 import dev.leasehold.cli.OutputOptions;
 import dev.leasehold.protocol.control.NodeRole;
-import dev.leasehold.testkit.cluster.AdminClient;
-import dev.leasehold.testkit.cluster.ClusterSize;
-import dev.leasehold.testkit.cluster.LocalCluster;
-import dev.leasehold.testkit.cluster.LocalNode;
-import dev.leasehold.testkit.cluster.WorldFiles;
-import dev.leasehold.testkit.data.Restorer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.FileChannel;

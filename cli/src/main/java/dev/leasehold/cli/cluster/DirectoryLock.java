@@ -1,6 +1,6 @@
 package dev.leasehold.cli.cluster;
 
-import dev.leasehold.testkit.cluster.PrivateFiles;
+import dev.leasehold.admin.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;

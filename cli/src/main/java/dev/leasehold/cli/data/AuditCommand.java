@@ -1,11 +1,11 @@
 package dev.leasehold.cli.data;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.leasehold.admin.data.Auditor;
 import dev.leasehold.cli.ClusterOptions;
 import dev.leasehold.cli.OutputOptions;
 import dev.leasehold.cli.Table;
-import dev.leasehold.testkit.data.Auditor;
-import dev.leasehold.worker.audit.AuditReport;
+import dev.leasehold.object.audit.AuditReport;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

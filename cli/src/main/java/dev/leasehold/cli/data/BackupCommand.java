@@ -1,9 +1,9 @@
 package dev.leasehold.cli.data;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.leasehold.admin.data.BackupWriter;
 import dev.leasehold.cli.ClusterOptions;
 import dev.leasehold.cli.OutputOptions;
-import dev.leasehold.testkit.data.BackupWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

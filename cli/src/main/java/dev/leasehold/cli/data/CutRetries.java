@@ -1,8 +1,8 @@
 package dev.leasehold.cli.data;
 
+import dev.leasehold.admin.client.AdminException;
 import dev.leasehold.cli.OutputOptions;
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.testkit.cluster.AdminException;
 import java.io.IOException;
 
 /**

@@ -1,12 +1,12 @@
 package dev.leasehold.cli.data;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.admin.data.Exporter;
+import dev.leasehold.admin.data.RuntimeFile;
 import dev.leasehold.cli.ClusterOptions;
 import dev.leasehold.cli.OutputOptions;
-import dev.leasehold.testkit.cluster.AdminClient;
-import dev.leasehold.testkit.data.Exporter;
-import dev.leasehold.testkit.data.RuntimeFile;
-import dev.leasehold.worker.audit.AuditReport;
+import dev.leasehold.object.audit.AuditReport;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;

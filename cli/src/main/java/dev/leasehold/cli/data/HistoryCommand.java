@@ -2,11 +2,11 @@ package dev.leasehold.cli.data;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.cli.ClusterOptions;
 import dev.leasehold.cli.OutputOptions;
 import dev.leasehold.cli.Table;
-import dev.leasehold.testkit.cluster.AdminClient;
-import dev.leasehold.worker.custody.Custody;
+import dev.leasehold.object.inventory.AssetLedger;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.concurrent.Callable;
@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "history",
     description =
-        "Print an item's holder and its last " + Custody.MAX_MOVE_RECORD_COUNT + " moves.")
+        "Print an item's holder and its last " + AssetLedger.MAX_MOVE_RECORD_COUNT + " moves.")
 public final class HistoryCommand implements Callable<Integer> {
   @Parameters(paramLabel = "ITEM", description = "Object ID, as type/key.")
   private String item = "";

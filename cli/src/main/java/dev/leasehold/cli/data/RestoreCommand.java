@@ -2,11 +2,11 @@ package dev.leasehold.cli.data;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.leasehold.admin.data.BackupManifest;
+import dev.leasehold.admin.data.BackupReader;
+import dev.leasehold.admin.data.BackupWriter;
+import dev.leasehold.admin.data.Restorer;
 import dev.leasehold.cli.OutputOptions;
-import dev.leasehold.testkit.data.BackupManifest;
-import dev.leasehold.testkit.data.BackupReader;
-import dev.leasehold.testkit.data.BackupWriter;
-import dev.leasehold.testkit.data.Restorer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;

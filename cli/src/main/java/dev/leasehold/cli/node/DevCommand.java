@@ -2,18 +2,19 @@ package dev.leasehold.cli.node;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.admin.client.WorldFiles;
+import dev.leasehold.admin.cluster.ClusterSize;
+import dev.leasehold.admin.cluster.EmbeddedNodesLock;
+import dev.leasehold.admin.cluster.LocalCluster;
+import dev.leasehold.admin.cluster.LocalNode;
+import dev.leasehold.admin.cluster.Ports;
+import dev.leasehold.admin.data.Restorer;
 import dev.leasehold.cli.ClusterOptions;
 import dev.leasehold.cli.Installation;
 import dev.leasehold.cli.Table;
 import dev.leasehold.cli.cluster.DirectoryLock;
 import dev.leasehold.protocol.control.ScriptLogEntry;
-import dev.leasehold.testkit.cluster.ClusterSize;
-import dev.leasehold.testkit.cluster.EmbeddedNodesLock;
-import dev.leasehold.testkit.cluster.LocalCluster;
-import dev.leasehold.testkit.cluster.LocalNode;
-import dev.leasehold.testkit.cluster.Ports;
-import dev.leasehold.testkit.cluster.WorldFiles;
-import dev.leasehold.testkit.data.Restorer;
+import dev.leasehold.server.WorkerProcess;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.FileChannel;

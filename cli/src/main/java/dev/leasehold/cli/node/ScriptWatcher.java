@@ -1,9 +1,9 @@
 package dev.leasehold.cli.node;
 
+import dev.leasehold.admin.client.WorldFiles;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.admin.Deployer;
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.testkit.cluster.WorldFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;

@@ -1,6 +1,9 @@
 package dev.leasehold.cli.node;
 
-import dev.leasehold.cli.logging.LogConfigurator;
+import dev.leasehold.server.NodeOptions;
+import dev.leasehold.server.NodeProcesses;
+import dev.leasehold.server.StoreProcess;
+import dev.leasehold.server.logging.LogConfigurator;
 import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.transport.machine.CpuAffinity;
 import dev.leasehold.transport.netty.NettyNetwork;

@@ -1,8 +1,13 @@
 package dev.leasehold.cli.node;
 
-import dev.leasehold.cli.logging.LogConfigurator;
-import dev.leasehold.cli.logging.OutOfMemoryExit;
 import dev.leasehold.protocol.control.ScriptLogEntry;
+import dev.leasehold.server.NodeOptions;
+import dev.leasehold.server.NodeProcesses;
+import dev.leasehold.server.ScriptLog;
+import dev.leasehold.server.WorkerOptions;
+import dev.leasehold.server.WorkerProcess;
+import dev.leasehold.server.logging.LogConfigurator;
+import dev.leasehold.server.logging.OutOfMemoryExit;
 import dev.leasehold.transport.machine.CpuAffinity;
 import java.io.IOException;
 import java.util.concurrent.Callable;

@@ -121,11 +121,11 @@ public sealed interface WorkerMessage extends Message {
    * The unlogged answer to a delivery. A null {@code reply} rejects a call or read as overloaded.
    * The leader holds a read's reply until {@code version} is committed under {@code epoch}.
    */
-  record Answer(long deliveryId, long epoch, long version, byte @Nullable [] reply) {}
+  record ReadResponse(long deliveryId, long epoch, long version, byte @Nullable [] reply) {}
 
   /** Executor to leader. A call is answered this way only to reject it; no reply is saved. */
   @Tag(22)
-  record Answers(List<Answer> answers) implements WorkerMessage {}
+  record ReadResponses(List<ReadResponse> answers) implements WorkerMessage {}
 
   /** Leader to executor: applies to every later delivery. */
   @Tag(23)

@@ -21,7 +21,7 @@ final class PendingCall extends QueuedInput {
   boolean isConfirmed;
 
   /** The unlogged answer to the latest delivery, until it may be sent. */
-  WorkerMessage.@Nullable Answer answer;
+  WorkerMessage.@Nullable ReadResponse answer;
 
   record Attempt(ClientLink link, long requestId, long deadlineNanos) {
     void sendVerdict(GatewayMessage.Verdict verdict) {

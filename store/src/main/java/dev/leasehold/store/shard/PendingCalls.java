@@ -62,8 +62,8 @@ final class PendingCalls {
         });
   }
 
-  void acceptAnswers(WorkerSession session, List<WorkerMessage.Answer> answers) {
-    for (WorkerMessage.Answer answer : answers) {
+  void acceptAnswers(WorkerSession session, List<WorkerMessage.ReadResponse> answers) {
+    for (WorkerMessage.ReadResponse answer : answers) {
       PendingCall call = callsByDeliveryId.get(answer.deliveryId());
       if (call == null
           || call.queue == null
@@ -147,7 +147,7 @@ final class PendingCalls {
 
   /** Returns false if {@code call} has an answer that must still wait. */
   private boolean trySendAnswer(PendingCall call) {
-    WorkerMessage.Answer answer = call.answer;
+    WorkerMessage.ReadResponse answer = call.answer;
     if (answer == null || call.queue == null || call.queue.object.epoch != answer.epoch()) {
       return true;
     }

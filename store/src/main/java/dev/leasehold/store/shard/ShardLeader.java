@@ -210,7 +210,7 @@ final class ShardLeader implements Leader, ShardObserver {
 
     private void handleSessionMessage(WorkerSession session, Message message) {
       switch (message) {
-        case WorkerMessage.Answers answers ->
+        case WorkerMessage.ReadResponses answers ->
             pendingCalls.acceptAnswers(session, answers.answers());
         case WorkerMessage.Credit credit -> {
           session.objectCredit += credit.objectCount();

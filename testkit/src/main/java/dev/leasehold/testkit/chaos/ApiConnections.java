@@ -4,7 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.leasehold.testkit.cluster.LocalNode;
+import dev.leasehold.admin.cluster.LocalNode;
 import dev.leasehold.testkit.history.HistoryEvent.Completion;
 import dev.leasehold.testkit.history.Operation;
 import java.io.IOException;

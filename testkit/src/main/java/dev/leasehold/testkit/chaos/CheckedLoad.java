@@ -1,8 +1,8 @@
 package dev.leasehold.testkit.chaos;
 
-import dev.leasehold.testkit.cluster.LocalCluster;
-import dev.leasehold.testkit.concurrent.Task;
-import dev.leasehold.testkit.concurrent.TaskGroup;
+import dev.leasehold.admin.cluster.LocalCluster;
+import dev.leasehold.admin.concurrent.Task;
+import dev.leasehold.admin.concurrent.TaskGroup;
 import dev.leasehold.testkit.history.History;
 import dev.leasehold.testkit.history.HistoryEvent;
 import dev.leasehold.testkit.history.Operation;

@@ -1,6 +1,6 @@
 package dev.leasehold.testkit.chaos;
 
-import dev.leasehold.testkit.cluster.LocalCluster;
+import dev.leasehold.admin.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

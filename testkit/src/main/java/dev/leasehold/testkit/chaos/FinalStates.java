@@ -1,6 +1,6 @@
 package dev.leasehold.testkit.chaos;
 
-import dev.leasehold.testkit.cluster.LocalCluster;
+import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.testkit.history.History;
 import dev.leasehold.testkit.history.HistoryEvent;
 import dev.leasehold.testkit.history.Workload;

@@ -1,6 +1,6 @@
 package dev.leasehold.testkit.chaos;
 
-import dev.leasehold.testkit.concurrent.TaskGroup;
+import dev.leasehold.admin.concurrent.TaskGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;

@@ -2,8 +2,8 @@ package dev.leasehold.testkit.chaos;
 
 import static dev.leasehold.testkit.chaos.ScenarioRun.require;
 
+import dev.leasehold.admin.cluster.LocalNode;
 import dev.leasehold.protocol.control.NodeRole;
-import dev.leasehold.testkit.cluster.LocalNode;
 import dev.leasehold.testkit.history.EffectLog;
 import dev.leasehold.testkit.history.History;
 import dev.leasehold.testkit.history.HistoryEvent;

@@ -3,9 +3,9 @@ package dev.leasehold.testkit.chaos;
 import static dev.leasehold.testkit.chaos.ScenarioRun.require;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.admin.cluster.LocalNode;
 import dev.leasehold.testkit.chaos.ScenarioRun.Ownership;
-import dev.leasehold.testkit.cluster.AdminClient;
-import dev.leasehold.testkit.cluster.LocalNode;
 import dev.leasehold.testkit.history.HistoryEvent.Completion;
 import dev.leasehold.testkit.history.Operation;
 import dev.leasehold.testkit.history.Outcome;
@@ -24,15 +24,15 @@ final class NetworkScenarios {
   static void isolateWorker(ScenarioRun run) throws Exception {
     RecordingClient client =
         run.startLoad(run.createMixedOptions(/* usesShortTimeouts= */ true)).getClient();
-    Ownership victim = run.findWorkerWithMostObjects(run.listCounterIds());
-    LocalNode gateway = run.nodes.getNode(victim.worker());
+    Ownership target = run.findWorkerWithMostObjects(run.listCounterIds());
+    LocalNode gateway = run.nodes.getNode(target.worker());
     run.isolateNode(
-        victim.worker(),
+        target.worker(),
         () -> {
           Thread.sleep(2100);
           double initialTurnCount = readTurnCount(run, gateway);
           Liveness.runForEach(
-              victim.epochs().keySet(),
+              target.epochs().keySet(),
               object -> {
                 for (String method : List.of("read", "append")) {
                   Completion completion =
@@ -86,23 +86,23 @@ final class NetworkScenarios {
   static void delayWritePastFailover(ScenarioRun run) throws Exception {
     RecordingClient client =
         run.startLoad(run.createCreatureOptions(300).withoutTickScheduleCheck()).getClient();
-    Ownership victim = run.findWorkerWithMostObjects(run.listCounterIds().subList(150, 300));
+    Ownership target = run.findWorkerWithMostObjects(run.listCounterIds().subList(150, 300));
     List<LocalNode> otherWorkers =
         run.nodes.getWorkers().stream()
-            .filter(worker -> !worker.name().equals(victim.worker()))
+            .filter(worker -> !worker.name().equals(target.worker()))
             .toList();
     AdminClient admin = run.nodes.createAdminClient(otherWorkers, run.nodes.readAdminToken());
     long initialRejectedCount = run.cluster.sumShardCounter("rejectedRecordCount");
     Map<String, JsonNode> statesAfterFailover = new ConcurrentHashMap<>();
     try {
-      run.nodes.getStores().forEach(store -> run.proxy.block(victim.worker(), store.name()));
+      run.nodes.getStores().forEach(store -> run.proxy.block(target.worker(), store.name()));
       Thread.sleep(400);
       run.pauseNode(
-          victim.worker(),
+          target.worker(),
           () -> {
             admin.setTicksPaused(true);
             Liveness.runForEach(
-                victim.epochs().entrySet(),
+                target.epochs().entrySet(),
                 lease -> {
                   JsonNode document = admin.inspect(lease.getKey());
                   require(

@@ -1,7 +1,7 @@
 package dev.leasehold.testkit.chaos;
 
-import dev.leasehold.testkit.cluster.LocalCluster;
-import dev.leasehold.testkit.cluster.LocalNode;
+import dev.leasehold.admin.cluster.LocalCluster;
+import dev.leasehold.admin.cluster.LocalNode;
 import dev.leasehold.testkit.history.Call;
 import dev.leasehold.testkit.history.CheckReport;
 import dev.leasehold.testkit.history.History;

@@ -1,9 +1,9 @@
 package dev.leasehold.testkit.chaos;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.leasehold.testkit.cluster.ClusterSize;
-import dev.leasehold.testkit.cluster.LocalCluster;
-import dev.leasehold.testkit.cluster.LocalNode;
+import dev.leasehold.admin.cluster.ClusterSize;
+import dev.leasehold.admin.cluster.LocalCluster;
+import dev.leasehold.admin.cluster.LocalNode;
 import dev.leasehold.testkit.history.TestWorld;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,7 +1,7 @@
 package dev.leasehold.testkit.chaos;
 
-import dev.leasehold.testkit.cluster.LocalNode;
-import dev.leasehold.testkit.concurrent.TaskGroup;
+import dev.leasehold.admin.cluster.LocalNode;
+import dev.leasehold.admin.concurrent.TaskGroup;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -144,10 +144,10 @@ final class RandomFaults {
           StoreScenarios.injectStaleMajority(run, stores.get(0), stores.get(1), stores.get(2));
       case RESTART_ALL -> run.killAllNodes();
       case FAULT_DURING_FAILOVER -> {
-        String secondVictim = random.nextBoolean() ? workers.get(1) : run.cluster.findStoreLeader();
+        String secondTarget = random.nextBoolean() ? workers.get(1) : run.cluster.findStoreLeader();
         run.killNode(workers.get(0));
         sleepBetween(700, 1400);
-        killAndRequireProgress(secondVictim);
+        killAndRequireProgress(secondTarget);
       }
       case FAULT_DURING_REPLICA_RECOVERY -> {
         killAndWipe(stores.getFirst());

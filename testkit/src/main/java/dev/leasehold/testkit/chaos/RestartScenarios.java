@@ -2,7 +2,7 @@ package dev.leasehold.testkit.chaos;
 
 import static dev.leasehold.testkit.chaos.ScenarioRun.require;
 
-import dev.leasehold.testkit.cluster.LocalNode;
+import dev.leasehold.admin.cluster.LocalNode;
 import dev.leasehold.testkit.history.EffectLog;
 import dev.leasehold.testkit.history.History;
 import dev.leasehold.testkit.history.Operation;

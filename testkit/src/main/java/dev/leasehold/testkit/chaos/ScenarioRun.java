@@ -1,10 +1,10 @@
 package dev.leasehold.testkit.chaos;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.leasehold.testkit.cluster.AdminClient;
-import dev.leasehold.testkit.cluster.LocalCluster;
-import dev.leasehold.testkit.cluster.LocalNode;
-import dev.leasehold.testkit.concurrent.Task;
+import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.admin.cluster.LocalCluster;
+import dev.leasehold.admin.cluster.LocalNode;
+import dev.leasehold.admin.concurrent.Task;
 import dev.leasehold.testkit.history.CheckReport;
 import dev.leasehold.testkit.history.History;
 import dev.leasehold.testkit.history.HistoryEvent;

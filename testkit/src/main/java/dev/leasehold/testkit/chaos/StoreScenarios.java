@@ -2,7 +2,7 @@ package dev.leasehold.testkit.chaos;
 
 import static dev.leasehold.testkit.chaos.ScenarioRun.require;
 
-import dev.leasehold.testkit.cluster.LocalNode;
+import dev.leasehold.admin.cluster.LocalNode;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;

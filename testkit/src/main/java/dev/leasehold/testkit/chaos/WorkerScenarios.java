@@ -3,9 +3,9 @@ package dev.leasehold.testkit.chaos;
 import static dev.leasehold.testkit.chaos.ScenarioRun.require;
 
 import com.fasterxml.jackson.databind.node.NullNode;
+import dev.leasehold.admin.cluster.LocalNode;
+import dev.leasehold.admin.concurrent.TaskGroup;
 import dev.leasehold.testkit.chaos.ScenarioRun.Ownership;
-import dev.leasehold.testkit.cluster.LocalNode;
-import dev.leasehold.testkit.concurrent.TaskGroup;
 import dev.leasehold.testkit.history.Call;
 import dev.leasehold.testkit.history.EffectLog;
 import dev.leasehold.testkit.history.History;
@@ -21,36 +21,36 @@ final class WorkerScenarios {
   static void killWorker(ScenarioRun run) throws Exception {
     int creatureCount = 3 * (run.fullSize ? 15_000 : 100);
     run.startLoad(run.createCreatureOptions(creatureCount));
-    Ownership victim = run.findWorkerWithMostObjects(run.listCounterIds());
-    run.killNode(victim.worker());
+    Ownership target = run.findWorkerWithMostObjects(run.listCounterIds());
+    run.killNode(target.worker());
     long killMillis = System.currentTimeMillis();
     // Half of the creatures have no caller, so only the store can make them resume.
     Liveness.waitUntil(
         "the surviving workers own all creatures",
         () -> {
           Map<String, Integer> counts = run.countCreaturesByWorker();
-          return !counts.containsKey(victim.worker())
+          return !counts.containsKey(target.worker())
               && counts.values().stream().mapToInt(Integer::intValue).sum() == creatureCount;
         });
     Thread.sleep(3000);
     long resumeDeadlineMillis = System.currentTimeMillis();
-    requireResumed(run, run.finishAndCheck(), victim, killMillis, resumeDeadlineMillis);
+    requireResumed(run, run.finishAndCheck(), target, killMillis, resumeDeadlineMillis);
   }
 
   static void pauseWorker(ScenarioRun run) throws Exception {
     CheckedLoad load = run.startLoad(run.createCreatureOptions(3 * (run.fullSize ? 5_000 : 100)));
-    Ownership victim = run.findWorkerWithMostObjects(run.listCounterIds());
-    LocalNode gateway = run.nodes.getNode(victim.worker());
+    Ownership target = run.findWorkerWithMostObjects(run.listCounterIds());
+    LocalNode gateway = run.nodes.getNode(target.worker());
     long initialRejectedCount = run.cluster.sumShardCounter("rejectedRecordCount");
     // The worker has unacknowledged writes when it stops, and is not told of its expiry. It
     // therefore sends those writes, by then stale, again when it resumes.
-    run.cluster.isolateNode(victim.worker());
+    run.cluster.isolateNode(target.worker());
     Thread.sleep(400);
     long pauseMillis = System.currentTimeMillis();
     long resumeMillis;
     try (TaskGroup reads = Liveness.createTaskGroup(32)) {
       run.pauseNode(
-          victim.worker(),
+          target.worker(),
           () -> {
             Thread.sleep(6000);
             // Each read waits in the paused worker's socket, and began after a newer write had
@@ -61,7 +61,7 @@ final class WorkerScenarios {
                     .findFirst()
                     .orElseThrow();
             Liveness.runForEach(
-                victim.epochs().keySet().stream().limit(32).toList(),
+                target.epochs().keySet().stream().limit(32).toList(),
                 object -> {
                   load.getClient()
                       .sendAttempt(
@@ -73,7 +73,7 @@ final class WorkerScenarios {
                       read,
                       () ->
                           Liveness.waitUntil(
-                              victim.worker() + " serves a read again",
+                              target.worker() + " serves a read again",
                               () ->
                                   load.getClient()
                                           .sendAttempt(
@@ -84,13 +84,13 @@ final class WorkerScenarios {
             Thread.sleep(Math.max(0, pauseMillis + 10_100 - System.currentTimeMillis()));
           });
       resumeMillis = System.currentTimeMillis();
-      run.proxy.resetConnections(victim.worker());
+      run.proxy.resetConnections(target.worker());
       run.proxy.unblockAll();
       reads.awaitTasks();
     }
-    requireResumed(run, run.finishAndCheck(), victim, pauseMillis, resumeMillis);
+    requireResumed(run, run.finishAndCheck(), target, pauseMillis, resumeMillis);
     long rejectedCount = run.cluster.sumShardCounter("rejectedRecordCount") - initialRejectedCount;
-    require(rejectedCount > 0, "the store reports no rejected write of " + victim.worker());
+    require(rejectedCount > 0, "the store reports no rejected write of " + target.worker());
     run.printLine("the store rejected %d stale writes".formatted(rejectedCount));
   }
 
@@ -108,7 +108,7 @@ final class WorkerScenarios {
     CheckedLoad load = run.startLoad(run.createAuctionOptions());
     String auctionHouse = load.useWorkload(workload -> workload.getTraderId(0));
     load.waitForSuccesses(run.fullSize ? 10_000 : 50);
-    Ownership victim = run.findWorkerWithMostObjects(List.of(auctionHouse));
+    Ownership target = run.findWorkerWithMostObjects(List.of(auctionHouse));
     long killMillis;
     try (TaskGroup purchases = Liveness.createTaskGroup(16)) {
       // Closed-loop buyers keep trades in flight at the instant of the kill.
@@ -125,22 +125,25 @@ final class WorkerScenarios {
             });
       }
       Thread.sleep(500);
-      run.killNode(victim.worker());
+      run.killNode(target.worker());
       killMillis = System.currentTimeMillis();
       purchases.throwFirstFailure();
     }
     load.waitForSuccesses(run.fullSize ? 10_000 : 100);
     History history = run.finishAndCheck();
-    requireHigherEpochs(history, victim);
+    requireHigherEpochs(history, target);
     requireInterruptedHandlers(run, history, "purchase", "/end", killMillis);
   }
 
-  /** Requires that each of the victim's objects ticked under a higher epoch within the interval. */
+  /**
+   * Requires that each of the target node's objects ticked under a higher epoch within the
+   * interval.
+   */
   private static void requireResumed(
-      ScenarioRun run, History history, Ownership victim, long faultMillis, long deadlineMillis) {
-    requireHigherEpochs(history, victim);
+      ScenarioRun run, History history, Ownership target, long faultMillis, long deadlineMillis) {
+    requireHigherEpochs(history, target);
     long latestMillis = faultMillis;
-    for (String object : victim.epochs().keySet()) {
+    for (String object : target.epochs().keySet()) {
       long tickMillis =
           history.getLog(object).listTicks().stream()
               .mapToLong(EffectLog.Entry::timeMillis)
@@ -155,11 +158,11 @@ final class WorkerScenarios {
     }
     run.printLine(
         "all %d objects of %s ticked again within %d ms"
-            .formatted(victim.epochs().size(), victim.worker(), latestMillis - faultMillis));
+            .formatted(target.epochs().size(), target.worker(), latestMillis - faultMillis));
   }
 
-  private static void requireHigherEpochs(History history, Ownership victim) {
-    victim
+  private static void requireHigherEpochs(History history, Ownership target) {
+    target
         .epochs()
         .forEach(
             (object, epoch) -> {
@@ -172,7 +175,7 @@ final class WorkerScenarios {
               require(
                   finalEpoch > epoch,
                   "%s has epoch %d, but had epoch %d on %s"
-                      .formatted(object, finalEpoch, epoch, victim.worker()));
+                      .formatted(object, finalEpoch, epoch, target.worker()));
             });
   }
 

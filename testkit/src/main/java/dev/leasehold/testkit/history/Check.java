@@ -34,7 +34,7 @@ public enum Check {
       case P1 -> FencingChecker.check(history, violations::add);
       case P2 -> DurabilityChecker.check(history, violations::add);
       case P3 -> OrderChecker.check(history, violations::add);
-      case P4 -> CustodyChecker.check(history, violations::add);
+      case P4 -> AssetChecker.check(history, violations::add);
       case P5 -> LeaseChecker.check(history, violations::add);
       case P6 -> CompletionChecker.check(history, violations::add);
       case HOT_SWAP -> ReleaseChecker.check(history, violations::add);

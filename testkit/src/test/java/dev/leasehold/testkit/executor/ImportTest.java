@@ -3,6 +3,7 @@ package dev.leasehold.testkit.executor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.object.DeadLetterContent;
@@ -11,7 +12,6 @@ import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
-import dev.leasehold.worker.log.ObjectLog;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

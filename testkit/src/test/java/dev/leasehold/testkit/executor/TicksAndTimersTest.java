@@ -3,10 +3,10 @@ package dev.leasehold.testkit.executor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.object.bulk.ObjectLine;
+import dev.leasehold.object.schedule.ObjectTimer;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.shard.ShardRequest;
-import dev.leasehold.worker.bulk.ObjectLine;
-import dev.leasehold.worker.log.ObjectTimer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class MutationTest {
   private static final String SHARD = "store/src/main/java/dev/leasehold/store/shard/";
+  private static final String OBJECT = "object/src/main/java/dev/leasehold/object/";
   private static final String WORKER = "worker/src/main/java/dev/leasehold/worker/";
   private static final String GATEWAY = "gateway/src/main/java/dev/leasehold/gateway/";
   private static final int MAX_SEED = 60;
@@ -99,8 +100,8 @@ class MutationTest {
   void detectsDuplicatedItem() throws Exception {
     assertDetected(
         Check.P4,
-        WORKER + "exchange/Participant.java",
-        Map.of("custody.removeItem(move.item());", ""));
+        OBJECT + "exchange/Participant.java",
+        Map.of("ledger.removeItem(move.item());", ""));
   }
 
   @Test
@@ -115,8 +116,8 @@ class MutationTest {
   void detectsPartialTrade() throws Exception {
     assertDetected(
         Check.P6,
-        WORKER + "exchange/Participant.java",
-        Map.of("custody.adjustBalance(transfer.currency(), transfer.amount());", ""));
+        OBJECT + "exchange/Participant.java",
+        Map.of("ledger.adjustBalance(transfer.currency(), transfer.amount());", ""));
   }
 
   @Test

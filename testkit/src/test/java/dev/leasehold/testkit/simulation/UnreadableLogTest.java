@@ -3,13 +3,13 @@ package dev.leasehold.testkit.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
-import dev.leasehold.worker.log.ObjectLog;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;

@@ -2,13 +2,13 @@ package dev.leasehold.worker.executor;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.object.log.ObjectLog;
+import dev.leasehold.object.schedule.Schedule;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.script.ScriptFailure;
 import dev.leasehold.script.ScriptInstance;
-import dev.leasehold.worker.log.ObjectLog;
-import dev.leasehold.worker.log.Schedule;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

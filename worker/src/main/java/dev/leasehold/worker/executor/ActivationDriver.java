@@ -2,12 +2,12 @@ package dev.leasehold.worker.executor;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.object.exchange.ExchangeAgent;
+import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.js.AbandonedStepError;
-import dev.leasehold.worker.exchange.ExchangeAgent;
-import dev.leasehold.worker.log.ObjectLog;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

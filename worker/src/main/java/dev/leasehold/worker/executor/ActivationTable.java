@@ -1,5 +1,6 @@
 package dev.leasehold.worker.executor;
 
+import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.ObjectMap;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.CallKey;
@@ -8,7 +9,6 @@ import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.protocol.shard.WorkerMessage;
-import dev.leasehold.worker.log.ObjectLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -188,7 +188,7 @@ final class ActivationTable {
     ObjectMessage message = ObjectMessage.CODEC.decode(delivery.payload());
     if (message instanceof ObjectMessage.Request request) {
       services.releases().activateRelease(request.release());
-    } else if (message instanceof ObjectMessage.ExchangeStep step) {
+    } else if (message instanceof ObjectMessage.ExchangeMessage step) {
       services.releases().activateRelease(step.release());
     }
     return new Input.FromObject(delivery.input(), delivery.sender(), message);

@@ -2,15 +2,15 @@ package dev.leasehold.worker.executor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.leasehold.protocol.custody.Legs;
+import dev.leasehold.object.exchange.ExchangeHost;
+import dev.leasehold.object.exchange.Failure;
+import dev.leasehold.object.exchange.Hook;
+import dev.leasehold.object.exchange.OperationId;
+import dev.leasehold.object.schedule.Schedule;
+import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.script.PlanResult;
 import dev.leasehold.script.ScriptFailure;
 import dev.leasehold.script.StepResult;
-import dev.leasehold.worker.exchange.ExchangeHost;
-import dev.leasehold.worker.exchange.Failure;
-import dev.leasehold.worker.exchange.Hook;
-import dev.leasehold.worker.exchange.OperationId;
-import dev.leasehold.worker.log.Schedule;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,7 @@ final class ExchangeBridge implements ExchangeHost {
   @Override
   public void sendStep(String target, byte[] step) {
     turn.sendMessage(
-        List.of(target), new ObjectMessage.ExchangeStep(turn.getActivation().release, step));
+        List.of(target), new ObjectMessage.ExchangeMessage(turn.getActivation().release, step));
   }
 
   @Override

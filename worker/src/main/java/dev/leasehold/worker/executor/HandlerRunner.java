@@ -2,6 +2,8 @@ package dev.leasehold.worker.executor;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.object.exchange.ExchangeAgent;
+import dev.leasehold.object.exchange.OperationId;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.protocol.object.DeadLetterContent;
@@ -13,8 +15,6 @@ import dev.leasehold.script.ScriptFailure;
 import dev.leasehold.script.ScriptInstance;
 import dev.leasehold.script.StepResult;
 import dev.leasehold.script.SuspendedHandler;
-import dev.leasehold.worker.exchange.ExchangeAgent;
-import dev.leasehold.worker.exchange.OperationId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,12 +2,12 @@ package dev.leasehold.worker.executor;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.object.exchange.ExchangeAgent;
 import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.ScriptFailure;
-import dev.leasehold.worker.exchange.ExchangeAgent;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one input of a mailbox as a turn. */
@@ -141,7 +141,7 @@ final class InputRunner {
                 activation.isLogUnusable
                     || (activation.blockingFailure != null
                         && activation.getScript().getHandlerCount() > 0);
-            case ObjectMessage.ExchangeStep step ->
+            case ObjectMessage.ExchangeMessage step ->
                 activation.isLogUnusable && !ExchangeAgent.isRefusable(step.step());
           };
     };
@@ -175,9 +175,9 @@ final class InputRunner {
           handlers.resolveOperation(response.operation(), response.result());
       case ObjectMessage.Rejection response ->
           handlers.rejectOperation(response.operation(), response.failure());
-      case ObjectMessage.ExchangeStep step when activation.isLogUnusable ->
+      case ObjectMessage.ExchangeMessage step when activation.isLogUnusable ->
           ExchangeAgent.refuseStep(handlers.getExchangeHost(), activation.objectId, step.step());
-      case ObjectMessage.ExchangeStep step ->
+      case ObjectMessage.ExchangeMessage step ->
           activation
               .getLog()
               .getExchanges()

@@ -1,9 +1,9 @@
 package dev.leasehold.worker.executor;
 
+import dev.leasehold.object.exchange.OperationId;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
 import dev.leasehold.script.ScriptFailure;
-import dev.leasehold.worker.exchange.OperationId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,5 +36,5 @@ sealed interface ObjectMessage {
   record Rejection(OperationId operation, ScriptFailure failure) implements ObjectMessage {}
 
   @Tag(3)
-  record ExchangeStep(int release, byte[] step) implements ObjectMessage {}
+  record ExchangeMessage(int release, byte[] step) implements ObjectMessage {}
 }

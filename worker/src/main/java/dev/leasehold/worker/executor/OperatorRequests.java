@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.leasehold.object.inventory.AssetLedger;
+import dev.leasehold.object.schedule.ObjectTimer;
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.protocol.custody.MoveRecord;
+import dev.leasehold.protocol.asset.MoveRecord;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.script.ScriptFailure;
 import dev.leasehold.script.SuspendedHandler;
-import dev.leasehold.worker.custody.Custody;
-import dev.leasehold.worker.log.ObjectTimer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -104,7 +104,7 @@ final class OperatorRequests {
   }
 
   private void writeObject(Activation activation, JsonGenerator json) throws IOException {
-    Custody custody = activation.getLog().getExchanges().getCustody();
+    AssetLedger custody = activation.getLog().getExchanges().getCustody();
     json.writeStartObject();
     json.writeStringField("id", activation.objectId);
     json.writeNumberField("version", activation.getLog().getVersion());
@@ -156,7 +156,7 @@ final class OperatorRequests {
   }
 
   private static void writeHistory(Activation activation, JsonGenerator json) throws IOException {
-    Custody custody = activation.getLog().getExchanges().getCustody();
+    AssetLedger custody = activation.getLog().getExchanges().getCustody();
     json.writeStartObject();
     json.writeStringField("item", activation.objectId);
     json.writeStringField("holder", custody.getHolder());

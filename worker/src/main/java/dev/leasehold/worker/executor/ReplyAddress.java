@@ -1,8 +1,8 @@
 package dev.leasehold.worker.executor;
 
+import dev.leasehold.object.exchange.OperationId;
 import dev.leasehold.protocol.codec.Tag;
 import dev.leasehold.protocol.shard.CallKey;
-import dev.leasehold.worker.exchange.OperationId;
 import org.jspecify.annotations.Nullable;
 
 /** Where the result or failure of a handler goes. */

@@ -2,10 +2,10 @@ package dev.leasehold.worker.executor;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.object.schedule.ObjectTimer;
+import dev.leasehold.object.schedule.Schedule;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.script.StepResult;
-import dev.leasehold.worker.log.ObjectTimer;
-import dev.leasehold.worker.log.Schedule;
 import java.util.concurrent.TimeUnit;
 
 /** Runs an activation's ticks and timers when they are due. */

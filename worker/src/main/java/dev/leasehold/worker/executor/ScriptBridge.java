@@ -1,14 +1,14 @@
 package dev.leasehold.worker.executor;
 
+import dev.leasehold.object.exchange.ExchangeAgent;
+import dev.leasehold.object.exchange.OperationId;
+import dev.leasehold.object.schedule.ObjectTimer;
+import dev.leasehold.object.schedule.Schedule;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.script.CustodyView;
 import dev.leasehold.script.LoadedRelease;
 import dev.leasehold.script.ScriptHost;
-import dev.leasehold.worker.exchange.ExchangeAgent;
-import dev.leasehold.worker.exchange.OperationId;
-import dev.leasehold.worker.log.ObjectTimer;
-import dev.leasehold.worker.log.Schedule;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

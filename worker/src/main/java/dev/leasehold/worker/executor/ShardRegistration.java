@@ -31,7 +31,7 @@ final class ShardRegistration {
   private final ExecutorServices services;
   private final GrantCredit credit = new GrantCredit();
   private final ActivationTable activations;
-  private final List<WorkerMessage.Answer> answers = new ArrayList<>();
+  private final List<WorkerMessage.ReadResponse> answers = new ArrayList<>();
   private final ArrayDeque<CommitWaiter> commitWaiters = new ArrayDeque<>();
 
   /** Activations that had work while no turn could run. */
@@ -105,7 +105,8 @@ final class ShardRegistration {
   /** Answers a read, or rejects a call or read as overloaded if {@code reply} is null. */
   void addAnswer(Activation activation, long deliveryId, byte @Nullable [] reply) {
     answers.add(
-        new WorkerMessage.Answer(deliveryId, activation.epoch, activation.recordVersion, reply));
+        new WorkerMessage.ReadResponse(
+            deliveryId, activation.epoch, activation.recordVersion, reply));
   }
 
   /** Runs {@code callback} when the latest record is committed, or the registration has expired. */
@@ -120,7 +121,7 @@ final class ShardRegistration {
     }
     batches.seal(link);
     if (!answers.isEmpty()) {
-      link.send(new WorkerMessage.Answers(answers));
+      link.send(new WorkerMessage.ReadResponses(answers));
       answers.clear();
     }
     if (credit.isUpdateDue() && services.memory().acceptsObjects()) {

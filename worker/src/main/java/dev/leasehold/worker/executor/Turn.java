@@ -2,6 +2,7 @@ package dev.leasehold.worker.executor;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectEvent;
@@ -10,7 +11,6 @@ import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.protocol.shard.TurnRecord;
-import dev.leasehold.worker.log.ObjectLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

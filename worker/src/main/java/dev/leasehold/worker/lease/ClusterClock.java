@@ -1,5 +1,7 @@
 package dev.leasehold.worker.lease;
 
+import dev.leasehold.object.schedule.Schedule;
+
 /**
  * The wall clock of a worker, checked against the clocks of the store's majority. Timers and
  * planned ticks outlive their worker, so one wrong clock must not enter them.
@@ -8,7 +10,7 @@ package dev.leasehold.worker.lease;
  */
 public final class ClusterClock {
   /** The local clock is used while it is this close to the store's, because it is smoother. */
-  public static final long TOLERANCE_MILLIS = 1_000;
+  public static final long TOLERANCE_MILLIS = Schedule.CLOCK_TOLERANCE_MILLIS;
 
   private static final long WINDOW_NANOS = 4_000_000_000L;
   private static final long UNKNOWN = Long.MIN_VALUE;

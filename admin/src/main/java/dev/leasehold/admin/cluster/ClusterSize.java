@@ -1,0 +1,22 @@
+package dev.leasehold.admin.cluster;
+
+/** The number of processes and shards of a new local cluster. */
+public record ClusterSize(int workerCount, int storeCount, int shardCount) {
+  public ClusterSize {
+    requireInRange("worker count", workerCount, 1000);
+    requireInRange("store count", storeCount, 64);
+    requireInRange("shard count", shardCount, 64);
+  }
+
+  /** Returns few shards on a small machine, where the fixed cost of a commit dominates. */
+  public static int getDefaultShardCount() {
+    return Math.clamp(Runtime.getRuntime().availableProcessors() / 5, 3, 6);
+  }
+
+  private static void requireInRange(String name, int value, int maximum) {
+    if (value < 1 || value > maximum) {
+      throw new IllegalArgumentException(
+          "%s (%d) must be between 1 and %d".formatted(name, value, maximum));
+    }
+  }
+}

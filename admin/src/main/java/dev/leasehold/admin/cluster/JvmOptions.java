@@ -1,0 +1,114 @@
+package dev.leasehold.admin.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.leasehold.protocol.control.NodeRole;
+import dev.leasehold.transport.machine.CpuAffinity;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Chooses the JVM options of nodes that share one machine. By default every JVM sizes its heap,
+ * collector and compiler threads as if it were alone. See journal/local-cluster-jvm-options.md.
+ */
+public record JvmOptions(int coreCount, long memoryMebibytes) {
+  /** With fewer cores, a fixed division leaves too many of them unused. */
+  private static final int MIN_DIVIDED_CORE_COUNT = 16;
+
+  private static final double WORKER_CORE_FRACTION = 0.625;
+  private static final int YOUNG_MEBIBYTES_PER_CORE = 350;
+  private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+
+  static JvmOptions forThisMachine() {
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return new JvmOptions(Runtime.getRuntime().availableProcessors(), memoryBytes >> 20);
+  }
+
+  /** Returns the options in {@code LEASEHOLD_WORKER_JAVA_OPTIONS} or its store counterpart. */
+  static List<String> readOverrides(NodeRole role) {
+    String value = System.getenv("LEASEHOLD_" + role + "_JAVA_OPTIONS");
+    return value == null || value.isBlank() ? List.of() : List.of(value.strip().split("\\s+"));
+  }
+
+  /**
+   * Returns the defaults for the node at {@code index} among those of its role, followed by {@code
+   * overrides}; the JVM uses an option's last value.
+   */
+  List<String> select(
+      NodeRole role, int index, int workerCount, int storeCount, List<String> overrides) {
+    int peerCount = role == NodeRole.WORKER ? workerCount : storeCount;
+    long roleMebibytes = memoryMebibytes * (role == NodeRole.WORKER ? 34 : 17) / 100;
+    long heapMebibytes = Math.clamp(roleMebibytes / peerCount, 128, 8192);
+    int processorCount =
+        Math.clamp(Math.ceilDiv(2 * coreCount, peerCount), 2, Math.max(2, coreCount / 2));
+
+    List<String> options = new ArrayList<>();
+    options.add(formatFileOption("node.options"));
+    options.add("--enable-native-access=ALL-UNNAMED");
+    options.add("--sun-misc-unsafe-memory-access=allow");
+    // A worker exits by itself, unless a script caused the error.
+    if (role != NodeRole.WORKER) {
+      options.add("-XX:+ExitOnOutOfMemoryError");
+    }
+    // Writing the memory-mapped statistics file can block a safepoint while the disk is syncing.
+    options.add("-XX:+PerfDisableSharedMem");
+    options.add("-XX:+UseCompactObjectHeaders");
+    boolean dividesCores = IS_LINUX && coreCount >= MIN_DIVIDED_CORE_COUNT;
+    if (dividesCores) {
+      int workerCoreCount = (int) (coreCount * WORKER_CORE_FRACTION);
+      int offset = role == NodeRole.WORKER ? 0 : workerCoreCount;
+      int roleCoreCount = role == NodeRole.WORKER ? workerCoreCount : coreCount - workerCoreCount;
+      int firstCore = offset + index * roleCoreCount / peerCount;
+      int lastCore = Math.max(firstCore, offset + (index + 1) * roleCoreCount / peerCount - 1);
+      options.add("-D%s=%d-%d".formatted(CpuAffinity.PROPERTY, firstCore, lastCore));
+      // A node lowers the priority of the compiler threads that exist when it starts.
+      options.add("-XX:-UseDynamicNumberOfCompilerThreads");
+      if (role == NodeRole.WORKER) {
+        // A worker starts one executor for every two processors.
+        processorCount = 2 * (lastCore - firstCore + 1);
+      }
+    }
+    options.add("-XX:ActiveProcessorCount=" + processorCount);
+    options.add("-Xmx" + heapMebibytes + "m");
+    if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      // A serial full collection of a larger heap could outlast a lease.
+      options.add(heapMebibytes <= 384 ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
+      if (dividesCores && overrides.stream().noneMatch(option -> option.startsWith("-Xm"))) {
+        long youngMebibytes =
+            Math.min(
+                heapMebibytes / 3,
+                (long) YOUNG_MEBIBYTES_PER_CORE
+                    * (role == NodeRole.WORKER ? processorCount / 2 : 3));
+        options.add("-Xmn" + youngMebibytes + "m");
+        options.add("-Xms" + 2 * youngMebibytes + "m");
+        options.add("-XX:ParallelGCThreads=8");
+        options.add("-XX:-UseDynamicNumberOfGCThreads");
+      }
+    }
+    if (role == NodeRole.STORE && workerCount + storeCount > coreCount) {
+      // Overlapping commits compete for the same cores, so each takes twice as long. See
+      // journal/cold-cluster-on-two-cores.md.
+      options.add("-Dleasehold.maxEntriesInFlight=1");
+    }
+    if (workerCount + storeCount >= 2 * coreCount) {
+      // Each JVM would repeat the same optimizing compilation, on cores that the load needs.
+      options.add("-XX:TieredStopAtLevel=1");
+    } else {
+      if (role == NodeRole.WORKER) {
+        options.add(formatFileOption("worker.options"));
+      }
+      // Under load, much of a turn's time goes to cache and TLB misses.
+      if (IS_LINUX) {
+        options.add("-XX:+UseTransparentHugePages");
+      }
+    }
+    options.addAll(overrides);
+    return options;
+  }
+
+  public static String formatFileOption(String fileName) {
+    return "@" + Path.of(System.getProperty("leasehold.home", ""), "bin", fileName);
+  }
+}

@@ -1,0 +1,123 @@
+package dev.leasehold.admin.cluster;
+
+import dev.leasehold.admin.PrivateFiles;
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * The operating system process of one local node. It is found through a PID file, so it can be
+ * controlled by a later command than the one that started it.
+ */
+final class NodeProcess {
+  private static final String MAIN_CLASS = "dev.leasehold.cli.Main";
+  private static final String STARTUP_CACHE = "startup.aot";
+  private static final Duration EXEC_TIMEOUT = Duration.ofSeconds(10);
+
+  private final LocalNode node;
+  private final Path pidFile;
+  private final Path logFile;
+
+  /** The first JVM argument. It prevents a signal to another process that reuses the PID. */
+  private final String marker;
+
+  NodeProcess(Path clusterDirectory, LocalNode node) {
+    this.node = node;
+    pidFile = clusterDirectory.resolve("run").resolve(node.name() + ".pid");
+    logFile = clusterDirectory.resolve("logs").resolve(node.name() + ".log");
+    marker = "-Dleasehold.node=" + node.name() + "@" + clusterDirectory.toUri().toASCIIString();
+  }
+
+  Path getLogFile() {
+    return logFile;
+  }
+
+  /**
+   * Uses the launcher's jars and start-up cache if it exported their directory, and otherwise this
+   * process's class path.
+   */
+  void start(List<String> jvmOptions, List<String> arguments) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(marker);
+    String libraryDirectory = System.getenv("LEASEHOLD_LIBRARY_DIR");
+    if (libraryDirectory != null && Files.exists(Path.of(libraryDirectory, STARTUP_CACHE))) {
+      command.add("-XX:AOTCache=" + Path.of(libraryDirectory, STARTUP_CACHE));
+      command.add("-Xlog:aot*=off,cds*=off");
+    }
+    command.addAll(jvmOptions);
+    command.add(MAIN_CLASS);
+    command.addAll(arguments);
+    Files.createDirectories(pidFile.resolveSibling(""));
+    Files.createDirectories(logFile.resolveSibling(""));
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectInput(new File("/dev/null"))
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
+            .redirectErrorStream(true);
+    builder
+        .environment()
+        .put(
+            "CLASSPATH",
+            libraryDirectory == null
+                ? System.getProperty("java.class.path")
+                : libraryDirectory + "/*");
+    Process process = builder.start();
+    PrivateFiles.write(pidFile, Long.toString(process.pid()));
+    // start() can return during exec, while the command line is empty and find() reports an exit.
+    long deadlineNanos = System.nanoTime() + EXEC_TIMEOUT.toNanos();
+    while (process.isAlive() && find().isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+
+  /** Returns the process if it is running or paused. */
+  Optional<ProcessHandle> find() throws IOException {
+    try {
+      return ProcessHandle.of(Long.parseLong(PrivateFiles.read(pidFile)))
+          .filter(process -> process.info().commandLine().orElse("").contains(marker + " "));
+    } catch (NoSuchFileException | NumberFormatException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** Sends {@code signal}, such as {@code STOP}, for which Java has no method. */
+  void sendSignal(String signal) throws IOException, InterruptedException {
+    long pid = find().orElseThrow(() -> new IOException(node.name() + " is not running")).pid();
+    if (new ProcessBuilder("sh", "-c", "kill -s " + signal + " " + pid).start().waitFor() != 0) {
+      throw new IOException("cannot send SIG%s to %s (pid %d)".formatted(signal, node.name(), pid));
+    }
+  }
+
+  /**
+   * Returns whether {@code process} ended in time. The kernel clears the command line before it
+   * closes sockets and file locks, and an unreaped process counts as alive, so the port decides.
+   */
+  boolean waitForExit(ProcessHandle process, Duration timeout)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (process.isAlive() && (find().isPresent() || !Ports.isFree(node.port()))) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+      Thread.sleep(10);
+    }
+    return true;
+  }
+
+  /** Returns the end of the log, for an error message. */
+  String readLogTail() throws IOException {
+    try (var input = Files.newInputStream(logFile)) {
+      input.skipNBytes(Math.max(0, Files.size(logFile) - 2000));
+      return new String(input.readNBytes(2000), StandardCharsets.UTF_8).strip();
+    }
+  }
+}

@@ -1,0 +1,7 @@
+package dev.leasehold.admin.concurrent;
+
+/** A blocking operation. */
+@FunctionalInterface
+public interface Task {
+  void run() throws Exception;
+}

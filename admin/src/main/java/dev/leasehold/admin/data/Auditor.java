@@ -1,0 +1,53 @@
+package dev.leasehold.admin.data;
+
+import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.object.audit.AssetAudit;
+import dev.leasehold.object.audit.AuditReport;
+import dev.leasehold.object.log.ObjectLog;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.ObjectHeader;
+import java.io.IOException;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Audits custody over a consistent cut of a live cluster. */
+public final class Auditor {
+  private Auditor() {}
+
+  public static AuditReport auditWorld(AdminClient client, Consumer<String> progressListener)
+      throws IOException, InterruptedException {
+    return auditWorld(client, progressListener, (_, _) -> {});
+  }
+
+  /**
+   * Also shows each stored object to {@code visitor}, from several threads, before open exchanges
+   * are settled.
+   */
+  public static AuditReport auditWorld(
+      AdminClient client,
+      Consumer<String> progressListener,
+      BiConsumer<ObjectHeader, ObjectLog> visitor)
+      throws IOException, InterruptedException {
+    AssetAudit audit = new AssetAudit();
+    Progress progress = new Progress(progressListener, "Read", "objects");
+    try (WorldCut cut = new WorldCut(client)) {
+      cut.runOnAllShards(
+          shardId -> {
+            WorldCut.ObjectCursor cursor = cut.openObjects(shardId);
+            while (cursor.moveNext()) {
+              ObjectHeader header = cursor.getCurrent().header();
+              ObjectLog log = ObjectLog.load(header.objectId(), cursor.getCurrent().log());
+              visitor.accept(header, log);
+              synchronized (audit) {
+                audit.addObject(
+                    header.objectId(),
+                    (header.flags() & ObjectFlags.EXISTS) != 0,
+                    log.getExchanges());
+              }
+              progress.addCount(1);
+            }
+          });
+    }
+    return audit.createReport();
+  }
+}

@@ -1,0 +1,88 @@
+package dev.leasehold.admin.data;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.leasehold.admin.PrivateFiles;
+import dev.leasehold.protocol.shard.Frame;
+import java.io.CharConversionException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * A backup's {@code manifest.json}. It is written last, so a backup without it is incomplete. Each
+ * other file holds the raw storage entries of one group, as encoded {@code EntryPage}s that are
+ * each preceded by a 32-bit length. An empty page ends it.
+ *
+ * @param time when the cut was taken, in ISO 8601
+ * @param files by file name
+ */
+public record BackupManifest(
+    int formatVersion, String time, int shardCount, Map<String, FileSummary> files) {
+  static final int FORMAT_VERSION = 1;
+  static final String FILE_NAME = "manifest.json";
+
+  private static final ObjectMapper JSON =
+      new ObjectMapper()
+          .enable(
+              DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES,
+              DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  public record FileSummary(long byteCount, String sha256) {}
+
+  static String getFileName(int groupId) {
+    return groupId == Frame.CONTROL_GROUP_ID ? "control.data" : "shard-" + groupId + ".data";
+  }
+
+  static MessageDigest createDigest() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException error) {
+      throw new IllegalStateException("Every Java runtime must provide SHA-256", error);
+    }
+  }
+
+  int[] listGroupIds() {
+    return IntStream.concat(IntStream.range(0, shardCount), IntStream.of(Frame.CONTROL_GROUP_ID))
+        .toArray();
+  }
+
+  void writeTo(Path directory) throws IOException {
+    PrivateFiles.write(
+        directory.resolve(FILE_NAME),
+        JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this));
+  }
+
+  static BackupManifest readFrom(Path directory) throws IOException {
+    Path file = directory.resolve(FILE_NAME);
+    if (!Files.exists(file)) {
+      throw new IOException(directory + " is not a complete backup: it has no " + FILE_NAME);
+    }
+    try {
+      JsonNode document = JSON.readTree(file.toFile());
+      int version = document.path("formatVersion").asInt();
+      if (version != FORMAT_VERSION) {
+        throw new IOException(
+            "%s has formatVersion %d, but this program reads only version %d"
+                .formatted(file, version, FORMAT_VERSION));
+      }
+      BackupManifest manifest = JSON.treeToValue(document, BackupManifest.class);
+      if (manifest.shardCount < 1 || manifest.files.size() != manifest.shardCount + 1) {
+        throw new IOException(
+            "%s is damaged: it lists %d files for %d shards"
+                .formatted(file, manifest.files.size(), manifest.shardCount));
+      }
+      return manifest;
+    } catch (JsonProcessingException error) {
+      throw new IOException(file + " is damaged: " + error.getOriginalMessage(), error);
+    } catch (CharConversionException error) {
+      throw new IOException(file + " is damaged: " + error.getMessage(), error);
+    }
+  }
+}

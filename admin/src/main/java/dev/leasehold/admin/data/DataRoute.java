@@ -1,0 +1,55 @@
+package dev.leasehold.admin.data;
+
+import dev.leasehold.object.bulk.CheckedBatch;
+import dev.leasehold.object.bulk.ImportBatch;
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+
+/**
+ * One binary admin route, with the types of its request and response. Every one is safe to repeat.
+ */
+public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> responseCodec) {
+  /**
+   * A consistent cut. Messages between objects were held for at most {@code holdMillis} to take it.
+   */
+  public record Cut(long id, int shardCount, long holdMillis) {}
+
+  /** Asks for what follows the key or UTF-8 object ID {@code after}. An empty page is the last. */
+  public record PageRequest(long cutId, int groupId, byte[] after) {}
+
+  public static final DataRoute<ImportBatch, CheckedBatch> CHECK_LINES =
+      defineRoute("check-lines", ImportBatch.class, CheckedBatch.class);
+  public static final DataRoute<ImportBatch, ShardResponse.Imported> IMPORT_LINES =
+      defineRoute("import-lines", ImportBatch.class, ShardResponse.Imported.class);
+  public static final DataRoute<ShardRequest.FindObjects, ShardResponse.ObjectPage> FIND_OBJECTS =
+      defineRoute("find-objects", ShardRequest.FindObjects.class, ShardResponse.ObjectPage.class);
+  public static final DataRoute<ShardRequest.ReserveIds, ShardResponse.Imported> RESERVE_IDS =
+      defineRoute("reserve-ids", ShardRequest.ReserveIds.class, ShardResponse.Imported.class);
+  public static final DataRoute<ShardRequest.SetImportPhase, ShardResponse.Done> SET_IMPORT_PHASE =
+      defineRoute("set-import-phase", ShardRequest.SetImportPhase.class, ShardResponse.Done.class);
+  public static final DataRoute<ShardResponse.Done, Cut> TAKE_CUT =
+      defineRoute("take-cut", ShardResponse.Done.class, Cut.class);
+  public static final DataRoute<ShardResponse.Done, Cut> TAKE_SETTLED_CUT =
+      defineRoute("take-settled-cut", ShardResponse.Done.class, Cut.class);
+  public static final DataRoute<Cut, ShardResponse.Done> RELEASE_CUT =
+      defineRoute("release-cut", Cut.class, ShardResponse.Done.class);
+  public static final DataRoute<PageRequest, ShardResponse.ImagePage> READ_OBJECTS =
+      defineRoute("read-objects", PageRequest.class, ShardResponse.ImagePage.class);
+  public static final DataRoute<PageRequest, ShardResponse.EntryPage> READ_ENTRIES =
+      defineRoute("read-entries", PageRequest.class, ShardResponse.EntryPage.class);
+
+  public static final DataRoute<PageRequest, ShardResponse.RuntimeRecordPage> READ_RUNTIME_RECORDS =
+      defineRoute("read-runtime-records", PageRequest.class, ShardResponse.RuntimeRecordPage.class);
+  public static final DataRoute<ShardRequest.ImportRuntimeRecords, ShardResponse.Done>
+      IMPORT_RUNTIME_RECORDS =
+          defineRoute(
+              "import-runtime-records",
+              ShardRequest.ImportRuntimeRecords.class,
+              ShardResponse.Done.class);
+
+  private static <Q, R> DataRoute<Q, R> defineRoute(
+      String name, Class<Q> requestType, Class<R> responseType) {
+    return new DataRoute<>(name, Codec.of(requestType), Codec.of(responseType));
+  }
+}

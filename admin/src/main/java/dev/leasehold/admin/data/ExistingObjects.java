@@ -1,0 +1,204 @@
+package dev.leasehold.admin.data;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.admin.concurrent.TaskGroup;
+import dev.leasehold.admin.data.ImportIndex.Entry;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.ObjectHeader;
+import dev.leasehold.protocol.shard.ShardRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps custody consistent where an import meets objects that the cluster has already, which it
+ * never overwrites.
+ */
+final class ExistingObjects {
+
+  private static final Duration NOTIFICATION_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** An inspection activates its object, so more items than this are read from a cut instead. */
+  private static final int MAX_INSPECTED_ITEM_COUNT = 100;
+
+  private final AdminClient adminClient;
+  private final Consumer<String> progressListener;
+  private final DataClient client;
+  private final ImportIndex index;
+  private final Set<String> objectIds = ConcurrentHashMap.newKeySet();
+  private final Set<String> destroyedIds = ConcurrentHashMap.newKeySet();
+  private final Set<String> verifiedItems = ConcurrentHashMap.newKeySet();
+
+  ExistingObjects(AdminClient adminClient, ImportIndex index, Consumer<String> progressListener) {
+    this.adminClient = adminClient;
+    this.progressListener = progressListener;
+    this.client = new DataClient(adminClient);
+    this.index = index;
+  }
+
+  boolean containsObject(@Nullable String objectId) {
+    return objectId != null && objectIds.contains(objectId);
+  }
+
+  void addObjects(List<String> existingIds) {
+    objectIds.addAll(existingIds);
+  }
+
+  /**
+   * Looks up the items and holders of the import, and refuses an item that could not get its
+   * holder.
+   */
+  void checkBeforeImport() throws IOException, InterruptedException {
+    findObjects();
+    for (Map.Entry<String, List<Entry>> inventory : index.getInventories().entrySet()) {
+      String holder = inventory.getKey();
+      boolean isDestroyed = destroyedIds.contains(holder);
+      if (isDestroyed || !(index.containsObject(holder) || containsObject(holder))) {
+        for (Entry item : inventory.getValue()) {
+          if (!containsObject(item.line.id())) {
+            throw item.createError(
+                "holder "
+                    + holder
+                    + (isDestroyed
+                        ? " was destroyed"
+                        : " is neither in the file nor in the cluster"));
+          }
+        }
+      }
+    }
+    checkItemsOfNewHolders(index.getInventories().keySet());
+  }
+
+  /**
+   * Refuses to list an existing item in a new inventory, unless an earlier run of this import
+   * created it for that holder.
+   */
+  void checkItemsOfNewHolders(Collection<String> holders) throws IOException, InterruptedException {
+    Map<String, Entry> items = new LinkedHashMap<>();
+    for (String holder : holders) {
+      for (Entry item : containsObject(holder) ? List.<Entry>of() : index.getInventory(holder)) {
+        if (containsObject(item.line.id()) && !verifiedItems.contains(item.line.id())) {
+          items.put(item.line.id(), item);
+        }
+      }
+    }
+    if (items.size() > MAX_INSPECTED_ITEM_COUNT) {
+      Auditor.auditWorld(
+          adminClient,
+          progressListener,
+          (header, log) -> {
+            Entry item = items.get(header.objectId());
+            if (item != null
+                && (header.flags() & ObjectFlags.EXISTS) != 0
+                && Objects.equals(
+                    log.getExchanges().getCustody().getHolder(), item.line.holder())) {
+              verifiedItems.add(header.objectId());
+            }
+          });
+    }
+    for (Entry item : items.values()) {
+      if (verifiedItems.add(item.line.id()) && !hasImportedHolder(item)) {
+        throw item.createError(
+            item.line.id()
+                + " already exists in the cluster, and "
+                + item.line.holder()
+                + " is not its holder there");
+      }
+    }
+  }
+
+  /**
+   * Waits until each holder that existed already lists its imported items, or has passed them on.
+   */
+  void awaitExistingHolders() throws IOException, InterruptedException {
+    Set<String> holders =
+        index.getInventories().keySet().stream()
+            .filter(this::containsObject)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    List<String> holdersWithoutNewItems =
+        holders.stream()
+            .filter(
+                holder ->
+                    index.getInventory(holder).stream()
+                        .allMatch(item -> containsObject(item.line.id())))
+            .toList();
+    if (holdersWithoutNewItems.stream().mapToInt(holder -> index.getInventory(holder).size()).sum()
+            > MAX_INSPECTED_ITEM_COUNT
+        && Auditor.auditWorld(adminClient, progressListener).ok()) {
+      holdersWithoutNewItems.forEach(holders::remove);
+    }
+    try (TaskGroup tasks = new TaskGroup(4 * client.getConcurrency())) {
+      for (String holder : holders) {
+        tasks.submitTask(() -> awaitHolder(holder));
+      }
+      tasks.awaitTasks();
+    }
+  }
+
+  private void findObjects() throws IOException, InterruptedException {
+    List<String> linkedIds = new ArrayList<>(index.getInventories().keySet());
+    index
+        .getInventories()
+        .values()
+        .forEach(items -> items.forEach(item -> linkedIds.add(item.line.id())));
+    client.sendInBatches(
+        DataRoute.FIND_OBJECTS,
+        linkedIds,
+        ShardRequest.FindObjects::new,
+        page -> page.objects().forEach(object -> addHeader(object.header())));
+  }
+
+  private void addHeader(ObjectHeader header) {
+    objectIds.add(header.objectId());
+    if ((header.flags() & ObjectFlags.DESTROYED) != 0) {
+      destroyedIds.add(header.objectId());
+    }
+  }
+
+  private void awaitHolder(String holder) throws IOException, InterruptedException {
+    Set<String> heldItems = fetchHeldItems(holder);
+    for (Entry item : index.getInventory(holder)) {
+      long startNanos = System.nanoTime();
+      while (!heldItems.contains(item.line.id()) && hasImportedHolder(item)) {
+        if (System.nanoTime() - startNanos > NOTIFICATION_TIMEOUT.toNanos()) {
+          throw item.createError(
+              holder
+                  + " does not list "
+                  + item.line.id()
+                  + "; another import may have created that holder. Run 'leasehold audit'");
+        }
+        Thread.sleep(POLL_INTERVAL);
+        heldItems = fetchHeldItems(holder);
+      }
+    }
+  }
+
+  private Set<String> fetchHeldItems(String holder) throws IOException, InterruptedException {
+    Set<String> items = new HashSet<>();
+    JsonNode object = client.inspectObject(holder);
+    if (object != null) {
+      object.path("inventory").forEach(item -> items.add(item.asText()));
+      object.path("reserved").forEach(item -> items.add(item.asText()));
+    }
+    return items;
+  }
+
+  private boolean hasImportedHolder(Entry item) throws IOException, InterruptedException {
+    JsonNode object = client.inspectObject(item.line.id());
+    return object != null && Objects.equals(object.path("holder").textValue(), item.line.holder());
+  }
+}

@@ -1,0 +1,128 @@
+package dev.leasehold.admin.data;
+
+import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.object.audit.AssetAudit;
+import dev.leasehold.object.audit.AuditReport;
+import dev.leasehold.object.bulk.ObjectLine;
+import dev.leasehold.object.bulk.ObjectLineWriter;
+import dev.leasehold.object.inventory.AssetLedger;
+import dev.leasehold.object.log.ObjectLog;
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.ObjectHeader;
+import dev.leasehold.protocol.shard.ObjectImage;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+
+/**
+ * Writes a consistent cut as JSON Lines. Objects without a holder come first, sorted by ID. Items
+ * follow, grouped by holder and oldest first, which is how an import restores the order of each
+ * inventory. The output does not depend on the shard count.
+ */
+public final class Exporter {
+  private static final Codec<ObjectImage> IMAGE_CODEC = Codec.of(ObjectImage.class);
+
+  /** An object whose custody is known only once the cut's open exchanges are settled. */
+  private record DeferredObject(Spool.Slice image, AssetLedger ledger) {}
+
+  private final OutputStream output;
+  private final Spool spool;
+  private final Progress progress;
+  private final AssetAudit audit = new AssetAudit();
+  private final Map<String, DeferredObject> deferredObjects = new LinkedHashMap<>();
+
+  private Exporter(OutputStream output, Spool spool, Consumer<String> progressListener) {
+    this.output = output;
+    this.spool = spool;
+    this.progress = new Progress(progressListener, "Exported", "objects");
+  }
+
+  /** Writes the {@link RuntimeFile} to {@code runtimeOutput}. Returns the audit of the objects. */
+  public static AuditReport exportWorld(
+      AdminClient client,
+      boolean allowsOpenWork,
+      OutputStream output,
+      OutputStream runtimeOutput,
+      Consumer<String> progressListener)
+      throws IOException, InterruptedException {
+    try (Spool spool = new Spool();
+        WorldCut cut = new WorldCut(client, allowsOpenWork)) {
+      Exporter exporter = new Exporter(output, spool, progressListener);
+      exporter.mergeShards(cut);
+      RuntimeFile.writeRecords(cut, runtimeOutput);
+      return exporter.writeDeferredObjects();
+    }
+  }
+
+  private void mergeShards(WorldCut cut) throws IOException, InterruptedException {
+    PriorityQueue<WorldCut.ObjectCursor> cursors =
+        new PriorityQueue<>(
+            Comparator.comparing(WorldCut.ObjectCursor::getKey, Arrays::compareUnsigned));
+    for (int shardId = 0; shardId < cut.getShardCount(); shardId++) {
+      WorldCut.ObjectCursor cursor = cut.openObjects(shardId);
+      if (cursor.moveNext()) {
+        cursors.add(cursor);
+      }
+    }
+    while (!cursors.isEmpty()) {
+      WorldCut.ObjectCursor cursor = cursors.remove();
+      addObject(cursor.getCurrent());
+      if (cursor.moveNext()) {
+        cursors.add(cursor);
+      }
+    }
+  }
+
+  private void addObject(ObjectImage image) throws IOException {
+    String objectId = image.header().objectId();
+    boolean exists = (image.header().flags() & ObjectFlags.EXISTS) != 0;
+    ObjectLog log = ObjectLog.load(objectId, image.log());
+    AssetLedger ledger = log.getExchanges().getCustody();
+    audit.addObject(objectId, exists, log.getExchanges());
+    if (!exists) {
+      return;
+    }
+    if (ledger.getHolder() == null && !log.getExchanges().hasOpenWork()) {
+      writeLine(image.header(), log, ledger);
+    } else {
+      deferredObjects.put(
+          objectId, new DeferredObject(spool.appendValue(IMAGE_CODEC.encode(image)), ledger));
+    }
+  }
+
+  private AuditReport writeDeferredObjects() throws IOException {
+    AuditReport report = audit.createReport();
+    deferredObjects.forEach((objectId, object) -> audit.updateHolder(objectId, object.ledger()));
+    List<DeferredObject> ordered = new ArrayList<>();
+    for (String item : audit.getListedItems()) {
+      DeferredObject object = deferredObjects.remove(item);
+      if (object != null) {
+        ordered.add(object);
+      }
+    }
+    ordered.addAll(deferredObjects.values());
+    // The sort is stable, so each holder's items stay oldest first.
+    ordered.sort(Comparator.comparing(object -> Objects.toString(object.ledger().getHolder(), "")));
+    for (DeferredObject object : ordered) {
+      ObjectImage image = IMAGE_CODEC.decode(spool.readValue(object.image()));
+      writeLine(
+          image.header(), ObjectLog.load(image.header().objectId(), image.log()), object.ledger());
+    }
+    return report;
+  }
+
+  private void writeLine(ObjectHeader header, ObjectLog log, AssetLedger ledger)
+      throws IOException {
+    output.write(ObjectLineWriter.formatLine(ObjectLine.describeObject(header, log, ledger)));
+    progress.addCount(1);
+  }
+}

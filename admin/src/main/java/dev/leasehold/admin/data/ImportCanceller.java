@@ -1,0 +1,45 @@
+package dev.leasehold.admin.data;
+
+import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.ShardRequest;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/** Releases the IDs that interrupted imports have reserved. */
+public final class ImportCanceller {
+  /** The {@code reservedHolders} stay reserved, because imported items name them as their holder */
+  public record Result(int releasedCount, List<String> reservedHolders) {}
+
+  private ImportCanceller() {}
+
+  public static Result cancelImports(AdminClient client, Consumer<String> progressListener)
+      throws IOException, InterruptedException {
+    Set<String> reservedIds = ConcurrentHashMap.newKeySet();
+    Set<String> holders = ConcurrentHashMap.newKeySet();
+    Auditor.auditWorld(
+        client,
+        progressListener,
+        (header, log) -> {
+          String holder = log.getExchanges().getCustody().getHolder();
+          if ((header.flags() & ObjectFlags.IMPORT_RESERVED) != 0) {
+            reservedIds.add(header.objectId());
+          } else if (holder != null) {
+            holders.add(holder);
+          }
+        });
+    // A holder that init created would not list its items.
+    holders.retainAll(reservedIds);
+    reservedIds.removeAll(holders);
+    new DataClient(client)
+        .sendInBatches(
+            DataRoute.RESERVE_IDS,
+            List.copyOf(reservedIds),
+            batch -> new ShardRequest.ReserveIds(batch, false),
+            _ -> {});
+    return new Result(reservedIds.size(), holders.stream().sorted().toList());
+  }
+}

@@ -1,0 +1,111 @@
+package dev.leasehold.admin.data;
+
+import dev.leasehold.object.bulk.CheckedBatch;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The objects of an import, without their state: who holds what, and in which order they must be
+ * written.
+ */
+final class ImportIndex {
+  /** One line. */
+  static final class Entry {
+    final CheckedBatch.Line line;
+    private final String sourceName;
+    private final long lineNumber;
+
+    /**
+     * The length of the longest chain of items below this object. Objects are written in ascending
+     * order of stage, so an inventory never lists an item that does not exist yet.
+     */
+    int stage;
+
+    Spool.@Nullable Slice spooledLine;
+    private int unrankedItemCount;
+
+    Entry(CheckedBatch.Line line, String sourceName, long lineNumber) {
+      this.line = line;
+      this.sourceName = sourceName;
+      this.lineNumber = lineNumber;
+    }
+
+    IOException createError(String cause) {
+      return LineReader.createLineError(sourceName, lineNumber, cause);
+    }
+  }
+
+  private final Map<String, Entry> entries = new HashMap<>();
+
+  /** The items of each holder in file order. A holder need not be in the file. */
+  private final Map<String, List<Entry>> inventories = new LinkedHashMap<>();
+
+  /** Adds the next line of the file. */
+  void addEntry(Entry entry) throws IOException {
+    Entry earlier = entries.putIfAbsent(entry.line.id(), entry);
+    if (earlier != null) {
+      throw entry.createError(
+          "duplicate id: " + entry.line.id() + " is also on line " + earlier.lineNumber);
+    }
+    if (entry.line.holder() != null) {
+      inventories.computeIfAbsent(entry.line.holder(), _ -> new ArrayList<>()).add(entry);
+    }
+  }
+
+  int size() {
+    return entries.size();
+  }
+
+  List<String> listObjectIds() {
+    return List.copyOf(entries.keySet());
+  }
+
+  boolean containsObject(String objectId) {
+    return entries.containsKey(objectId);
+  }
+
+  Map<String, List<Entry>> getInventories() {
+    return inventories;
+  }
+
+  List<Entry> getInventory(String holder) {
+    return inventories.getOrDefault(holder, List.of());
+  }
+
+  /**
+   * Computes every stage by a topological sort from items to holders, and refuses a containment
+   * cycle.
+   */
+  void assignStages() throws IOException {
+    Deque<Entry> ranked = new ArrayDeque<>();
+    for (Entry entry : entries.values()) {
+      entry.unrankedItemCount = getInventory(entry.line.id()).size();
+      if (entry.unrankedItemCount == 0 && entry.line.holder() != null) {
+        ranked.add(entry);
+      }
+    }
+    while (!ranked.isEmpty()) {
+      Entry item = ranked.remove();
+      Entry holder = entries.get(item.line.holder());
+      if (holder != null) {
+        holder.stage = Math.max(holder.stage, item.stage + 1);
+        if (--holder.unrankedItemCount == 0) {
+          ranked.add(holder);
+        }
+      }
+    }
+    for (String holderId : inventories.keySet()) {
+      Entry holder = entries.get(holderId);
+      if (holder != null && holder.unrankedItemCount > 0) {
+        throw holder.createError("containment cycle: " + holderId + " would contain itself");
+      }
+    }
+  }
+}

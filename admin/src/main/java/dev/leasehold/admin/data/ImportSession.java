@@ -1,0 +1,105 @@
+package dev.leasehold.admin.data;
+
+import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.protocol.shard.ImportPhase;
+import dev.leasehold.protocol.shard.ShardRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells the shards about a running import, and renews its {@link ImportPhase} until it is closed.
+ */
+public final class ImportSession implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ImportSession.class);
+  private static final long RENEWAL_INTERVAL_MILLIS = 1_000;
+
+  /** A renewal must reach another worker before the phase expires, if its first one is paused. */
+  private static final Duration RENEWAL_TIMEOUT = Duration.ofSeconds(2);
+
+  private final AdminClient adminClient;
+  private final DataClient client;
+  private final DataClient renewalClient;
+  private final long importId = new SecureRandom().nextLong();
+  private final ScheduledExecutorService renewals = Executors.newSingleThreadScheduledExecutor();
+  private ImportPhase phase = ImportPhase.RESERVING;
+
+  /**
+   * When this returns, no object is created until an {@link Importer} has reserved its IDs or the
+   * session is closed.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // close() ends the renewals.
+  public ImportSession(AdminClient adminClient) throws IOException, InterruptedException {
+    this.adminClient = adminClient;
+    client = new DataClient(adminClient);
+    renewalClient = new DataClient(adminClient, RENEWAL_TIMEOUT);
+    setPhase(ImportPhase.RESERVING);
+    renewals.scheduleWithFixedDelay(
+        this::renewPhase, RENEWAL_INTERVAL_MILLIS, RENEWAL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Checks all {@code sources}, which count as one file, and then imports them. When it returns,
+   * the objects are durable.
+   */
+  public Importer.Result importSources(
+      List<ImportSource> sources, Consumer<String> progressListener)
+      throws IOException, InterruptedException {
+    return importSources(sources, null, progressListener);
+  }
+
+  /** Also imports {@code runtimeFile}, which {@link RuntimeFile#verifyFile} has accepted. */
+  public Importer.Result importSources(
+      List<ImportSource> sources, @Nullable Path runtimeFile, Consumer<String> progressListener)
+      throws IOException, InterruptedException {
+    Importer importer = new Importer(adminClient, sources, progressListener);
+    importer.checkLines();
+    try {
+      importer.reserveIds();
+      if (runtimeFile != null) {
+        // No object can run or be created yet, so none does so without its records.
+        progressListener.accept("Importing " + runtimeFile);
+        RuntimeFile.readPages(
+            runtimeFile, page -> client.sendRequest(DataRoute.IMPORT_RUNTIME_RECORDS, page));
+      }
+      setPhase(ImportPhase.WRITING);
+      return importer.writeObjects();
+    } catch (IOException error) {
+      progressListener.accept(
+          "The import is incomplete, and calls to its remaining objects wait. Run it again, or run 'leasehold import --cancel'.");
+      throw error;
+    }
+  }
+
+  private synchronized void setPhase(ImportPhase next) throws IOException, InterruptedException {
+    phase = next;
+    client.sendRequest(DataRoute.SET_IMPORT_PHASE, new ShardRequest.SetImportPhase(importId, next));
+  }
+
+  private synchronized void renewPhase() {
+    try {
+      renewalClient.sendRequest(
+          DataRoute.SET_IMPORT_PHASE, new ShardRequest.SetImportPhase(importId, phase));
+    } catch (IOException error) {
+      LOGGER.warn("Cannot set import phase {} on every shard: {}", phase, error.getMessage());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    renewals.shutdown();
+    phase = ImportPhase.ENDED;
+    renewPhase();
+  }
+}

@@ -1,0 +1,250 @@
+package dev.leasehold.admin.data;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.admin.concurrent.TaskGroup;
+import dev.leasehold.admin.data.ImportIndex.Entry;
+import dev.leasehold.admin.data.LineReader.NumberedLine;
+import dev.leasehold.object.bulk.CheckedBatch;
+import dev.leasehold.object.bulk.ImportBatch;
+import dev.leasehold.protocol.shard.ShardRequest;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+
+/**
+ * Imports JSON Lines for an {@link ImportSession}: {@link #checkLines}, which changes nothing, then
+ * {@link #reserveIds} and {@link #writeObjects}. Workers parse and convert the lines; this process
+ * keeps only IDs and holders. Objects that exist are left as they are, so an import can be
+ * repeated.
+ */
+public final class Importer {
+  /** {@code existingObjectIds} were in the cluster already, and are unchanged. */
+  public record Result(long importedCount, List<String> existingObjectIds) {}
+
+  private record BatchKey(int sourceIndex, long firstLineNumber) {}
+
+  private record CheckedLines(long checksum, List<Entry> entries) {}
+
+  private interface BatchHandler {
+    void handleBatch(BatchKey key, List<NumberedLine> lines)
+        throws IOException, InterruptedException;
+  }
+
+  private final DataClient client;
+  private final List<ImportSource> sources;
+  private final Consumer<String> progressListener;
+  private final ImportIndex index = new ImportIndex();
+  private final ExistingObjects existing;
+  private final Map<BatchKey, CheckedLines> unwrittenBatches =
+      new ConcurrentSkipListMap<>(
+          Comparator.comparingInt(BatchKey::sourceIndex)
+              .thenComparingLong(BatchKey::firstLineNumber));
+  private final List<String> skippedIds = Collections.synchronizedList(new ArrayList<>());
+
+  /** The {@code sources} count as one file, and are read in parallel. */
+  public Importer(
+      AdminClient client, List<ImportSource> sources, Consumer<String> progressListener) {
+    this.client = new DataClient(client);
+    this.sources = sources;
+    this.progressListener = progressListener;
+    this.existing = new ExistingObjects(client, index, progressListener);
+  }
+
+  /**
+   * Returns the number of objects, or throws an exception that names the first bad line and the
+   * cause.
+   */
+  public int checkLines() throws IOException, InterruptedException {
+    Progress progress = new Progress(progressListener, "Checked", "lines");
+    Map<BatchKey, IOException> errors = new ConcurrentHashMap<>();
+    readBatches(
+        errors::isEmpty,
+        (key, lines) -> {
+          String name = sources.get(key.sourceIndex()).name();
+          CheckedBatch checked =
+              client.sendRequest(
+                  DataRoute.CHECK_LINES,
+                  new ImportBatch(
+                      lines.stream()
+                          .map(line -> new ImportBatch.Line(line.json(), List.of(), false))
+                          .toList()));
+          List<Entry> entries = new ArrayList<>(lines.size());
+          for (CheckedBatch.Line line : checked.lines()) {
+            entries.add(new Entry(line, name, lines.get(entries.size()).number()));
+          }
+          if (checked.error() != null) {
+            errors.put(
+                key,
+                LineReader.createLineError(
+                    name, lines.get(entries.size()).number(), checked.error()));
+          }
+          unwrittenBatches.put(key, new CheckedLines(computeChecksum(lines), entries));
+          progress.addCount(entries.size());
+        });
+    for (Map.Entry<BatchKey, CheckedLines> batch : unwrittenBatches.entrySet()) {
+      for (Entry entry : batch.getValue().entries()) {
+        index.addEntry(entry);
+      }
+      IOException error = errors.get(batch.getKey());
+      if (error != null) {
+        throw error;
+      }
+    }
+    index.assignStages();
+    existing.checkBeforeImport();
+    return index.size();
+  }
+
+  /** Ensures that only an import can create the absent objects of the file. */
+  void reserveIds() throws IOException, InterruptedException {
+    client.sendInBatches(
+        DataRoute.RESERVE_IDS,
+        index.listObjectIds(),
+        batch -> new ShardRequest.ReserveIds(batch, true),
+        response -> existing.addObjects(response.existingObjectIds()));
+  }
+
+  /** Creates the objects. When it returns, they are durable. */
+  Result writeObjects() throws IOException, InterruptedException {
+    Progress progress =
+        new Progress(progressListener, "Imported", "of " + index.size() + " objects");
+    Map<Integer, List<Entry>> laterStages =
+        unwrittenBatches.values().stream()
+            .flatMap(batch -> batch.entries().stream())
+            .filter(entry -> entry.stage > 0)
+            .collect(
+                Collectors.groupingBy(entry -> entry.stage, TreeMap::new, Collectors.toList()));
+    try (Spool spool = new Spool()) {
+      readBatches(
+          () -> true, (key, lines) -> sendLines(selectFirstStage(key, lines, spool), progress));
+      if (!unwrittenBatches.isEmpty()) {
+        throw createChangedInputError(unwrittenBatches.keySet().iterator().next());
+      }
+      for (List<Entry> stage : laterStages.values()) {
+        existing.checkItemsOfNewHolders(stage.stream().map(entry -> entry.line.id()).toList());
+        writeStage(stage, spool, progress);
+      }
+    }
+    existing.awaitExistingHolders();
+    return new Result(index.size() - skippedIds.size(), skippedIds.stream().sorted().toList());
+  }
+
+  private void readBatches(BooleanSupplier shouldContinue, BatchHandler handler)
+      throws IOException, InterruptedException {
+    try (TaskGroup requests = new TaskGroup(client.getConcurrency());
+        TaskGroup readers = new TaskGroup(Runtime.getRuntime().availableProcessors())) {
+      for (int sourceIndex : IntStream.range(0, sources.size()).toArray()) {
+        readers.submitTask(() -> readSource(sourceIndex, shouldContinue, handler, requests));
+      }
+      readers.awaitTasks();
+      requests.awaitTasks();
+    }
+  }
+
+  private void readSource(
+      int sourceIndex, BooleanSupplier shouldContinue, BatchHandler handler, TaskGroup requests)
+      throws IOException, InterruptedException {
+    ImportSource source = sources.get(sourceIndex);
+    try (InputStream input = source.opener().openStream()) {
+      LineReader reader = new LineReader(source.name(), input);
+      while (shouldContinue.getAsBoolean()) {
+        List<NumberedLine> lines = reader.readBatch();
+        if (lines.isEmpty()) {
+          return;
+        }
+        requests.submitTask(
+            () -> handler.handleBatch(new BatchKey(sourceIndex, lines.getFirst().number()), lines));
+      }
+    }
+  }
+
+  /** Returns the lines that can be written at once, and spools the others. */
+  private List<ImportBatch.Line> selectFirstStage(
+      BatchKey key, List<NumberedLine> lines, Spool spool) throws IOException {
+    CheckedLines checked = unwrittenBatches.remove(key);
+    if (checked == null || checked.checksum() != computeChecksum(lines)) {
+      throw createChangedInputError(key);
+    }
+    List<ImportBatch.Line> selected = new ArrayList<>();
+    for (int lineIndex = 0; lineIndex < lines.size(); lineIndex++) {
+      Entry entry = checked.entries().get(lineIndex);
+      byte[] json = lines.get(lineIndex).json();
+      if (entry.stage == 0) {
+        selected.add(createBatchLine(entry, json));
+      } else {
+        entry.spooledLine = spool.appendValue(json);
+      }
+    }
+    return selected;
+  }
+
+  private void writeStage(List<Entry> stage, Spool spool, Progress progress)
+      throws IOException, InterruptedException {
+    try (TaskGroup requests = new TaskGroup(client.getConcurrency())) {
+      Iterator<Entry> remaining = stage.iterator();
+      while (remaining.hasNext()) {
+        List<ImportBatch.Line> lines = new ArrayList<>();
+        long byteCount = 0;
+        while (remaining.hasNext() && byteCount < LineReader.BATCH_BYTES) {
+          Entry entry = remaining.next();
+          ImportBatch.Line line =
+              createBatchLine(entry, spool.readValue(requireNonNull(entry.spooledLine)));
+          lines.add(line);
+          byteCount +=
+              line.json().length
+                  + line.inventory().stream().mapToLong(item -> item.id().length()).sum();
+        }
+        requests.submitTask(() -> sendLines(lines, progress));
+      }
+      requests.awaitTasks();
+    }
+  }
+
+  private ImportBatch.Line createBatchLine(Entry entry, byte[] json) {
+    List<ImportBatch.HeldItem> inventory = new ArrayList<>();
+    for (Entry item : index.getInventory(entry.line.id())) {
+      inventory.add(new ImportBatch.HeldItem(item.line.id(), item.line.moveCount()));
+    }
+    return new ImportBatch.Line(json, inventory, existing.containsObject(entry.line.holder()));
+  }
+
+  private void sendLines(List<ImportBatch.Line> lines, Progress progress)
+      throws IOException, InterruptedException {
+    List<String> existingIds =
+        client.sendRequest(DataRoute.IMPORT_LINES, new ImportBatch(lines)).existingObjectIds();
+    skippedIds.addAll(existingIds);
+    existing.addObjects(existingIds);
+    progress.addCount(lines.size());
+  }
+
+  private IOException createChangedInputError(BatchKey key) {
+    return LineReader.createLineError(
+        sources.get(key.sourceIndex()).name(),
+        key.firstLineNumber(),
+        "the file changed during the import, at or after this line");
+  }
+
+  private static long computeChecksum(List<NumberedLine> lines) {
+    CRC32C checksum = new CRC32C();
+    for (NumberedLine line : lines) {
+      checksum.update(line.json());
+      checksum.update('\n');
+    }
+    return checksum.getValue();
+  }
+}

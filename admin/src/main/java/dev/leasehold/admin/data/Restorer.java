@@ -1,0 +1,120 @@
+package dev.leasehold.admin.data;
+
+import dev.leasehold.admin.cluster.LocalCluster;
+import dev.leasehold.admin.cluster.LocalNode;
+import dev.leasehold.store.StoreNodeConfig;
+import dev.leasehold.store.StoreSeeder;
+import dev.leasehold.store.storage.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds a new cluster from a backup. One store node is seeded with all groups, and the others copy
+ * them when they start.
+ *
+ * <p>For a local cluster the backup is first only staged in the new data directory, because seeding
+ * needs the node addresses, which {@code cluster up} chooses. No node starts while a staged backup
+ * exists.
+ */
+public final class Restorer {
+  private static final String STAGED_DIRECTORY = "restore";
+
+  private Restorer() {}
+
+  /** Copies {@code backup} into {@code dataDirectory}, which must be absent or empty. */
+  public static void stageBackup(BackupReader backup, Path dataDirectory) throws IOException {
+    BackupWriter.requireEmptyDirectory(dataDirectory);
+    backup.copyTo(dataDirectory.resolve(STAGED_DIRECTORY));
+    DurableFiles.syncPath(dataDirectory);
+  }
+
+  /**
+   * Returns the shard count for a new cluster in {@code dataDirectory}: that of its staged backup,
+   * if it has one.
+   */
+  public static int selectShardCount(
+      Path dataDirectory, @Nullable Integer requestedCount, int defaultCount) throws IOException {
+    Path staged = dataDirectory.resolve(STAGED_DIRECTORY);
+    if (!Files.exists(staged)) {
+      return requestedCount == null ? defaultCount : requestedCount;
+    }
+    int shardCount = BackupManifest.readFrom(staged).shardCount();
+    if (requestedCount != null && requestedCount != shardCount) {
+      throw new IllegalArgumentException(
+          "--shards is %d, but the backup has %d; only export and import change the shard count"
+              .formatted(requestedCount, shardCount));
+    }
+    return shardCount;
+  }
+
+  /**
+   * Seeds the first store node from the staged backup, if there is one. It can be repeated after an
+   * interruption.
+   */
+  public static void seedStagedBackup(LocalCluster cluster, Consumer<String> progressListener)
+      throws IOException {
+    Path staged = cluster.getDirectory().resolve(STAGED_DIRECTORY);
+    if (!Files.exists(staged)) {
+      return;
+    }
+    BackupReader backup = new BackupReader(staged);
+    cluster.completeBootstrap();
+    LocalNode store = cluster.getStores().getFirst();
+    Path storeDirectory = cluster.getDataDirectory(store.name());
+    if (!Files.exists(storeDirectory)) {
+      Path partial = staged.resolve(store.name());
+      DurableFiles.deleteRecursively(partial);
+      Map<String, String> addresses =
+          cluster.getStores().stream()
+              .collect(Collectors.toMap(LocalNode::name, LocalNode::formatAddress));
+      seedStore(backup, partial, cluster.getClusterId(), store.name(), addresses, progressListener);
+      DurableFiles.moveAtomically(partial, storeDirectory);
+    }
+    Path obsolete = staged.resolveSibling(STAGED_DIRECTORY + ".obsolete");
+    DurableFiles.moveAtomically(staged, obsolete);
+    DurableFiles.deleteRecursively(obsolete);
+  }
+
+  /** Writes the data directory of the store node {@code name}, which must be absent or empty. */
+  public static void seedStore(
+      BackupReader backup,
+      Path dataDirectory,
+      String clusterId,
+      String name,
+      Map<String, String> storeAddresses,
+      Consumer<String> progressListener)
+      throws IOException {
+    BackupWriter.requireEmptyDirectory(dataDirectory);
+    StoreNodeConfig config =
+        new StoreNodeConfig(
+            name,
+            dataDirectory,
+            clusterId,
+            backup.getManifest().shardCount(),
+            storeAddresses,
+            storeAddresses.getOrDefault(name, ""),
+            null,
+            /* bootstrap= */ false);
+    try {
+      StoreSeeder.seedCluster(
+          config,
+          (groupId, writer) -> {
+            progressListener.accept("Restoring " + BackupManifest.getFileName(groupId));
+            try {
+              backup.readEntries(groupId, writer::put);
+            } catch (IOException error) {
+              throw new UncheckedIOException(error);
+            }
+          });
+    } catch (UncheckedIOException error) {
+      throw new IOException(
+          "cannot restore into " + dataDirectory + ": " + error.getMessage(), error);
+    }
+  }
+}

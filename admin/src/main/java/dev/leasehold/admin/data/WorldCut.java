@@ -1,0 +1,131 @@
+package dev.leasehold.admin.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.admin.concurrent.TaskGroup;
+import dev.leasehold.protocol.shard.ObjectImage;
+import dev.leasehold.protocol.shard.ShardResponse;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A consistent cut of a live cluster. Reading fails if a shard's leader changes, because only that
+ * leader has the cut.
+ */
+final class WorldCut implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorldCut.class);
+
+  interface ShardTask {
+    void runOnShard(int shardId) throws IOException, InterruptedException;
+  }
+
+  /** Iterates over one shard's objects in ascending UTF-8 order of ID. */
+  final class ObjectCursor {
+    private final int shardId;
+    private Iterator<ObjectImage> page = Collections.emptyIterator();
+    private byte[] key = new byte[0];
+    private @Nullable ObjectImage current;
+
+    private ObjectCursor(int shardId) {
+      this.shardId = shardId;
+    }
+
+    /** Moves to the next object, or returns false after the last one. */
+    boolean moveNext() throws IOException, InterruptedException {
+      if (!page.hasNext()) {
+        page =
+            client
+                .sendRequest(
+                    DataRoute.READ_OBJECTS, new DataRoute.PageRequest(cut.id(), shardId, key))
+                .objects()
+                .iterator();
+      }
+      if (!page.hasNext()) {
+        return false;
+      }
+      current = page.next();
+      key = current.header().objectId().getBytes(UTF_8);
+      return true;
+    }
+
+    ObjectImage getCurrent() {
+      return requireNonNull(current);
+    }
+
+    byte[] getKey() {
+      return key;
+    }
+  }
+
+  private final DataClient client;
+  private final DataRoute.Cut cut;
+
+  WorldCut(AdminClient adminClient) throws IOException, InterruptedException {
+    this(adminClient, /* allowsOpenWork= */ true);
+  }
+
+  WorldCut(AdminClient adminClient, boolean allowsOpenWork)
+      throws IOException, InterruptedException {
+    client = new DataClient(adminClient);
+    cut =
+        client.sendRequest(
+            allowsOpenWork ? DataRoute.TAKE_CUT : DataRoute.TAKE_SETTLED_CUT,
+            new ShardResponse.Done());
+  }
+
+  int getShardCount() {
+    return cut.shardCount();
+  }
+
+  long getHoldMillis() {
+    return cut.holdMillis();
+  }
+
+  ObjectCursor openObjects(int shardId) {
+    return new ObjectCursor(shardId);
+  }
+
+  /** Returns the next raw entries of a shard or of the control group, or none at the end. */
+  ShardResponse.EntryPage readEntries(int groupId, byte[] afterKey)
+      throws IOException, InterruptedException {
+    return client.sendRequest(
+        DataRoute.READ_ENTRIES, new DataRoute.PageRequest(cut.id(), groupId, afterKey));
+  }
+
+  ShardResponse.RuntimeRecordPage readRuntimeRecords(int shardId, byte[] afterKey)
+      throws IOException, InterruptedException {
+    return client.sendRequest(
+        DataRoute.READ_RUNTIME_RECORDS, new DataRoute.PageRequest(cut.id(), shardId, afterKey));
+  }
+
+  /** Runs {@code task} for all shards in parallel. */
+  void runOnAllShards(ShardTask task) throws IOException, InterruptedException {
+    try (TaskGroup tasks = new TaskGroup(getShardCount())) {
+      for (int shardId : IntStream.range(0, getShardCount()).toArray()) {
+        tasks.submitTask(() -> task.runOnShard(shardId));
+      }
+      tasks.awaitTasks();
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      client.sendRequest(DataRoute.RELEASE_CUT, cut);
+    } catch (IOException error) {
+      LOGGER.warn(
+          "Cannot release cut {}; the shards free it after 5 minutes: {}",
+          cut.id(),
+          error.getMessage());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package dev.leasehold.benchmark;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.leasehold.admin.client.AdminException;
+import dev.leasehold.benchmark.access.BulkImport;
+import dev.leasehold.benchmark.access.TargetCluster;
+import dev.leasehold.benchmark.world.WorldGenerator;
+import dev.leasehold.benchmark.world.WorldLayout;
+import dev.leasehold.benchmark.world.WorldScripts;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Deploys and imports the benchmark world. A marker object records the installed layout and state
+ * version, so that a cluster can be used for further runs.
+ */
+final class WorldInstaller {
+  private static final String MARKER_ID = "benchmark/marker";
+  private static final String MARKER_SCRIPT =
+      """
+      import { defineObject } from "leasehold";
+      export default defineObject({
+        init: () => ({}),
+        methods: { update(ctx, fields) { Object.assign(ctx.state, fields); } },
+      });
+      """;
+  private static final String DEFINITION_START = "export default defineObject({";
+
+  private final TargetCluster cluster;
+  private final Map<String, String> sources;
+  private int orcStateVersion = 1;
+
+  WorldInstaller(TargetCluster cluster) throws IOException {
+    this.cluster = cluster;
+    sources = WorldScripts.readSources();
+    sources.put("scripts/benchmark.js", MARKER_SCRIPT);
+  }
+
+  /** Leaves ticks paused. Returns the duration of the import, which is zero if none was needed. */
+  Duration installWorld(WorldLayout layout, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    JsonNode marker = readMarker();
+    String description =
+        layout.getStoredCount()
+            + " objects, "
+            + layout.getTickingCount()
+            + " ticking"
+            + (layout.getSmallObjectCount() == 0
+                ? ""
+                : ", " + layout.getSmallObjectCount() + " small");
+    if (!marker.path("layout").asText(description).equals(description)) {
+      throw new IllegalArgumentException(
+          "the cluster holds a world of %s, but this run needs %s"
+              .formatted(marker.get("layout").asText(), description));
+    }
+    orcStateVersion = marker.path("orcStateVersion").asInt(1);
+    deployScripts();
+    cluster.getApi().setTicksPaused(true);
+    if (marker.path("isImported").booleanValue()) {
+      return Duration.ZERO;
+    }
+    updateMarker("layout", description);
+    progress.accept("Importing " + description);
+    long startNanos = System.nanoTime();
+    var generator = new WorldGenerator(layout);
+    BulkImport.importChunks(cluster, generator.getChunkCount(), generator::generateChunk);
+    updateMarker("isImported", true);
+    return Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+
+  /** Deploys a release in which orcs have the next state version. */
+  void deployMigration() {
+    updateMarker("orcStateVersion", ++orcStateVersion);
+    deployScripts();
+  }
+
+  int getOrcStateVersion() {
+    return orcStateVersion;
+  }
+
+  /** Refuses a cluster that runs another world, whose scripts a deployment would replace. */
+  private JsonNode readMarker() throws IOException, InterruptedException {
+    if (!cluster.getApi().hasRelease()) {
+      return MissingNode.getInstance();
+    }
+    try {
+      return cluster.getAdminClient().inspect(MARKER_ID).path("state");
+    } catch (AdminException e) {
+      throw e.getCode().equals("not_found")
+          ? new IOException("the cluster runs another world, which the benchmark would replace", e)
+          : e;
+    }
+  }
+
+  private void updateMarker(String field, Object value) {
+    cluster.getApi().call(MARKER_ID, "update", Map.of(field, value));
+  }
+
+  private void deployScripts() {
+    String migrations =
+        IntStream.rangeClosed(2, orcStateVersion)
+            .mapToObj(
+                version ->
+                    version + "(state) { state.migrationCount = (state.migrationCount ?? 0) + 1; }")
+            .collect(Collectors.joining(","));
+    String versionFields =
+        " stateVersion: %d, migrations: {%s},".formatted(orcStateVersion, migrations);
+    Map<String, String> release = new TreeMap<>(sources);
+    release.computeIfPresent(
+        "scripts/orc.js",
+        (_, source) -> source.replace(DEFINITION_START, DEFINITION_START + versionFields));
+    cluster.getApi().deploy(release);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.leasehold.benchmark.access;
+
+import dev.leasehold.admin.data.ImportSession;
+import dev.leasehold.admin.data.ImportSource;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
+import java.util.Enumeration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** Imports generated JSON Lines in parallel, without a file. */
+@SuppressWarnings("JdkObsolete") // SequenceInputStream takes an Enumeration.
+public final class BulkImport {
+  private BulkImport() {}
+
+  /** {@code chunks} maps an index to whole lines, and must return the same ones each time. */
+  public static void importChunks(
+      TargetCluster cluster, int chunkCount, IntFunction<byte[]> chunks) {
+    int sourceCount = Math.min(chunkCount, Runtime.getRuntime().availableProcessors());
+    List<ImportSource> sources =
+        IntStream.range(0, sourceCount)
+            .mapToObj(
+                index ->
+                    new ImportSource(
+                        "generated-" + index,
+                        () ->
+                            concatenateChunks(
+                                IntStream.iterate(
+                                        index,
+                                        chunk -> chunk < chunkCount,
+                                        chunk -> chunk + sourceCount)
+                                    .mapToObj(chunks)
+                                    .iterator())))
+            .toList();
+    try (var session = new ImportSession(cluster.getAdminClient())) {
+      session.importSources(sources, _ -> {});
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("The import was interrupted", e);
+    }
+  }
+
+  private static InputStream concatenateChunks(Iterator<byte[]> chunks) {
+    return new SequenceInputStream(
+        new Enumeration<InputStream>() {
+          @Override
+          public boolean hasMoreElements() {
+            return chunks.hasNext();
+          }
+
+          @Override
+          public InputStream nextElement() {
+            return new ByteArrayInputStream(chunks.next());
+          }
+        });
+  }
+}

@@ -1,0 +1,35 @@
+package dev.leasehold.benchmark.command;
+
+import dev.leasehold.admin.cluster.ClusterSize;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The size of the cluster that a benchmark starts. */
+final class ClusterSizeOptions {
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "Worker processes. Default: 20 times the scale, and at least 3.")
+  private @Nullable Integer workerCount;
+
+  @Option(
+      names = "--stores",
+      paramLabel = "N",
+      defaultValue = "3",
+      description = "Store processes. Default: 3.")
+  private int storeCount;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "Shards. Default: as for 'cluster up'.")
+  private @Nullable Integer shardCount;
+
+  ClusterSize toClusterSize(int defaultWorkerCount) {
+    return new ClusterSize(
+        Objects.requireNonNullElse(workerCount, defaultWorkerCount),
+        storeCount,
+        Objects.requireNonNullElse(shardCount, ClusterSize.getDefaultShardCount()));
+  }
+}

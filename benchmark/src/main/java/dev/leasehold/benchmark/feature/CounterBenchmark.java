@@ -1,0 +1,278 @@
+package dev.leasehold.benchmark.feature;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.admin.concurrent.Polling;
+import dev.leasehold.benchmark.access.ClusterApi;
+import dev.leasehold.benchmark.access.TargetCluster;
+import dev.leasehold.benchmark.load.LatencySummary;
+import dev.leasehold.benchmark.load.Parallel;
+import dev.leasehold.benchmark.load.Violations;
+import dev.leasehold.benchmark.load.ZipfDistribution;
+import dev.leasehold.benchmark.measure.ClusterSampler;
+import dev.leasehold.benchmark.measure.ClusterUsage;
+import dev.leasehold.benchmark.measure.Sample;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The scenarios by which Leasehold is compared with other durable actor runtimes. Each object holds
+ * a counter and 1 KiB of other state. Every call uses HTTP/1.1 and has an idempotency key.
+ */
+public final class CounterBenchmark {
+  /** A group of measurements. */
+  public enum Scenario {
+    /** Uniform and Zipf 1.0 keys: closed loop, then open loop at 30% of the peak rate. */
+    CALLS,
+    /** One object, closed loop. */
+    HOT,
+    /** A request-response chain over five objects, open loop. */
+    CHAIN,
+    /** Growing numbers of objects with a 2 s tick. The latency is the ticks' lateness. */
+    TICKS
+  }
+
+  /**
+   * The parameters of a run. {@code duration} applies to each measurement, and {@code warmUp} to
+   * each scenario.
+   */
+  public record Options(
+      List<Scenario> scenarios,
+      int objectCount,
+      List<Integer> concurrencyLevels,
+      List<Integer> tickingObjectCounts,
+      double chainsPerSecond,
+      Duration duration,
+      Duration warmUp,
+      long seed) {}
+
+  private static final int CHAIN_LENGTH = 5;
+  private static final int SETUP_CONCURRENCY = 256;
+  private static final int LOW_CONCURRENCY = 16;
+  private static final int PAYLOAD_BYTES_BEFORE_BASE64 = 768;
+  private static final long TICK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final ClusterApi api;
+  private final ClusterSampler sampler;
+  private final Options options;
+
+  private final Consumer<String> progress;
+  private final SplittableRandom seedSource;
+  private final AtomicLongArray incrementCounts;
+  private final Violations violations = new Violations();
+  private final List<OperationReport.Row> rows = new ArrayList<>();
+
+  public CounterBenchmark(TargetCluster cluster, Options options, Consumer<String> progress) {
+    this.options = options;
+    this.progress = progress;
+    api = cluster.getApi();
+    sampler = new ClusterSampler(cluster);
+
+    seedSource = new SplittableRandom(options.seed());
+    incrementCounts = new AtomicLongArray(options.objectCount());
+  }
+
+  public OperationReport run() throws IOException {
+    ScriptResources.deployScript(api, "counter.js");
+    Parallel.forEachIndex(
+        options.objectCount(),
+        SETUP_CONCURRENCY,
+        index -> initializeObject(formatId(index), /* isTicking= */ false));
+    for (Scenario scenario : options.scenarios()) {
+      switch (scenario) {
+        case CALLS -> {
+          warmUp(
+              Collections.max(options.concurrencyLevels()),
+              random -> incrementCounter(random.nextInt(options.objectCount())));
+          measureCalls("uniform", new ZipfDistribution(options.objectCount(), 0));
+          measureCalls("Zipf", new ZipfDistribution(options.objectCount(), 1));
+        }
+        case HOT -> {
+          warmUp(LOW_CONCURRENCY, _ -> incrementCounter(0));
+          runClosedLoop("hot object", 1, _ -> incrementCounter(0));
+          runClosedLoop("hot object", LOW_CONCURRENCY, _ -> incrementCounter(0));
+        }
+        case CHAIN -> {
+          warmUp(LOW_CONCURRENCY, this::callChain);
+          runOpenLoop("chain of 5", options.chainsPerSecond(), this::callChain);
+        }
+        case TICKS -> {
+          List<Integer> objectCounts = options.tickingObjectCounts();
+          for (int index = 0; index < objectCounts.size(); index++) {
+            measureTicks(objectCounts.get(index), index == 0 ? options.warmUp() : Duration.ZERO);
+          }
+        }
+      }
+    }
+    Parallel.forEachIndex(
+        options.objectCount(),
+        SETUP_CONCURRENCY,
+        index ->
+            violations.checkEqual(
+                formatId(index),
+                incrementCounts.get(index),
+                api.call(formatId(index), "getCounter", Map.of()).longValue()));
+    return new OperationReport(rows, violations.getCount(), violations.getExamples());
+  }
+
+  private void measureCalls(String name, ZipfDistribution keys) {
+    Consumer<RandomGenerator> operation = random -> incrementCounter(keys.drawRank(random));
+    double peakRate = 0;
+    for (int concurrency : options.concurrencyLevels()) {
+      runClosedLoop(name + " calls", concurrency, operation);
+      peakRate = Math.max(peakRate, rows.getLast().operationsPerSecond());
+    }
+    runOpenLoop(name + " calls", 0.3 * peakRate, operation);
+  }
+
+  private void measureTicks(int objectCount, Duration warmUp) {
+    String idPrefix = "counter/ticking-" + rows.size() + "-";
+    long[] startNanos = new long[objectCount];
+    long earliestStartNanos = System.nanoTime();
+    Parallel.forEachIndex(
+        objectCount,
+        SETUP_CONCURRENCY,
+        index -> {
+          initializeObject(idPrefix + index, /* isTicking= */ true);
+          startNanos[index] = System.nanoTime();
+        });
+    Polling.sleepFor(warmUp.plusNanos(TICK_INTERVAL_NANOS));
+    ClusterUsage usage = observeCluster(new AtomicBoolean());
+    addRow("ticks of " + objectCount + " objects", usage.tickLateness(), usage);
+    boolean isOnSchedule = usage.tickLateness().maxMillis() * 1e6 < TICK_INTERVAL_NANOS;
+    Parallel.forEachIndex(
+        objectCount,
+        SETUP_CONCURRENCY,
+        index -> {
+          long minCount =
+              isOnSchedule ? (System.nanoTime() - startNanos[index]) / TICK_INTERVAL_NANOS - 2 : 0;
+          JsonNode result = api.call(idPrefix + index, "stopTicks", Map.of());
+          long maxCount = Math.ceilDiv(System.nanoTime() - earliestStartNanos, TICK_INTERVAL_NANOS);
+          violations.checkEqual(
+              idPrefix + index,
+              Math.clamp(result.path("tickNumber").longValue(), minCount, maxCount),
+              result.path("counter").longValue());
+        });
+  }
+
+  /** Repeats {@code operation} in a closed loop, because a low rate would leave code uncompiled. */
+  private void warmUp(int concurrency, Consumer<RandomGenerator> operation) {
+    long endNanos = System.nanoTime() + options.warmUp().toNanos();
+    Parallel.forEach(
+        Stream.generate(seedSource::split).limit(concurrency).toList(),
+        random -> {
+          while (System.nanoTime() - endNanos < 0) {
+            operation.accept(random);
+          }
+        });
+  }
+
+  private void runClosedLoop(String name, int concurrency, Consumer<RandomGenerator> operation) {
+    var latencies = new LatencySummary.Recorder();
+    var isMeasuring = new AtomicBoolean();
+    CompletableFuture<ClusterUsage> usage =
+        CompletableFuture.supplyAsync(
+            () -> observeCluster(isMeasuring), Thread::startVirtualThread);
+    Parallel.forEach(
+        Stream.generate(seedSource::split).limit(concurrency).toList(),
+        random -> {
+          while (!usage.isDone()) {
+            long startNanos = System.nanoTime();
+            operation.accept(random);
+            if (isMeasuring.get()) {
+              latencies.recordNanos(System.nanoTime() - startNanos);
+            }
+          }
+        });
+    addRow(name + ", concurrency " + concurrency, latencies.summarize(), usage.join());
+  }
+
+  private void runOpenLoop(String name, double rate, Consumer<RandomGenerator> operation) {
+    var latencies = new LatencySummary.Recorder();
+    var isMeasuring = new AtomicBoolean();
+    CompletableFuture<ClusterUsage> usage =
+        CompletableFuture.supplyAsync(
+            () -> observeCluster(isMeasuring), Thread::startVirtualThread);
+    List<CompletableFuture<?>> operations = new ArrayList<>();
+    long startNanos = System.nanoTime();
+    while (!usage.isDone()) {
+      long dueNanos = startNanos + (long) (operations.size() * 1e9 / rate);
+      Polling.sleepUntil(dueNanos);
+      RandomGenerator random = seedSource.split();
+      var completion =
+          CompletableFuture.runAsync(() -> operation.accept(random), Thread::startVirtualThread);
+      operations.add(
+          isMeasuring.get()
+              ? completion.thenRun(() -> latencies.recordNanos(System.nanoTime() - dueNanos))
+              : completion);
+    }
+    operations.forEach(CompletableFuture::join);
+    addRow(name + ", open loop", latencies.summarize(), usage.join());
+  }
+
+  /** Waits for a steady state, then sets {@code isMeasuring} for the duration of a measurement. */
+  private ClusterUsage observeCluster(AtomicBoolean isMeasuring) {
+    Polling.sleepFor(options.duration().dividedBy(6));
+    Sample start = sampler.takeSample();
+    isMeasuring.set(true);
+    Polling.sleepFor(options.duration());
+    isMeasuring.set(false);
+    return ClusterUsage.computeBetween(start, sampler.takeSample());
+  }
+
+  private void addRow(String name, LatencySummary latency, ClusterUsage usage) {
+    rows.add(OperationReport.Row.create(name, latency, usage));
+    progress.accept(rows.getLast().formatText());
+  }
+
+  private void initializeObject(String id, boolean isTicking) {
+    byte[] payload = new byte[PAYLOAD_BYTES_BEFORE_BASE64];
+    new SplittableRandom(id.hashCode()).nextBytes(payload);
+    api.call(
+        id,
+        "initialize",
+        Map.of("payload", Base64.getEncoder().encodeToString(payload), "isTicking", isTicking));
+  }
+
+  private void incrementCounter(int index) {
+    long acknowledgedCount = incrementCounts.get(index);
+    long counter = api.call(formatId(index), "increment", Map.of()).longValue();
+    if (counter <= acknowledgedCount) {
+      violations.add(
+          formatId(index) + " returned " + counter + " after " + acknowledgedCount + " increments");
+    }
+    incrementCounts.incrementAndGet(index);
+  }
+
+  private void callChain(RandomGenerator random) {
+    int firstIndex = random.nextInt(options.objectCount() - CHAIN_LENGTH + 1);
+    List<String> remainingIds =
+        IntStream.range(firstIndex + 1, firstIndex + CHAIN_LENGTH)
+            .mapToObj(CounterBenchmark::formatId)
+            .toList();
+    violations.checkEqual(
+        "Chain length",
+        CHAIN_LENGTH,
+        api.call(formatId(firstIndex), "callChain", Map.of("remainingIds", remainingIds))
+            .intValue());
+    IntStream.range(firstIndex, firstIndex + CHAIN_LENGTH)
+        .forEach(incrementCounts::incrementAndGet);
+  }
+
+  private static String formatId(int index) {
+    return "counter/" + index;
+  }
+}

@@ -1,0 +1,140 @@
+package dev.leasehold.benchmark.load;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A pool whose sockets belong to this process. */
+final class DirectSocketPool implements SocketPool {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DirectSocketPool.class);
+  private static final int MAX_MESSAGE_BYTES = 1 << 20;
+  private static final int HANDSHAKE_TIMEOUT_MILLIS = 4000;
+
+  private final EventLoop loop;
+  private final Listener listener;
+  private final SslContext sslContext;
+  private final Map<Integer, Channel> channels = new HashMap<>();
+
+  DirectSocketPool(EventLoop loop, @Nullable Path authorityFile, Listener listener)
+      throws IOException {
+    SslContextBuilder tls = SslContextBuilder.forClient();
+    sslContext = (authorityFile == null ? tls : tls.trustManager(authorityFile.toFile())).build();
+    this.loop = loop;
+    this.listener = listener;
+  }
+
+  @Override
+  public void connect(int index, URI gatewayUrl, String token) {
+    var config =
+        WebSocketClientProtocolConfig.newBuilder()
+            .webSocketUri("ws://" + gatewayUrl.getAuthority() + "/v1/ws")
+            .customHeaders(new DefaultHttpHeaders().add("Authorization", "Bearer " + token))
+            .generateOriginHeader(false)
+            .handshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS)
+            .forceCloseTimeoutMillis(0)
+            .maxFramePayloadLength(MAX_MESSAGE_BYTES)
+            .withUTF8Validator(false)
+            .build();
+    ChannelFuture connection =
+        NettySupport.createBootstrap(loop)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    if (gatewayUrl.getScheme().equals("https")) {
+                      channel
+                          .pipeline()
+                          .addLast(
+                              sslContext.newHandler(
+                                  channel.alloc(), gatewayUrl.getHost(), gatewayUrl.getPort()));
+                    }
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new HttpClientCodec(),
+                            new HttpObjectAggregator(MAX_MESSAGE_BYTES),
+                            new WebSocketClientProtocolHandler(config),
+                            new FrameHandler(index));
+                  }
+                })
+            .connect(gatewayUrl.getHost(), gatewayUrl.getPort());
+    connection.addListener(
+        result -> {
+          if (!result.isSuccess()) {
+            listener.onClosed(index);
+          }
+        });
+  }
+
+  @Override
+  public void send(int index, ByteBuf message) {
+    Channel channel = channels.get(index);
+    if (channel == null) {
+      message.release();
+    } else {
+      channel.writeAndFlush(new TextWebSocketFrame(message), channel.voidPromise());
+    }
+  }
+
+  @Override
+  public void disconnect(int index) {
+    Channel channel = channels.get(index);
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  private final class FrameHandler extends SimpleChannelInboundHandler<TextWebSocketFrame> {
+    private final int index;
+
+    FrameHandler(int index) {
+      this.index = index;
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event == ClientHandshakeStateEvent.HANDSHAKE_COMPLETE) {
+        channels.put(index, context.channel());
+        listener.onConnected(index);
+      }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, TextWebSocketFrame frame) {
+      listener.onMessage(index, frame.content());
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      channels.remove(index);
+      listener.onClosed(index);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      LOGGER.debug("Connection {} failed", index, cause);
+      context.close();
+    }
+  }
+}

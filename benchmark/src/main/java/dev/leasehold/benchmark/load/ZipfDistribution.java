@@ -1,0 +1,24 @@
+package dev.leasehold.benchmark.load;
+
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+
+/** Draws ranks from {@code [0, size)}, where rank r has the weight {@code (r + 1)^-exponent}. */
+public final class ZipfDistribution {
+  private final double[] cumulativeWeights;
+
+  public ZipfDistribution(int size, double exponent) {
+    cumulativeWeights = new double[size];
+    double sum = 0;
+    for (int rank = 0; rank < size; rank++) {
+      sum += Math.pow(rank + 1.0, -exponent);
+      cumulativeWeights[rank] = sum;
+    }
+  }
+
+  public int drawRank(RandomGenerator random) {
+    double weight = random.nextDouble(cumulativeWeights[cumulativeWeights.length - 1]);
+    int index = Arrays.binarySearch(cumulativeWeights, weight);
+    return index < 0 ? -index - 1 : index;
+  }
+}

@@ -1,0 +1,382 @@
+package dev.leasehold.benchmark.world;
+
+import static dev.leasehold.benchmark.world.WorldLayout.AUCTION_HOUSE;
+import static dev.leasehold.benchmark.world.WorldLayout.ROOMS_PER_DISTRICT;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.benchmark.load.Command;
+import dev.leasehold.benchmark.load.SimulatedClient;
+import dev.leasehold.benchmark.load.Violations;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses a player's commands, and predicts their replies from a model of that player. */
+public final class SimulatedPlayer implements SimulatedClient {
+  /** The methods of the commands that each make one call to the auction house. */
+  public static final Set<String> AUCTION_METHODS = Set.of("search", "list", "bid", "buyOut");
+
+  /** One command in eight goes to the auction house: 5,000 of 40,000 a second at scale 1. */
+  static final double AUCTION_PERCENTAGE = 12.5;
+
+  private static final int UNARMED_DAMAGE = 4;
+  private static final int DAGGER_DAMAGE = 7;
+  private static final int PAGE_SIZE = 10;
+
+  /** With this many listings, a search below the highest prices always fills its page. */
+  private static final int FULL_PAGE_LISTING_COUNT = 5000;
+
+  private final WorldModel world;
+  private final String id;
+  private final String token;
+  private final String dagger;
+  private final int homeRoom;
+  private final RandomGenerator random;
+  private final Set<String> inventory;
+  private int room;
+  private long x;
+  private long y;
+  private long stepCount;
+  private long damageDealt;
+  private boolean hasOpenedDoor;
+  private @Nullable String itemOnFloor;
+
+  public SimulatedPlayer(WorldModel world, int index, String token, RandomGenerator random) {
+    this.world = world;
+    this.token = token;
+    this.random = random;
+    id = WorldLayout.formatPlayerId(index);
+    dagger = WorldLayout.formatDaggerId(index);
+    homeRoom = world.layout.getHomeRoom(index);
+    ObjectSnapshot initial = world.initialSnapshot.getObject(id);
+    inventory = new LinkedHashSet<>(initial.inventory());
+    room = WorldLayout.parseIndex(initial.room());
+    x = initial.getCounter("x");
+    y = initial.getCounter("y");
+    stepCount = initial.getCounter("stepCount");
+    damageDealt = initial.getCounter("damageDealt");
+  }
+
+  @Override
+  public String getToken() {
+    return token;
+  }
+
+  @Override
+  public Command createNextCommand() {
+    // A total weight above 100 covers the auction commands' range a second time.
+    double percentile = random.nextDouble(world.getTotalCommandWeight()) % 100;
+    if (percentile < 6.25) {
+      return createSearch();
+    } else if (percentile < 7.5) {
+      return createBid();
+    } else if (percentile < AUCTION_PERCENTAGE) {
+      String item =
+          findItem(held -> !held.equals(dagger) && !held.startsWith(WorldLayout.COIN_PREFIX));
+      return item == null ? createBuyOut() : createListing(item);
+    } else if (percentile < 15) {
+      return room % ROOMS_PER_DISTRICT == 0 ? createShopTrade() : createStatusQuery();
+    } else if (percentile < 20) {
+      return createTakeOrDrop();
+    } else if (percentile < 25) {
+      return createStatusQuery();
+    } else if (percentile < 35) {
+      return createSay();
+    } else if (percentile < 50) {
+      return createAttack();
+    } else if (percentile < (room == homeRoom ? 54 : 90)) {
+      // Players soon return home, which preserves the skew of the rooms' populations.
+      return createTravel();
+    }
+    return random.nextBoolean() ? createLook() : createWalk();
+  }
+
+  /** Compares the player's final state with the model. */
+  void verifyState(WorldSnapshot snapshot, Violations violations) {
+    ObjectSnapshot actual = snapshot.getObject(id);
+    long goldChange = world.goldChangesByPlayer.get(WorldLayout.parseIndex(id));
+    violations.checkEqual(
+        id + " gold", world.initialSnapshot.getObject(id).gold() + goldChange, actual.gold());
+    violations.checkEqual(id + " inventory", inventory, new HashSet<>(actual.inventory()));
+    violations.checkEqual(id + " room", getRoomId(), actual.room());
+    violations.checkEqual(id + " stepCount", stepCount, actual.getCounter("stepCount"));
+    violations.checkEqual(id + " damageDealt", damageDealt, actual.getCounter("damageDealt"));
+  }
+
+  private Command createLook() {
+    return new Command(
+        id,
+        "look",
+        "{}",
+        true,
+        List.of(getRoomId()),
+        Set.of(),
+        result -> {
+          JsonNode items = result.path("items");
+          itemOnFloor =
+              items.isEmpty() ? null : items.get(random.nextInt(items.size())).textValue();
+          return result.path("id").asText().equals(getRoomId()) && showsOwnPosition(result);
+        });
+  }
+
+  private boolean showsOwnPosition(JsonNode description) {
+    for (JsonNode occupant : description.path("occupants")) {
+      if (occupant.path("id").asText().equals(id)) {
+        return hasOwnPosition(occupant);
+      }
+    }
+    return description.path("playerCount").intValue() > PAGE_SIZE;
+  }
+
+  private boolean hasOwnPosition(JsonNode position) {
+    return position.path("x").asLong(-1) == x && position.path("y").asLong(-1) == y;
+  }
+
+  private Command createStatusQuery() {
+    return new Command(
+        id,
+        "getStatus",
+        "{}",
+        true,
+        List.of(),
+        Set.of(),
+        result -> {
+          List<String> items = result.path("items").valueStream().map(JsonNode::asText).toList();
+          return items.size() == inventory.size()
+              && items.containsAll(inventory)
+              && result.path("room").asText().equals(getRoomId())
+              && hasOwnPosition(result);
+        });
+  }
+
+  private Command createWalk() {
+    int targetX = random.nextInt(WorldLayout.GRID_SIZE);
+    int targetY = random.nextInt(WorldLayout.GRID_SIZE);
+    return createAction(
+        "walk",
+        "{\"x\":" + targetX + ",\"y\":" + targetY + "}",
+        List.of(getRoomId()),
+        Set.of(),
+        result -> {
+          x = targetX;
+          y = targetY;
+          stepCount++;
+          return hasOwnPosition(result);
+        });
+  }
+
+  private Command createSay() {
+    String text = StatePadding.drawText(random.nextInt(10, 80), random);
+    return createAction(
+        "say",
+        "{\"text\":\"" + text + "\"}",
+        List.of(getRoomId()),
+        Set.of(),
+        result -> {
+          long messageNumber = result.path("messageNumber").longValue();
+          world.messageCountsByRoom.incrementAndGet(room);
+          world.messageNumberSumsByRoom.addAndGet(room, messageNumber);
+          return messageNumber > 0;
+        });
+  }
+
+  private Command createAttack() {
+    return createAction(
+        "attack",
+        "{}",
+        List.of(getRoomId()),
+        Set.of("no_target", "not_here"),
+        result -> {
+          damageDealt += inventory.contains(dagger) ? DAGGER_DAMAGE : UNARMED_DAMAGE;
+          return result.path("damageDealt").longValue() == damageDealt;
+        });
+  }
+
+  /** Leaves home or returns to it, after opening the door if there is one in the way. */
+  private Command createTravel() {
+    boolean isEast =
+        room == homeRoom ? random.nextBoolean() : WorldLayout.getNeighbor(room, true) == homeRoom;
+    int destination = WorldLayout.getNeighbor(room, isEast);
+    String destinationId = WorldLayout.formatRoomId(destination);
+    String direction = isEast ? "\"direction\":\"east\"" : "\"direction\":\"west\"";
+    String door = WorldLayout.findDoor(room, isEast);
+    hasOpenedDoor = door != null && !hasOpenedDoor;
+    if (door != null && hasOpenedDoor) {
+      String twin = requireNonNull(WorldLayout.findDoor(destination, !isEast));
+      return createAction(
+          "setDoor",
+          "{" + direction + ",\"isOpen\":true}",
+          List.of(getRoomId(), door, twin),
+          Set.of(),
+          result -> result.path("isOpen").booleanValue());
+    }
+    return createAction(
+        "go",
+        "{" + direction + "}",
+        door == null ? List.of(getRoomId()) : List.of(getRoomId(), door),
+        door == null ? Set.of() : Set.of("door_closed"),
+        result -> {
+          room = destination;
+          itemOnFloor = null;
+          return result.path("room").asText().equals(destinationId);
+        });
+  }
+
+  private Command createTakeOrDrop() {
+    String coin = findItem(held -> held.startsWith(WorldLayout.COIN_PREFIX));
+    String floorItem = itemOnFloor;
+    itemOnFloor = coin;
+    if (coin != null) {
+      return createAction(
+          "drop",
+          formatArguments(coin, ""),
+          List.of(getRoomId()),
+          Set.of(),
+          result -> removeItem(coin, result));
+    }
+    if (floorItem == null) {
+      return createLook();
+    }
+    return createAction(
+        "take",
+        formatArguments(floorItem, ""),
+        List.of(getRoomId(), floorItem),
+        Set.of("not_holder"),
+        result -> addItem(floorItem, result));
+  }
+
+  private Command createShopTrade() {
+    int district = room / ROOMS_PER_DISTRICT;
+    boolean isSale = inventory.contains(dagger);
+    int price = isSale ? WorldLayout.DAGGER_PRICE / 2 : WorldLayout.DAGGER_PRICE;
+    return createAction(
+        isSale ? "sell" : "buy",
+        formatArguments(dagger, ""),
+        List.of(getRoomId(), WorldLayout.formatShopId(district)),
+        Set.of(),
+        result -> {
+          world.addGold(id, isSale ? price : -price);
+          world.tradeCountsByShop.incrementAndGet(district);
+          return (isSale ? removeItem(dagger, result) : addItem(dagger, result))
+              && result.path("price").intValue() == price;
+        });
+  }
+
+  private Command createSearch() {
+    String kind = WorldLayout.AUCTION_KINDS.get(random.nextInt(WorldLayout.AUCTION_KINDS.size()));
+    int minPrice = random.nextInt(1000, 8000);
+    return new Command(
+        AUCTION_HOUSE,
+        "search",
+        "{\"kind\":\"" + kind + "\",\"minPrice\":" + minPrice + "}",
+        true,
+        List.of(),
+        Set.of(),
+        result -> {
+          int previousPrice = minPrice;
+          for (JsonNode offer : result) {
+            String item = offer.path("item").asText();
+            int price = offer.path("buyout").intValue();
+            if (!item.startsWith(kind, "item/".length())
+                || price < previousPrice
+                || price != WorldLayout.getBuyout(WorldLayout.parseIndex(item))) {
+              return false;
+            }
+            previousPrice = price;
+          }
+          return result.isArray()
+              && (result.size() == PAGE_SIZE
+                  || world.layout.getListingCount() < FULL_PAGE_LISTING_COUNT);
+        });
+  }
+
+  private Command createListing(String item) {
+    int serialNumber = WorldLayout.parseIndex(item);
+    return createAction(
+        "list",
+        formatArguments(item, ",\"buyout\":" + WorldLayout.getBuyout(serialNumber)),
+        List.of(AUCTION_HOUSE),
+        Set.of(),
+        result -> {
+          world.auction.recordListing(serialNumber);
+          return removeItem(item, result);
+        });
+  }
+
+  private Command createBid() {
+    int serialNumber = world.auction.drawItem(random);
+    int amount = world.auction.getBid(serialNumber) + random.nextInt(1, 20);
+    return createAction(
+        "bid",
+        formatArguments(WorldLayout.formatAuctionItemId(serialNumber), ",\"amount\":" + amount),
+        List.of(AUCTION_HOUSE),
+        Set.of("not_listed", "bid_too_low", "bid_above_buyout"),
+        result -> {
+          world.auction.recordBid(serialNumber, amount);
+          world.addGold(id, -amount);
+          recordRefund(result);
+          return result.path("amount").intValue() == amount
+              && result.path("refund").intValue() < amount;
+        });
+  }
+
+  private Command createBuyOut() {
+    int serialNumber = world.auction.drawItem(random);
+    String item = WorldLayout.formatAuctionItemId(serialNumber);
+    int buyout = WorldLayout.getBuyout(serialNumber);
+    return createAction(
+        "buyOut",
+        formatArguments(item, ",\"maxPrice\":" + buyout),
+        List.of(AUCTION_HOUSE),
+        Set.of("not_listed", "not_holder"),
+        result -> {
+          String seller = result.path("seller").asText();
+          int price = seller.equals(id) ? 0 : buyout;
+          world.auction.recordPurchase(serialNumber);
+          world.addGold(id, -price);
+          world.addGold(seller, price);
+          recordRefund(result);
+          return addItem(item, result) && result.path("price").intValue() == price;
+        });
+  }
+
+  private void recordRefund(JsonNode result) {
+    world.addGold(result.path("outbid").asText(), result.path("refund").longValue());
+  }
+
+  private boolean addItem(String item, JsonNode result) {
+    world.movedItems.add(item);
+    return inventory.add(item) && result.path("item").asText().equals(item);
+  }
+
+  private boolean removeItem(String item, JsonNode result) {
+    world.movedItems.add(item);
+    return inventory.remove(item) && result.path("item").asText().equals(item);
+  }
+
+  private @Nullable String findItem(Predicate<String> filter) {
+    return inventory.stream().filter(filter).findFirst().orElse(null);
+  }
+
+  private String getRoomId() {
+    return WorldLayout.formatRoomId(room);
+  }
+
+  private Command createAction(
+      String method,
+      String arguments,
+      List<String> relatedObjects,
+      Set<String> allowedRefusals,
+      Predicate<JsonNode> resultCheck) {
+    return new Command(id, method, arguments, false, relatedObjects, allowedRefusals, resultCheck);
+  }
+
+  private static String formatArguments(String item, String otherFields) {
+    return "{\"item\":\"" + item + '"' + otherFields + '}';
+  }
+}

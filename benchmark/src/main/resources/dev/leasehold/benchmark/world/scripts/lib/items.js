@@ -1,0 +1,16 @@
+// An item's key is its kind and a serial number, as in "item/iron-sword-17". Lists of items can
+// therefore be shown and searched without activating the items.
+
+/** @param {string} item an item or bag ID @returns {string} its kind, such as "iron-sword" */
+export function getKind(item) {
+  return item.slice(item.indexOf("/") + 1, item.lastIndexOf("-"));
+}
+
+/**
+ * @param {number} amount
+ * @param {string} from
+ * @param {string} to
+ */
+export function createPayment(amount, from, to) {
+  return { currency: "gold", amount, from, to };
+}

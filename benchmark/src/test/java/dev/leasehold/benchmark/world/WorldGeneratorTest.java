@@ -1,0 +1,64 @@
+package dev.leasehold.benchmark.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+class WorldGeneratorTest {
+  static List<JsonNode> generateLines(WorldLayout layout) throws IOException {
+    var generator = new WorldGenerator(layout);
+    var reader = new ObjectMapper().readerFor(JsonNode.class);
+    List<JsonNode> lines = new ArrayList<>();
+    for (int index = 0; index < generator.getChunkCount(); index++) {
+      reader.<JsonNode>readValues(generator.generateChunk(index)).readAll(lines);
+    }
+    return lines;
+  }
+
+  @Test
+  void generatesTheStatedCountsAndStateSizes() throws IOException {
+    var layout = new WorldLayout(0.01, 20_000);
+    List<JsonNode> lines = generateLines(layout);
+
+    assertThat(lines.stream().map(line -> line.get("id")).distinct()).hasSize(20_000);
+    assertThat(
+            lines.stream()
+                .filter(line -> line.path("ticking").booleanValue())
+                .map(line -> line.get("id").textValue())
+                .collect(Collectors.toSet()))
+        .hasSize(3000)
+        .isEqualTo(new HashSet<>(layout.listTickingObjects()));
+    int[] sizes =
+        lines.stream().mapToInt(line -> line.get("state").toString().length()).sorted().toArray();
+    assertThat(sizes[sizes.length / 2]).isBetween(1400, 1600);
+    assertThat(sizes[sizes.length * 99 / 100]).isBetween(26_000, 36_000);
+    assertThat(sizes[sizes.length - 1]).isGreaterThan(3_000_000);
+  }
+
+  @Test
+  void appendsSmallObjectsWithoutChangingTheOthers() throws IOException {
+    List<JsonNode> usualLines = generateLines(new WorldLayout(0.001, 2000));
+    List<JsonNode> lines = generateLines(new WorldLayout(0.001, 2000, 500));
+
+    assertThat(lines.stream().map(line -> line.get("id")).distinct()).hasSize(2500);
+    assertThat(lines.subList(0, 2000)).isEqualTo(usualLines);
+    assertThat(lines.subList(2000, 2500))
+        .allMatch(line -> line.get("state").toString().length() < 150);
+  }
+
+  @Test
+  void placesPlayersByZipfDistribution() {
+    var layout = new WorldLayout(1, 2_000_000);
+    double busiestCount = layout.getResidents(0).size();
+    double tenthCount = layout.getResidents(9 * WorldLayout.ROOMS_PER_DISTRICT).size();
+
+    assertThat(Math.log10(busiestCount / tenthCount)).isBetween(0.8, 1.0);
+  }
+}

@@ -1,0 +1,90 @@
+package dev.leasehold.object.bulk;
+
+import dev.leasehold.object.inventory.AssetLedger;
+import dev.leasehold.object.log.ObjectLog;
+import dev.leasehold.object.schedule.ObjectTimer;
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.protocol.release.TypeManifest;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.ObjectHeader;
+import dev.leasehold.protocol.shard.ShardRequest;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of an import or export file.
+ *
+ * @param state UTF-8 JSON
+ * @param stateVersion 0 for the version of the active release
+ * @param ticking null if the object ticks whenever its type does
+ */
+public record ObjectLine(
+    String id,
+    byte[] state,
+    int stateVersion,
+    @Nullable String holder,
+    long moveCount,
+    Map<String, Long> balances,
+    @Nullable Boolean ticking,
+    long tickNumber,
+    List<ObjectTimer> timers) {
+
+  /**
+   * Describes a stored object. {@code custody} may be a settled version of the one in {@code log}.
+   */
+  public static ObjectLine describeObject(ObjectHeader header, ObjectLog log, AssetLedger custody) {
+    boolean isStopped = log.getSchedule().isStopped();
+    boolean hasTicks = isStopped || (header.flags() & ObjectFlags.TICKING) != 0;
+    return new ObjectLine(
+        header.objectId(),
+        log.getScript().getStateJson(),
+        log.getScript().getStateVersion(),
+        custody.getHolder(),
+        custody.getMoveCount(),
+        custody.getBalances(),
+        hasTicks ? !isStopped : null,
+        header.tickNumber(),
+        log.getSchedule().listTimers());
+  }
+
+  /**
+   * Builds the stored object.
+   *
+   * @throws IllegalArgumentException if the release cannot run it, or its state cannot be saved
+   */
+  public ShardRequest.ImportedObject buildObject(
+      ReleaseManifest manifest, List<ImportBatch.HeldItem> inventory, boolean notifiesHolder) {
+    TypeManifest type = manifest.findType(ObjectIds.getType(id));
+    if (type == null) {
+      throw new IllegalArgumentException(
+          "the active release has no type '" + ObjectIds.getType(id) + "'");
+    }
+    if (stateVersion > type.stateVersion()) {
+      throw new IllegalArgumentException(
+          "stateVersion (%d) is above that of type '%s' in the active release (%d)"
+              .formatted(stateVersion, type.name(), type.stateVersion()));
+    }
+    ObjectLog log = ObjectLog.createEmpty(id);
+    log.getScript().setStateJson(state, stateVersion == 0 ? type.stateVersion() : stateVersion);
+    AssetLedger custody = log.getExchanges().getCustody();
+    balances.forEach(custody::adjustBalance);
+    inventory.forEach(item -> custody.addItem(item.id(), item.moveCount()));
+    if (holder != null) {
+      custody.setInitialHolder(holder, moveCount);
+      if (notifiesHolder) {
+        log.getExchanges().scheduleHolderNotification();
+      }
+    }
+    boolean isStopped = ticking != null && !ticking;
+    log.getSchedule().setStopped(isStopped);
+    timers.forEach(log.getSchedule()::setTimer);
+    int flags =
+        ObjectFlags.EXISTS
+            | (type.tickIntervalMillis() > 0 && !isStopped ? ObjectFlags.TICKING : 0)
+            | (log.hasOpenWork() ? ObjectFlags.OPEN_WORK : 0);
+    return new ShardRequest.ImportedObject(
+        id, flags, tickNumber, log.getWakeTimeMillis(), log.encodeChanges());
+  }
+}

@@ -1,0 +1,73 @@
+package dev.leasehold.object.bulk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.leasehold.object.schedule.ObjectTimer;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** Formats one line of an export file. Fields with their default value are left out. */
+public final class ObjectLineWriter {
+  private static final JsonFactory JSON = new JsonFactory();
+
+  private ObjectLineWriter() {}
+
+  /** Returns UTF-8 JSON that ends with a line feed. */
+  public static byte[] formatLine(ObjectLine line) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream(line.state().length + 256);
+    try (JsonGenerator json = JSON.createGenerator(output)) {
+      json.writeStartObject();
+      json.writeStringField("id", line.id());
+      writeRawField(json, "state", line.state());
+      json.writeNumberField("stateVersion", line.stateVersion());
+      if (line.holder() != null) {
+        json.writeStringField("holder", line.holder());
+      }
+      if (line.moveCount() > 0) {
+        json.writeNumberField("moveCount", line.moveCount());
+      }
+      if (!line.balances().isEmpty()) {
+        json.writeObjectFieldStart("balances");
+        for (Map.Entry<String, Long> balance : line.balances().entrySet()) {
+          json.writeNumberField(balance.getKey(), balance.getValue());
+        }
+        json.writeEndObject();
+      }
+      if (line.ticking() != null) {
+        json.writeBooleanField("ticking", line.ticking());
+      }
+      if (line.tickNumber() > 0) {
+        json.writeNumberField("tickNumber", line.tickNumber());
+      }
+      if (!line.timers().isEmpty()) {
+        writeTimers(json, line.timers());
+      }
+      json.writeEndObject();
+      json.writeRaw('\n');
+    }
+    return output.toByteArray();
+  }
+
+  private static void writeTimers(JsonGenerator json, List<ObjectTimer> timers) throws IOException {
+    json.writeArrayFieldStart("timers");
+    for (ObjectTimer timer : timers) {
+      json.writeStartObject();
+      json.writeStringField("name", timer.name());
+      json.writeNumberField("dueTimeMs", timer.dueTimeMillis());
+      json.writeStringField("method", timer.method());
+      writeRawField(json, "args", timer.arguments());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private static void writeRawField(JsonGenerator json, String name, byte[] value)
+      throws IOException {
+    json.writeFieldName(name);
+    json.writeRawValue(new String(value, UTF_8));
+  }
+}

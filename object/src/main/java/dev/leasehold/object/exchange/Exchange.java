@@ -1,0 +1,91 @@
+package dev.leasehold.object.exchange;
+
+import dev.leasehold.protocol.asset.Legs;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The initiator's state for the current attempt of one exchange. Only {@link ExchangeState} changes
+ * it.
+ */
+final class Exchange {
+  enum Kind {
+    PLAN,
+    CREATE,
+    DESTROY
+  }
+
+  /**
+   * An attempt starts in RESERVING. From there and from BLOCKED it may enter any later phase.
+   * CREATING leads to SETTLING. A new attempt may replace one that is not decided.
+   */
+  enum Phase {
+    /** Votes are outstanding. */
+    RESERVING,
+    /** All votes have arrived, and the initiator's own share waits for a younger exchange. */
+    BLOCKED,
+    /** The attempt lost against an older exchange, has released everything, and waits to retry. */
+    RELEASED,
+    /** {@link ExchangeMessage.Create} was sent. */
+    CREATING,
+    /** Acknowledgements of {@link ExchangeMessage.Settle} are outstanding. */
+    SETTLING
+  }
+
+  /**
+   * What stays the same in all attempts. {@code initRequest} is empty unless the kind is CREATE.
+   */
+  record Request(ExchangeId id, OperationId operation, Kind kind, byte[] initRequest) {}
+
+  final Request request;
+  final int attempt;
+
+  /** How many earlier attempts ended because the plan changed. */
+  final int planChangeCount;
+
+  final Legs legs;
+
+  /** The first vote that lists move counts, or else the first vote, of each participant. */
+  final Map<String, ExchangeMessage.Reserved> votes = new LinkedHashMap<>(4);
+
+  /** The holder of each receiver and ancestor for which a pin was requested. */
+  final Map<String, String> pinnedHolders = new LinkedHashMap<>(4);
+
+  Phase phase = Phase.RESERVING;
+  int pendingReplyCount;
+
+  /** Empty before SETTLING. */
+  List<DecidedMove> decidedMoves = List.of();
+
+  /**
+   * The calls and sends to the new object of an undecided creation. They pass to the next attempt.
+   */
+  final List<byte[]> deferredMessages = new ArrayList<>(0);
+
+  Exchange(Request request, int attempt, int planChangeCount, Legs legs) {
+    this.request = request;
+    this.attempt = attempt;
+    this.planChangeCount = planChangeCount;
+    this.legs = legs;
+  }
+
+  ExchangeId getId() {
+    return request.id();
+  }
+
+  /** Requires the kind CREATE. */
+  String getCreatedId() {
+    return legs.moves().getFirst().item();
+  }
+
+  long getSequence() {
+    return request.id().sequence();
+  }
+
+  /** Returns whether the initiator can no longer abort the exchange. */
+  boolean isDecided() {
+    return phase == Phase.CREATING || phase == Phase.SETTLING;
+  }
+}

@@ -1,0 +1,317 @@
+package dev.leasehold.object.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.object.exchange.ExchangeChange.AddHook;
+import dev.leasehold.object.exchange.ExchangeChange.AddWaiter;
+import dev.leasehold.object.exchange.ExchangeChange.RemoveFirstHook;
+import dev.leasehold.object.exchange.ExchangeChange.RemoveFirstReadyWaiter;
+import dev.leasehold.object.exchange.ExchangeChange.SetImportPending;
+import dev.leasehold.object.inventory.AssetLedger;
+import dev.leasehold.protocol.codec.ByteReader;
+import dev.leasehold.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One object's custody and its part in exchanges, creations and destructions. It is deterministic,
+ * does no I/O and is confined to the activation's thread.
+ *
+ * <p>An exchange is a two-phase commit over exactly-once messages. Givers and receivers reserve in
+ * parallel, the initiator decides in one turn, and then givers, receivers and items settle. An
+ * item's position is locked at its holder, not at the item, so the item takes part only in the
+ * settlement. Pinning each receiver's ancestors in the same way keeps racing exchanges from closing
+ * a containment cycle.
+ *
+ * <p>In each turn record, the activation calls any of the methods that take a host, and ends with
+ * {@link #writeChanges} if {@link #hasChanges}. Around script code of its own it uses {@link
+ * AssetLedger#getSavepoint} and {@link AssetLedger#rollBack}.
+ */
+public final class ExchangeAgent {
+  private final String objectId;
+  private final AssetLedger ledger = new AssetLedger();
+
+  /** Null between records while nothing is open. */
+  private @Nullable ExchangeState state;
+
+  /**
+   * The sequence number of the last exchange that this object began. Valid while {@link #state} is
+   * null.
+   */
+  private long lastSequence;
+
+  public ExchangeAgent(String objectId) {
+    this.objectId = objectId;
+  }
+
+  public AssetLedger getCustody() {
+    return ledger;
+  }
+
+  /** Begins {@code ctx.exchange}, after the script turn that called it has succeeded. */
+  public void startExchange(ExchangeHost host, OperationId operation) {
+    createInitiator(host).startExchange(operation, Exchange.Kind.PLAN);
+  }
+
+  /**
+   * Begins {@code ctx.create}. The opaque {@code initRequest} reaches {@link
+   * ExchangeHost#initObject} of {@code newObjectId}.
+   */
+  public void startCreate(
+      ExchangeHost host,
+      OperationId operation,
+      String newObjectId,
+      @Nullable String holder,
+      byte[] initRequest) {
+    createInitiator(host).startCreate(operation, newObjectId, holder, initRequest);
+  }
+
+  /**
+   * Keeps a call or send for those of {@code targets} whose creation by this object still waits for
+   * their holder, because it would overtake the creation. Returns the other targets.
+   */
+  public List<String> deferUntilCreated(List<String> targets, byte[] payload) {
+    if (state == null || !state.hasUnsentCreation()) {
+      return targets;
+    }
+    List<String> otherTargets = new ArrayList<>();
+    for (String target : targets) {
+      Long sequence = state.findUnsentCreation(target);
+      if (sequence == null) {
+        otherTargets.add(target);
+      } else {
+        state.recordChange(new ExchangeChange.DeferMessage(sequence, payload));
+      }
+    }
+    return otherTargets;
+  }
+
+  /** Begins {@code ctx.destroy}. */
+  public void startDestroy(ExchangeHost host, OperationId operation) {
+    createInitiator(host).startExchange(operation, Exchange.Kind.DESTROY);
+  }
+
+  /**
+   * Aborts the undecided exchanges of a failed or cancelled handler, and rejects their promises.
+   */
+  public void abortExchanges(ExchangeHost host, long handlerId) {
+    if (state != null) {
+      createCompleter(host).abortExchanges(handlerId);
+    }
+  }
+
+  /**
+   * Handles a message from {@link ExchangeHost#sendStep}, also if this object is absent, destroyed
+   * or quarantined.
+   */
+  public void receiveStep(ExchangeHost host, String sender, byte[] step) {
+    switch (ExchangeMessage.CODEC.decode(step)) {
+      case ExchangeMessage.Reserve request -> createParticipant(host).handleReserve(request);
+      case ExchangeMessage.CancelReservation release ->
+          createParticipant(host).endReservations(release.id());
+      case ExchangeMessage.Settle settlement -> createParticipant(host).handleSettle(settlement);
+      case ExchangeMessage.Create request -> createParticipant(host).handleCreate(request);
+      case ExchangeMessage.AddImportedItem(long moveCount) -> {
+        if (host.objectExists() && !ledger.holdsItem(sender)) {
+          ledger.addItem(sender, moveCount);
+        }
+      }
+      case ExchangeMessage.RetryExclusively(ExchangeId id, int attempt) -> {
+        createInitiator(host).handleVote(sender, new ExchangeMessage.Retry(id.sequence(), attempt));
+        host.sendStep(sender, ExchangeMessage.CODEC.encode(new ExchangeMessage.Retried(id)));
+      }
+      case ExchangeMessage.Retried(ExchangeId id) -> createParticipant(host).handleRetried(id);
+      case ExchangeMessage.Vote vote -> createInitiator(host).handleVote(sender, vote);
+      case ExchangeMessage.Settled acknowledgement ->
+          createCompleter(host).handleSettled(acknowledgement);
+      case ExchangeMessage.CreateResult result -> createCompleter(host).handleCreateResult(result);
+    }
+  }
+
+  /**
+   * Returns whether {@link #runPendingTurn} has work. Check after loading and after each record,
+   * before the next input.
+   */
+  public boolean hasPendingTurn(ExchangeHost host) {
+    return state != null
+        && (state.isImportPending()
+            || state.peekReadyWaiter() != null
+            || (state.peekHook() != null && host.canRunScript()));
+  }
+
+  /**
+   * Runs one {@code onGiven} or {@code onReceived} hook, or continues one request whose conflict
+   * has ended.
+   */
+  public void runPendingTurn(ExchangeHost host) {
+    ExchangeState current = getOrCreateState();
+    if (current.isImportPending()) {
+      current.recordChange(new SetImportPending(false));
+      host.sendStep(
+          requireNonNull(ledger.getHolder()),
+          ExchangeMessage.CODEC.encode(new ExchangeMessage.AddImportedItem(ledger.getMoveCount())));
+      return;
+    }
+    AddHook hook = current.peekHook();
+    if (hook != null && host.canRunScript()) {
+      current.recordChange(new RemoveFirstHook());
+      host.runHook(hook.hook(), hook.legJson());
+      return;
+    }
+    AddWaiter waiter = current.peekReadyWaiter();
+    if (waiter == null) {
+      return;
+    }
+    current.recordChange(new RemoveFirstReadyWaiter());
+    if (!waiter.isQueued()
+        && current.peekReadyWaiter() != null
+        && HookChecker.hasCheckingHook(host)) {
+      retryExclusively(host, waiter.request());
+    } else if (waiter.request().id().initiator().equals(objectId)) {
+      createInitiator(host).resumeExchange(waiter.request());
+    } else if (waiter.isQueued()) {
+      createParticipant(host).handleReserve(waiter.request());
+    } else {
+      createParticipant(host).sendRetry(waiter.request());
+    }
+  }
+
+  /**
+   * Lets one aborted attempt retry while the others wait. Hooks may admit one exchange at a time,
+   * and waking all n aborted attempts after each would cost n^2 attempts.
+   */
+  private void retryExclusively(ExchangeHost host, ExchangeMessage.Reserve request) {
+    ExchangeId id = request.id();
+    getOrCreateState().recordChange(new ExchangeChange.BlockAbortedAttempts(id));
+    if (id.initiator().equals(objectId)) {
+      createInitiator(host).resumeExchange(request);
+      createParticipant(host).handleRetried(id);
+    } else {
+      host.sendStep(
+          id.initiator(),
+          ExchangeMessage.CODEC.encode(
+              new ExchangeMessage.RetryExclusively(id, request.attempt())));
+    }
+  }
+
+  /**
+   * Returns whether {@code step} can be answered without the object's log, by {@link #refuseStep}.
+   */
+  public static boolean isRefusable(byte[] step) {
+    ExchangeMessage decoded = ExchangeMessage.CODEC.decode(step);
+    return decoded instanceof ExchangeMessage.Reserve || decoded instanceof ExchangeMessage.Create;
+  }
+
+  /** Refuses a reservation or creation for {@code objectId}, whose log cannot be read. */
+  public static void refuseStep(ExchangeHost host, String objectId, byte[] step) {
+    Failure failure = Refusals.unreadableLog(objectId);
+    switch (ExchangeMessage.CODEC.decode(step)) {
+      case ExchangeMessage.Reserve(ExchangeId id, int attempt, _, _) ->
+          host.sendStep(
+              id.initiator(),
+              ExchangeMessage.CODEC.encode(
+                  new ExchangeMessage.Refused(id.sequence(), attempt, failure)));
+      case ExchangeMessage.Create(ExchangeId id, _, _) ->
+          host.sendStep(
+              id.initiator(),
+              ExchangeMessage.CODEC.encode(
+                  new ExchangeMessage.CreateResult(id.sequence(), failure)));
+      default -> throw new IllegalArgumentException("step is neither a Reserve nor a Create");
+    }
+  }
+
+  /** Returns whether an exchange, reservation or hook is open. */
+  public boolean hasOpenWork() {
+    return state != null && state.hasOpenWork();
+  }
+
+  public boolean hasChanges() {
+    return ledger.hasChanges() || (state != null && state.hasChanges());
+  }
+
+  /**
+   * Writes the record's one custody section: its changes, and what the snapshot methods added to
+   * them.
+   */
+  public void writeChanges(ByteWriter output) {
+    ledger.writeChanges(output);
+    if (state == null) {
+      output.writeInt(0);
+    } else {
+      state.writeChanges(output);
+      discardIdleState();
+    }
+  }
+
+  /**
+   * Applies one section from {@link #writeChanges}, which delimits itself. Pass all sections of the
+   * object log in order.
+   */
+  public void loadChanges(ByteReader input) {
+    ledger.loadChanges(input);
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      getOrCreateState().applyChange(ExchangeChange.CODEC.read(input));
+    }
+    discardIdleState();
+  }
+
+  /**
+   * Begins a snapshot in this record. Call it after the record's turns and before {@link
+   * #writeChanges}.
+   */
+  public void beginSnapshot() {
+    ledger.beginSnapshot();
+    if (state != null || lastSequence > 0) {
+      getOrCreateState().takeSnapshot();
+    }
+  }
+
+  /**
+   * Adds about {@code maxBytes} of the snapshot to this record, and returns whether it is complete.
+   * Call it before {@link #writeChanges}, from the record of {@link #beginSnapshot} on. Turns may
+   * run between the calls.
+   */
+  public boolean continueSnapshot(int maxBytes) {
+    return ledger.continueSnapshot(maxBytes);
+  }
+
+  /**
+   * Makes an item that is being imported add itself to its holder's inventory when it is activated.
+   * An object is imported only once, so this happens only once, however often the import runs.
+   */
+  public void scheduleHolderNotification() {
+    getOrCreateState().recordChange(new SetImportPending(true));
+  }
+
+  @Nullable ExchangeState getState() {
+    return state;
+  }
+
+  private void discardIdleState() {
+    if (state != null && !state.hasOpenWork()) {
+      lastSequence = state.getLastSequence();
+      state = null;
+    }
+  }
+
+  private ExchangeState getOrCreateState() {
+    if (state == null) {
+      state = new ExchangeState(objectId, ledger, lastSequence);
+    }
+    return state;
+  }
+
+  private Initiator createInitiator(ExchangeHost host) {
+    return new Initiator(objectId, ledger, getOrCreateState(), host);
+  }
+
+  private ExchangeCompleter createCompleter(ExchangeHost host) {
+    return new ExchangeCompleter(
+        objectId, ledger, getOrCreateState(), host, createParticipant(host));
+  }
+
+  private Participant createParticipant(ExchangeHost host) {
+    return new Participant(objectId, ledger, getOrCreateState(), host);
+  }
+}

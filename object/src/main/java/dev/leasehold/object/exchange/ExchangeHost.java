@@ -1,0 +1,90 @@
+package dev.leasehold.object.exchange;
+
+import dev.leasehold.protocol.asset.Legs;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an {@link ExchangeAgent} needs from its activation. Every effect belongs to the turn record
+ * that is open during the call of the agent.
+ *
+ * <p>The agent is not reentrant. The host queues settled promises, and the operations that {@code
+ * commit}, hooks and {@code init} begin, and processes them after the agent has returned, in the
+ * same record.
+ */
+public interface ExchangeHost {
+  /** Returns whether the object was created and not destroyed. */
+  boolean objectExists();
+
+  boolean isDestroyed();
+
+  /** Returns false while the object is quarantined. */
+  boolean canRunScript();
+
+  long getWallTimeMillis();
+
+  /**
+   * Passes {@code step} to {@link ExchangeAgent#receiveStep} of {@code target}: once, in order with
+   * other steps, and also if the target does not exist.
+   */
+  void sendStep(String target, byte[] step);
+
+  /** Sends a message that {@link ExchangeAgent#deferUntilCreated} has kept. */
+  void sendDeferredMessage(String target, byte[] payload);
+
+  /**
+   * Runs the read-only plan function. If it fails, the host rejects the promise with that error and
+   * returns null.
+   */
+  @Nullable Legs runPlan(OperationId operation);
+
+  /**
+   * Runs the {@code commit} callback, if any, of the preceding {@link #runPlan}, and keeps its
+   * result for the promise. If it fails, the host undoes its effects, rejects the promise with that
+   * error and returns false.
+   */
+  boolean runCommit(OperationId operation);
+
+  /** Returns whether the object's type defines {@code hook}. Runs no script. */
+  boolean hasHook(Hook hook);
+
+  /**
+   * Runs {@code hook}, and returns null if it succeeds, {@link Failure#HOOK_RETURNED_FALSE}, or
+   * what it threw. The host undoes and logs a failed {@code onGiven} or {@code onReceived}.
+   */
+  @Nullable Failure runHook(Hook hook, String legJson);
+
+  /**
+   * Runs {@code onGiven} or {@code onReceived} provisionally. Its changes of script state last
+   * until {@link #undoPreviews}, the caller rolls back its mints and burns, and it has no other
+   * effect.
+   */
+  void previewHook(Hook hook, String legJson);
+
+  void undoPreviews();
+
+  /**
+   * Creates this object from the {@code initRequest} of {@link ExchangeAgent#startCreate}. Returns
+   * null on success.
+   */
+  @Nullable Failure initObject(String creator, byte[] initRequest);
+
+  /** Returns whether a handler other than that of {@code operation} is suspended on this object. */
+  boolean hasOtherWork(OperationId operation);
+
+  /**
+   * Marks the object as destroyed. The handler that asked for it stays suspended until its promise
+   * is resolved.
+   */
+  void destroyObject();
+
+  /**
+   * Resolves a promise; ignored if its handler has ended.
+   *
+   * @param resultJson {@code {exchangeId, moves, transfers}} for an exchange, the ID for a
+   *     creation, and null for a destruction
+   */
+  void resolveOperation(OperationId operation, String resultJson);
+
+  /** Rejects a promise; ignored if its handler has ended. */
+  void rejectOperation(OperationId operation, Failure failure);
+}

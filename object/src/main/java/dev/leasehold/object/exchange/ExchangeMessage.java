@@ -1,0 +1,107 @@
+package dev.leasehold.object.exchange;
+
+import dev.leasehold.protocol.asset.Legs;
+import dev.leasehold.protocol.asset.Transfer;
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.codec.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages of the exchange protocol. Steps from one object to another arrive once and in order,
+ * so a participant sees the {@link CancelReservation} of one attempt before the {@link Reserve} of
+ * the next. Only the initiator can receive a stale step.
+ */
+sealed interface ExchangeMessage {
+  Codec<ExchangeMessage> CODEC = Codec.of(ExchangeMessage.class);
+
+  /** A participant's answer to a {@link Reserve}. */
+  sealed interface Vote extends ExchangeMessage {
+    long sequence();
+
+    int attempt();
+  }
+
+  /**
+   * Asks for all of a participant's share, or none of it.
+   *
+   * @param legs the legs in which the participant gives, receives or must hold something
+   * @param pinnedItems receivers and their ancestors that named the participant as their holder;
+   *     they must stay there
+   */
+  @Tag(0)
+  record Reserve(ExchangeId id, int attempt, Legs legs, List<String> pinnedItems)
+      implements ExchangeMessage {}
+
+  /**
+   * The share is reserved.
+   *
+   * @param moveCounts the current move count of each item that the participant gives, in the order
+   *     of the legs
+   * @param holder the participant's own holder, if it has one and receives or pins an item
+   * @param acceptsAnyItem the participant has no {@code canReceive} hook
+   */
+  @Tag(1)
+  record Reserved(
+      long sequence,
+      int attempt,
+      List<Long> moveCounts,
+      @Nullable String holder,
+      boolean acceptsAnyItem)
+      implements Vote {}
+
+  @Tag(2)
+  record Refused(long sequence, int attempt, Failure failure) implements Vote {}
+
+  /** An older exchange has a conflicting reservation. {@link Retry} follows when that has ended. */
+  @Tag(3)
+  record Conflict(long sequence, int attempt) implements Vote {}
+
+  /**
+   * Start another attempt. Without a preceding {@link Conflict}, it means that an item named an
+   * outdated holder.
+   */
+  @Tag(4)
+  record Retry(long sequence, int attempt) implements Vote {}
+
+  /** Ends the exchange's reservations without a change. It has no answer. */
+  @Tag(5)
+  record CancelReservation(ExchangeId id) implements ExchangeMessage {}
+
+  /**
+   * Ends the exchange's reservations and applies the legs that name the participant as giver,
+   * receiver or item.
+   */
+  @Tag(6)
+  record Settle(ExchangeId id, long timeMillis, List<DecidedMove> moves, List<Transfer> transfers)
+      implements ExchangeMessage {}
+
+  @Tag(7)
+  record Settled(long sequence) implements ExchangeMessage {}
+
+  /** Creates the target, whose turn thereby decides the exchange. */
+  @Tag(8)
+  record Create(ExchangeId id, @Nullable String holder, byte[] initRequest)
+      implements ExchangeMessage {}
+
+  @Tag(9)
+  record CreateResult(long sequence, @Nullable Failure failure) implements ExchangeMessage {}
+
+  /**
+   * From an imported item to its holder, which existed before the import. It has no answer and runs
+   * no hook.
+   */
+  @Tag(10)
+  record AddImportedItem(long moveCount) implements ExchangeMessage {}
+
+  /**
+   * A {@link Retry} for which the participant's other aborted attempts wait. It is answered with
+   * {@link Retried}, also if it is stale.
+   */
+  @Tag(11)
+  record RetryExclusively(ExchangeId id, int attempt) implements ExchangeMessage {}
+
+  /** Follows the new attempt's {@link Reserve}, if the participant gets one. */
+  @Tag(12)
+  record Retried(ExchangeId id) implements ExchangeMessage {}
+}

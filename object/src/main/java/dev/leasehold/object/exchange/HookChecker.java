@@ -1,0 +1,140 @@
+package dev.leasehold.object.exchange;
+
+import dev.leasehold.object.exchange.ReservationChecker.Available;
+import dev.leasehold.object.exchange.ReservationChecker.Blocked;
+import dev.leasehold.object.exchange.ReservationChecker.Impossible;
+import dev.leasehold.object.exchange.ReservationChecker.Verdict;
+import dev.leasehold.object.inventory.AssetLedger;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.asset.Move;
+import dev.leasehold.protocol.asset.Transfer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks {@code canGive} and {@code canReceive} about one request that {@link ReservationChecker} has
+ * admitted. It changes nothing.
+ *
+ * <p>The answers are those of a serial execution. Each leg sees custody and script state as the
+ * request's earlier legs and their hooks leave them, and an answer that another open exchange could
+ * change does not count.
+ */
+final class HookChecker {
+  private static final Failure QUARANTINED =
+      new Failure(ErrorCode.SCRIPT_ERROR, null, "the object is quarantined", null);
+
+  private final String objectId;
+  private final AssetLedger ledger;
+  private final ExchangeHost host;
+  private final ExchangeMessage.Reserve request;
+  private boolean hasRunHook;
+
+  /** The runs of {@code onGiven} and {@code onReceived} that the next question must see. */
+  private final List<ExchangeChange.AddHook> unpreviewedHooks = new ArrayList<>();
+
+  HookChecker(
+      String objectId, AssetLedger ledger, ExchangeHost host, ExchangeMessage.Reserve request) {
+    this.objectId = objectId;
+    this.ledger = ledger;
+    this.host = host;
+    this.request = request;
+  }
+
+  static boolean hasCheckingHook(ExchangeHost host) {
+    return host.hasHook(Hook.CAN_GIVE) || host.hasHook(Hook.CAN_RECEIVE);
+  }
+
+  Verdict checkRequest(ExchangeState state) {
+    int savepoint = ledger.getSavepoint();
+    int scriptReadCount = ledger.getScriptReadCount();
+    // An exchange can begin in the turn that settled the previous one, before that one's hooks.
+    unpreviewedHooks.addAll(state.getPendingHooks());
+    Failure failure = checkLegs(Hook.CAN_GIVE);
+    if (failure == null) {
+      failure = checkLegs(Hook.CAN_RECEIVE);
+    }
+    host.undoPreviews();
+    ledger.rollBack(savepoint);
+
+    // Another exchange can change custody, and through its hooks the script state.
+    boolean dependsOnOthers =
+        ledger.getScriptReadCount() != scriptReadCount
+            || (hasRunHook && (host.hasHook(Hook.ON_GIVEN) || host.hasHook(Hook.ON_RECEIVED)));
+    ExchangeId blocker =
+        dependsOnOthers
+            ? state.findOldestReservation(request.id(), HookChecker::changesCustody)
+            : null;
+    if (blocker != null) {
+      return new Blocked(blocker);
+    }
+    return failure == null ? new Available() : new Impossible(failure);
+  }
+
+  private static boolean changesCustody(ExchangeMessage.Reserve reservation) {
+    return !reservation.legs().moves().isEmpty() || !reservation.legs().transfers().isEmpty();
+  }
+
+  /** Asks {@code hook} about each of its legs, and applies the leg provisionally. */
+  private @Nullable Failure checkLegs(Hook hook) {
+    boolean isGiving = hook == Hook.CAN_GIVE;
+    boolean hasHook = host.hasHook(hook);
+    Hook settlementHook = isGiving ? Hook.ON_GIVEN : Hook.ON_RECEIVED;
+    boolean hasSettlementHook = host.hasHook(settlementHook);
+    for (Move move : request.legs().moves()) {
+      if (objectId.equals(isGiving ? move.from() : move.to())) {
+        Failure failure =
+            hasHook ? checkLeg(hook, ExchangeJson.formatLeg(request.id(), move)) : null;
+        if (failure != null) {
+          return failure;
+        }
+        if (hasSettlementHook) {
+          // A receiver learns the item's move count only from the settlement.
+          long moveCount = isGiving ? ledger.getItemMoveCount(move.item()) + 1 : 0;
+          unpreviewedHooks.add(
+              new ExchangeChange.AddHook(
+                  settlementHook,
+                  ExchangeJson.formatLeg(request.id(), new DecidedMove(move, moveCount))));
+        }
+        if (isGiving) {
+          ledger.removeItem(move.item());
+        } else {
+          ledger.addItem(move.item(), 0);
+        }
+      }
+    }
+    for (Transfer transfer : request.legs().transfers()) {
+      if (objectId.equals(isGiving ? transfer.from() : transfer.to())) {
+        Failure failure =
+            hasHook ? checkLeg(hook, ExchangeJson.formatLeg(request.id(), transfer)) : null;
+        if (failure != null) {
+          return failure;
+        }
+        if (hasSettlementHook) {
+          unpreviewedHooks.add(
+              new ExchangeChange.AddHook(
+                  settlementHook, ExchangeJson.formatLeg(request.id(), transfer)));
+        }
+        // A previewed hook may have burnt or minted since the amounts were checked.
+        String currency = transfer.currency();
+        ledger.adjustBalance(
+            currency,
+            isGiving
+                ? -Math.min(transfer.amount(), ledger.getBalance(currency))
+                : Math.min(transfer.amount(), ledger.getBalanceCapacity(currency)));
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Failure checkLeg(Hook hook, String legJson) {
+    Failure failure = QUARANTINED;
+    if (host.canRunScript()) {
+      hasRunHook = true;
+      unpreviewedHooks.forEach(earlier -> host.previewHook(earlier.hook(), earlier.legJson()));
+      unpreviewedHooks.clear();
+      failure = host.runHook(hook, legJson);
+    }
+    return failure == null ? null : Refusals.rejectedByHook(objectId, hook, legJson, failure);
+  }
+}

@@ -1,0 +1,341 @@
+package dev.leasehold.object.exchange;
+
+import dev.leasehold.object.exchange.Exchange.Kind;
+import dev.leasehold.object.exchange.Exchange.Phase;
+import dev.leasehold.object.exchange.ExchangeChange.AddPin;
+import dev.leasehold.object.exchange.ExchangeChange.AddReservation;
+import dev.leasehold.object.exchange.ExchangeChange.AddVote;
+import dev.leasehold.object.exchange.ExchangeChange.BeginAttempt;
+import dev.leasehold.object.exchange.ExchangeChange.EndExchange;
+import dev.leasehold.object.exchange.ExchangeChange.SetPhase;
+import dev.leasehold.object.exchange.ReservationChecker.Available;
+import dev.leasehold.object.exchange.ReservationChecker.Blocked;
+import dev.leasehold.object.exchange.ReservationChecker.Impossible;
+import dev.leasehold.object.exchange.ReservationChecker.OutdatedHolder;
+import dev.leasehold.object.inventory.AssetLedger;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.asset.Legs;
+import dev.leasehold.protocol.asset.Move;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An object's role as the coordinator of its own exchanges, for the length of one turn: it requests
+ * reservations, retries and decides. {@link ExchangeCompleter} executes the decision.
+ *
+ * <p>The initiator reserves nothing of its own. It checks and applies its share in the deciding
+ * turn, so the plan's second run sees the same inventory and balances as its first, and its own
+ * exchanges never conflict with each other here.
+ */
+final class Initiator {
+  /** Ends a plan that never returns the same legs twice, such as one that uses random numbers. */
+  static final int MAX_PLAN_CHANGE_COUNT = 1_000;
+
+  // An item's holder is outdated only until a Settle arrives. Past both limits, the stored data
+  // must be inconsistent.
+  private static final int OUTDATED_HOLDER_ATTEMPT_LIMIT = 1_000;
+  private static final long OUTDATED_HOLDER_TIMEOUT_MILLIS = 300_000;
+
+  private final String objectId;
+  private final AssetLedger ledger;
+  private final ExchangeState state;
+  private final ExchangeHost host;
+  private final Participant participant;
+  private final ExchangeCompleter completer;
+
+  Initiator(String objectId, AssetLedger ledger, ExchangeState state, ExchangeHost host) {
+    this.objectId = objectId;
+    this.ledger = ledger;
+    this.state = state;
+    this.host = host;
+    this.participant = new Participant(objectId, ledger, state, host);
+    this.completer = new ExchangeCompleter(objectId, ledger, state, host, participant);
+  }
+
+  /** Starts an exchange of kind PLAN or DESTROY. */
+  void startExchange(OperationId operation, Kind kind) {
+    Exchange.Request request = createRequest(operation, kind, new byte[0]);
+    Legs legs = computeLegs(request, Plans.NO_LEGS);
+    if (legs != null) {
+      beginAttempt(new BeginAttempt(request, 1, 0, legs));
+    }
+  }
+
+  void startCreate(
+      OperationId operation, String item, @Nullable String holder, byte[] initRequest) {
+    Failure failure = holder == null ? Plans.validateIds(item) : Plans.validateIds(item, holder);
+    if (failure != null) {
+      host.rejectOperation(operation, failure);
+      return;
+    }
+    Legs legs = new Legs(List.of(new Move(item, null, holder, null)), List.of(), List.of());
+    beginAttempt(new BeginAttempt(createRequest(operation, Kind.CREATE, initRequest), 1, 0, legs));
+  }
+
+  void handleVote(String sender, ExchangeMessage.Vote vote) {
+    Exchange exchange = findAttempt(vote.sequence(), vote.attempt());
+    if (exchange == null) {
+      return;
+    }
+    if (exchange.phase != Phase.RESERVING) {
+      if (exchange.phase == Phase.RELEASED && vote instanceof ExchangeMessage.Retry) {
+        retryExchange(exchange);
+      }
+      return;
+    }
+    switch (vote) {
+      case ExchangeMessage.Reserved reserved -> handleReserved(exchange, sender, reserved);
+      case ExchangeMessage.Refused refused -> handleRefused(exchange, refused.failure());
+      case ExchangeMessage.Conflict _ -> releaseUntilRetry(exchange);
+      case ExchangeMessage.Retry _ -> handleOutdatedHolder(exchange, sender);
+    }
+  }
+
+  /** Continues an exchange whose own share conflicted with a reservation that has now ended. */
+  void resumeExchange(ExchangeMessage.Reserve ownRequest) {
+    Exchange exchange = findAttempt(ownRequest.id().sequence(), ownRequest.attempt());
+    if (exchange != null && exchange.phase == Phase.BLOCKED) {
+      replanAndDecide(exchange);
+    } else if (exchange != null && exchange.phase == Phase.RELEASED) {
+      retryExchange(exchange);
+    }
+  }
+
+  private Exchange.Request createRequest(OperationId operation, Kind kind, byte[] initRequest) {
+    ExchangeId id = new ExchangeId(host.getWallTimeMillis(), objectId, state.getLastSequence() + 1);
+    return new Exchange.Request(id, operation, kind, initRequest);
+  }
+
+  private @Nullable Exchange findAttempt(long sequence, int attempt) {
+    Exchange exchange = state.findExchange(sequence);
+    return exchange != null && exchange.attempt == attempt ? exchange : null;
+  }
+
+  /** Returns the valid legs that the exchange has now, or null once its promise is rejected. */
+  private @Nullable Legs computeLegs(Exchange.Request request, Legs previous) {
+    Legs legs =
+        switch (request.kind()) {
+          case PLAN -> host.runPlan(request.operation());
+          case CREATE -> previous;
+          case DESTROY ->
+              new Legs(
+                  List.of(new Move(objectId, ledger.getHolder(), null, null)),
+                  List.of(),
+                  List.of());
+        };
+    Failure failure = null;
+    if (request.kind() == Kind.DESTROY) {
+      failure = checkDestroyable(request);
+    } else if (legs != null && !legs.equals(previous)) {
+      failure = Plans.validateLegs(objectId, legs);
+    }
+    if (failure != null) {
+      host.rejectOperation(request.operation(), failure);
+      return null;
+    }
+    return legs;
+  }
+
+  /** Like {@link #computeLegs}, and aborts the exchange before it returns null. */
+  private @Nullable Legs recomputeLegs(Exchange exchange) {
+    Legs legs = computeLegs(exchange.request, exchange.legs);
+    if (legs == null) {
+      completer.abortExchange(exchange);
+    }
+    return legs;
+  }
+
+  private @Nullable Failure checkDestroyable(Exchange.Request request) {
+    if (!ledger.holdsNothing()) {
+      return Refusals.notEmpty(objectId);
+    }
+    int ownCount = state.findExchange(request.id().sequence()) == null ? 0 : 1;
+    boolean isBusy =
+        state.getExchanges().size() > ownCount
+            || state.hasReservationsOrWaiters()
+            || state.peekHook() != null
+            || host.hasOtherWork(request.operation());
+    return isBusy ? Refusals.busy(objectId) : null;
+  }
+
+  private void beginAttempt(BeginAttempt attempt) {
+    state.recordChange(attempt);
+    Exchange exchange = state.getExchange(attempt.request().id().sequence());
+    Map<String, Legs> shares = Plans.splitByParticipant(exchange.legs);
+    Legs ownShare = shares.remove(objectId);
+    if (ownShare != null
+        && participant.checkRequest(createReserve(exchange, ownShare, List.of()))
+            instanceof Impossible(Failure failure)) {
+      completer.sendDeferredMessages(exchange);
+      state.recordChange(new EndExchange(exchange.getSequence()));
+      host.rejectOperation(exchange.request.operation(), failure);
+      return;
+    }
+    shares.forEach(
+        (target, share) -> participant.sendStep(target, createReserve(exchange, share, List.of())));
+    int pendingCount = shares.size();
+    if (ownShare != null
+        && Plans.receivesExistingItem(ownShare, objectId)
+        && requestPin(exchange, objectId, ledger.getHolder())) {
+      pendingCount++;
+    }
+    if (pendingCount == 0) {
+      decideExchange(exchange, exchange.legs);
+    } else {
+      state.recordChange(new SetPhase(exchange.getSequence(), Phase.RESERVING, pendingCount));
+    }
+  }
+
+  /**
+   * Pins {@code item}, a receiver or its ancestor, at {@code holder}. Returns whether that needs
+   * another vote.
+   */
+  private boolean requestPin(Exchange exchange, String item, @Nullable String holder) {
+    if (holder == null
+        || exchange.pinnedHolders.containsKey(item)
+        || Plans.movesItem(exchange.legs, item)) {
+      return false;
+    }
+    state.recordChange(new AddPin(exchange.getSequence(), item, holder));
+    if (holder.equals(objectId)) {
+      return requestPin(exchange, objectId, ledger.getHolder());
+    }
+    participant.sendStep(holder, createReserve(exchange, Plans.NO_LEGS, List.of(item)));
+    return true;
+  }
+
+  private void handleReserved(Exchange exchange, String sender, ExchangeMessage.Reserved vote) {
+    state.recordChange(new AddVote(sender, vote));
+    if (requestPin(exchange, sender, vote.holder())) {
+      return;
+    }
+    if (exchange.pendingReplyCount > 1) {
+      state.recordChange(
+          new SetPhase(exchange.getSequence(), Phase.RESERVING, exchange.pendingReplyCount - 1));
+    } else {
+      replanAndDecide(exchange);
+    }
+  }
+
+  /** A refusal counts only if the plan still has the legs that were refused. */
+  private void handleRefused(Exchange exchange, Failure failure) {
+    Legs legs = recomputeLegs(exchange);
+    if (exchange.legs.equals(legs)) {
+      completer.rejectExchange(exchange, failure);
+    } else if (legs != null) {
+      restartExchange(exchange, legs);
+    }
+  }
+
+  private void handleOutdatedHolder(Exchange exchange, String holder) {
+    long ageMillis = host.getWallTimeMillis() - exchange.getId().startTimeMillis();
+    if (exchange.attempt > OUTDATED_HOLDER_ATTEMPT_LIMIT
+        && ageMillis > OUTDATED_HOLDER_TIMEOUT_MILLIS) {
+      completer.rejectExchange(
+          exchange,
+          Refusals.invalidMove(
+              holder, holder + " does not list an item that names it as its holder; run audit"));
+    } else {
+      retryExchange(exchange);
+    }
+  }
+
+  private void retryExchange(Exchange exchange) {
+    Legs legs = recomputeLegs(exchange);
+    if (legs != null) {
+      restartExchange(exchange, legs);
+    }
+  }
+
+  private void restartExchange(Exchange exchange, Legs legs) {
+    int planChangeCount = exchange.planChangeCount + (legs.equals(exchange.legs) ? 0 : 1);
+    if (planChangeCount > MAX_PLAN_CHANGE_COUNT) {
+      String message =
+          "The exchange's plan changed its legs more than "
+              + MAX_PLAN_CHANGE_COUNT
+              + " times; a plan must not depend on time or random numbers";
+      completer.rejectExchange(exchange, new Failure(ErrorCode.SCRIPT_ERROR, null, message, null));
+      return;
+    }
+    completer.releaseParticipants(exchange, Set.of());
+    beginAttempt(new BeginAttempt(exchange.request, exchange.attempt + 1, planChangeCount, legs));
+  }
+
+  private void replanAndDecide(Exchange exchange) {
+    Legs legs = recomputeLegs(exchange);
+    if (legs == null) {
+      return;
+    }
+    if (legs.equals(exchange.legs) || Plans.areCoveredByVotes(legs, exchange)) {
+      decideExchange(exchange, legs);
+    } else {
+      restartExchange(exchange, legs);
+    }
+  }
+
+  /**
+   * Every other participant has reserved its share of {@code legs}, which the plan returned in this
+   * turn.
+   */
+  private void decideExchange(Exchange exchange, Legs legs) {
+    List<String> ownPins = new ArrayList<>();
+    exchange.pinnedHolders.forEach(
+        (item, holder) -> {
+          if (holder.equals(objectId)) {
+            ownPins.add(item);
+          }
+        });
+    ExchangeMessage.Reserve ownRequest =
+        createReserve(
+            exchange,
+            Plans.splitByParticipant(legs).getOrDefault(objectId, Plans.NO_LEGS),
+            ownPins);
+    switch (participant.evaluateRequest(ownRequest)) {
+      case Impossible(Failure failure) -> completer.rejectExchange(exchange, failure);
+      case OutdatedHolder _ -> handleOutdatedHolder(exchange, objectId);
+      case Blocked(ExchangeId blocker) -> {
+        if (participant.addWaiter(ownRequest, blocker)) {
+          state.recordChange(new SetPhase(exchange.getSequence(), Phase.BLOCKED, 0));
+        } else {
+          releaseUntilRetry(exchange);
+        }
+      }
+      case Available _ -> {
+        String cycleItem = Plans.findCycle(legs.moves(), exchange.pinnedHolders);
+        if (cycleItem != null) {
+          completer.rejectExchange(exchange, Refusals.containmentCycle(cycleItem));
+        } else if (exchange.request.kind() == Kind.CREATE) {
+          sendCreate(exchange, ownRequest);
+        } else {
+          completer.commitExchange(exchange, legs);
+        }
+      }
+    }
+  }
+
+  private void sendCreate(Exchange exchange, ExchangeMessage.Reserve ownRequest) {
+    Move move = exchange.legs.moves().getFirst();
+    if (objectId.equals(move.to())) {
+      // The decision is the new item's, so here the initiator waits for it like any other receiver.
+      state.recordChange(new AddReservation(ownRequest));
+    }
+    participant.sendStep(
+        move.item(),
+        new ExchangeMessage.Create(exchange.getId(), move.to(), exchange.request.initRequest()));
+    completer.sendDeferredMessages(exchange);
+    state.recordChange(new SetPhase(exchange.getSequence(), Phase.CREATING, 1));
+  }
+
+  private void releaseUntilRetry(Exchange exchange) {
+    completer.releaseParticipants(exchange, Set.of());
+    state.recordChange(new SetPhase(exchange.getSequence(), Phase.RELEASED, 0));
+  }
+
+  private static ExchangeMessage.Reserve createReserve(
+      Exchange exchange, Legs share, List<String> pinnedItems) {
+    return new ExchangeMessage.Reserve(exchange.getId(), exchange.attempt, share, pinnedItems);
+  }
+}

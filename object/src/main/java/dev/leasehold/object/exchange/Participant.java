@@ -1,0 +1,262 @@
+package dev.leasehold.object.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.object.exchange.ExchangeChange.AddHook;
+import dev.leasehold.object.exchange.ExchangeChange.AddReservation;
+import dev.leasehold.object.exchange.ExchangeChange.AddWaiter;
+import dev.leasehold.object.exchange.ExchangeChange.DeferSettlement;
+import dev.leasehold.object.exchange.ExchangeChange.EndReservations;
+import dev.leasehold.object.exchange.ReservationChecker.Available;
+import dev.leasehold.object.exchange.ReservationChecker.Blocked;
+import dev.leasehold.object.exchange.ReservationChecker.Impossible;
+import dev.leasehold.object.exchange.ReservationChecker.OutdatedHolder;
+import dev.leasehold.object.exchange.ReservationChecker.Verdict;
+import dev.leasehold.object.inventory.AssetLedger;
+import dev.leasehold.protocol.asset.Move;
+import dev.leasehold.protocol.asset.MoveRecord;
+import dev.leasehold.protocol.asset.Transfer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An object's role as giver, receiver, holder or item, for the length of one turn. */
+final class Participant {
+  private final String objectId;
+  private final AssetLedger ledger;
+  private final ExchangeState state;
+  private final ExchangeHost host;
+
+  Participant(String objectId, AssetLedger ledger, ExchangeState state, ExchangeHost host) {
+    this.objectId = objectId;
+    this.ledger = ledger;
+    this.state = state;
+    this.host = host;
+  }
+
+  /** Votes on {@code request}, or queues it behind a younger exchange. */
+  void handleReserve(ExchangeMessage.Reserve request) {
+    long sequence = request.id().sequence();
+    switch (evaluateRequest(request)) {
+      case Available _ -> {
+        state.recordChange(new AddReservation(request));
+        sendReply(request.id(), createVote(request));
+      }
+      case Impossible(Failure failure) ->
+          sendReply(
+              request.id(), new ExchangeMessage.Refused(sequence, request.attempt(), failure));
+      case OutdatedHolder _ -> sendRetry(request);
+      case Blocked(ExchangeId blocker) -> {
+        if (!addWaiter(request, blocker)) {
+          sendReply(request.id(), new ExchangeMessage.Conflict(sequence, request.attempt()));
+        }
+      }
+    }
+  }
+
+  void sendRetry(ExchangeMessage.Reserve request) {
+    sendReply(request.id(), new ExchangeMessage.Retry(request.id().sequence(), request.attempt()));
+  }
+
+  /**
+   * Applies {@code settlement}, or defers it while it returns an item whose removal is still
+   * unsettled here:
+   *
+   * <ol>
+   *   <li>Initiator I decides to move the item from this object to B. B settles, and the Settle to
+   *       this object is delayed.
+   *   <li>Initiator J decides to move the item from B back to this object, and its Settle arrives
+   *       first.
+   * </ol>
+   */
+  void handleSettle(ExchangeMessage.Settle settlement) {
+    if (returnsReservedItem(settlement)) {
+      state.recordChange(new DeferSettlement(settlement));
+      return;
+    }
+    for (ExchangeMessage.Settle next = settlement; next != null; next = findReadySettlement()) {
+      applySettlement(next);
+    }
+  }
+
+  private boolean returnsReservedItem(ExchangeMessage.Settle settlement) {
+    for (DecidedMove decided : settlement.moves()) {
+      if (objectId.equals(decided.move().to()) && ledger.isReserved(decided.move().item())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private ExchangeMessage.@Nullable Settle findReadySettlement() {
+    for (DeferSettlement deferred : state.getDeferredSettlements()) {
+      if (!returnsReservedItem(deferred.settlement())) {
+        return deferred.settlement();
+      }
+    }
+    return null;
+  }
+
+  private void applySettlement(ExchangeMessage.Settle settlement) {
+    endReservations(settlement.id());
+    // Only an item can have been destroyed: its new holder may learn of a move before the item
+    // does.
+    if (host.objectExists()) {
+      applyLegs(objectId, ledger, settlement);
+      recordSettlement(settlement);
+    }
+    sendReply(settlement.id(), new ExchangeMessage.Settled(settlement.id().sequence()));
+  }
+
+  void handleCreate(ExchangeMessage.Create request) {
+    Failure failure =
+        host.objectExists() || host.isDestroyed()
+            ? Refusals.alreadyExists(objectId)
+            : createObject(request);
+    sendReply(request.id(), new ExchangeMessage.CreateResult(request.id().sequence(), failure));
+  }
+
+  /** Checks {@code request} against custody and open reservations. Runs no script. */
+  Verdict checkRequest(ExchangeMessage.Reserve request) {
+    return new ReservationChecker(objectId, ledger, state, request)
+        .checkRequest(host.objectExists());
+  }
+
+  /** Like {@link #checkRequest}, and then asks {@code canGive} and {@code canReceive}. */
+  Verdict evaluateRequest(ExchangeMessage.Reserve request) {
+    Verdict verdict = checkRequest(request);
+    return verdict instanceof Available && HookChecker.hasCheckingHook(host)
+        ? new HookChecker(objectId, ledger, host, request).checkRequest(state)
+        : verdict;
+  }
+
+  /**
+   * Applies wait-die: returns true if {@code request} waits, and false if its attempt must release
+   * everything. An exchange that holds reservations waits only for younger ones, so no cycle of
+   * waiting exchanges can form.
+   */
+  boolean addWaiter(ExchangeMessage.Reserve request, ExchangeId blocker) {
+    boolean isQueued = request.id().isOlderThan(blocker);
+    ExchangeMessage.Reserve saved =
+        isQueued
+            ? request
+            : new ExchangeMessage.Reserve(
+                request.id(), request.attempt(), Plans.NO_LEGS, List.of());
+    state.recordChange(new AddWaiter(saved, isQueued, blocker));
+    return isQueued;
+  }
+
+  /** Wakes the waiters behind an exchange that has retried, unless its end here will do that. */
+  void handleRetried(ExchangeId id) {
+    if (!state.hasReservationOrQueuedRequest(id)) {
+      endReservations(id);
+    }
+  }
+
+  void endReservations(ExchangeId id) {
+    if (state.hasReservationsOrWaiters()) {
+      state.recordChange(new EndReservations(id));
+    }
+  }
+
+  /**
+   * Changes the inventory and balances. {@link AssetLedger#rollBack} can undo this part of a
+   * settlement.
+   */
+  static void applyLegs(String objectId, AssetLedger ledger, ExchangeMessage.Settle settlement) {
+    for (DecidedMove decided : settlement.moves()) {
+      Move move = decided.move();
+      if (objectId.equals(move.from())) {
+        // CutSettlement applies exchanges in any order, so the item may have returned by a later
+        // move.
+        if (ledger.getItemMoveCount(move.item()) < decided.moveCount()) {
+          ledger.removeItem(move.item());
+        }
+      } else if (objectId.equals(move.to())) {
+        ledger.addItem(move.item(), decided.moveCount());
+      }
+    }
+    for (Transfer transfer : settlement.transfers()) {
+      if (objectId.equals(transfer.from())) {
+        ledger.adjustBalance(transfer.currency(), -transfer.amount());
+      }
+      if (objectId.equals(transfer.to())) {
+        ledger.adjustBalance(transfer.currency(), transfer.amount());
+      }
+    }
+  }
+
+  /**
+   * Records this object's own move and queues its hooks. This part of a settlement cannot be
+   * undone.
+   */
+  void recordSettlement(ExchangeMessage.Settle settlement) {
+    ExchangeId id = settlement.id();
+    for (DecidedMove decided : settlement.moves()) {
+      Move move = decided.move();
+      if (objectId.equals(move.item())) {
+        ledger.recordMove(
+            new MoveRecord(
+                decided.moveCount(),
+                move.from(),
+                requireNonNull(move.to()),
+                id.toString(),
+                settlement.timeMillis()));
+        continue;
+      }
+      Hook hook = objectId.equals(move.from()) ? Hook.ON_GIVEN : Hook.ON_RECEIVED;
+      if (host.hasHook(hook)) {
+        state.recordChange(new AddHook(hook, ExchangeJson.formatLeg(id, decided)));
+      }
+    }
+    for (Transfer transfer : settlement.transfers()) {
+      if (objectId.equals(transfer.from()) && host.hasHook(Hook.ON_GIVEN)) {
+        state.recordChange(new AddHook(Hook.ON_GIVEN, ExchangeJson.formatLeg(id, transfer)));
+      }
+      if (objectId.equals(transfer.to()) && host.hasHook(Hook.ON_RECEIVED)) {
+        state.recordChange(new AddHook(Hook.ON_RECEIVED, ExchangeJson.formatLeg(id, transfer)));
+      }
+    }
+  }
+
+  private @Nullable Failure createObject(ExchangeMessage.Create request) {
+    int savepoint = ledger.getSavepoint();
+    String holder = request.holder();
+    if (holder != null) {
+      ledger.setInitialHolder(holder, 0);
+    }
+    Failure failure = host.initObject(request.id().initiator(), request.initRequest());
+    if (failure != null) {
+      ledger.rollBack(savepoint);
+    } else if (holder != null) {
+      ledger.recordMove(
+          new MoveRecord(0, null, holder, request.id().toString(), host.getWallTimeMillis()));
+    }
+    return failure;
+  }
+
+  private ExchangeMessage.Reserved createVote(ExchangeMessage.Reserve request) {
+    List<Long> moveCounts = new ArrayList<>();
+    for (Move move : request.legs().moves()) {
+      if (objectId.equals(move.from())) {
+        moveCounts.add(ledger.getItemMoveCount(move.item()));
+      }
+    }
+    boolean reportsHolder =
+        !request.pinnedItems().isEmpty() || Plans.receivesExistingItem(request.legs(), objectId);
+    return new ExchangeMessage.Reserved(
+        request.id().sequence(),
+        request.attempt(),
+        moveCounts,
+        reportsHolder ? ledger.getHolder() : null,
+        !host.hasHook(Hook.CAN_RECEIVE));
+  }
+
+  void sendStep(String target, ExchangeMessage step) {
+    host.sendStep(target, ExchangeMessage.CODEC.encode(step));
+  }
+
+  private void sendReply(ExchangeId id, ExchangeMessage reply) {
+    sendStep(id.initiator(), reply);
+  }
+}

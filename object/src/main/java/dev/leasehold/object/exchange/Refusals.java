@@ -1,0 +1,113 @@
+package dev.leasehold.object.exchange;
+
+import static dev.leasehold.object.exchange.ExchangeJson.formatString;
+
+import dev.leasehold.object.inventory.AssetLedger;
+import dev.leasehold.protocol.ErrorCode;
+
+/**
+ * The refusals that the runtime gives. In each, {@code details.object} names the object that caused
+ * it.
+ */
+final class Refusals {
+  private Refusals() {}
+
+  static Failure notHolder(String objectId, String item) {
+    return createRefusal(
+        "not_holder", objectId + " does not hold " + item, objectId, formatItemField(item));
+  }
+
+  static Failure insufficientFunds(String objectId, String currency, long amount, long balance) {
+    return createRefusal(
+        "insufficient_funds",
+        objectId + " has " + balance + " " + currency + " and must give " + amount,
+        objectId,
+        formatCurrencyField(currency) + ",\"amount\":" + amount + ",\"balance\":" + balance);
+  }
+
+  /**
+   * A hook's own {@code refuse(reason)} is passed on. Returning false, or an error, becomes {@code
+   * rejected}.
+   */
+  static Failure rejectedByHook(String objectId, Hook hook, String legJson, Failure cause) {
+    if (cause.code() == ErrorCode.REFUSED && !cause.equals(Failure.HOOK_RETURNED_FALSE)) {
+      return cause;
+    }
+    return createRefusal(
+        "rejected",
+        hook.getScriptName() + " of " + objectId + " rejected the exchange: " + cause.message(),
+        objectId,
+        ",\"hook\":\"" + hook.getScriptName() + "\",\"leg\":" + legJson);
+  }
+
+  static Failure unreadableLog(String objectId) {
+    return createRefusal(
+        "rejected", objectId + " is quarantined, and its log cannot be read", objectId, "");
+  }
+
+  static Failure inventoryFull(String objectId) {
+    return createRefusal(
+        "rejected",
+        objectId + " would hold more than " + AssetLedger.MAX_ITEM_COUNT + " items",
+        objectId,
+        "");
+  }
+
+  static Failure balanceOverflow(String objectId, String currency) {
+    return createRefusal(
+        "invalid_move",
+        objectId + " would have more than " + AssetLedger.MAX_BALANCE + " " + currency,
+        objectId,
+        formatCurrencyField(currency));
+  }
+
+  static Failure containmentCycle(String item) {
+    return createRefusal(
+        "containment_cycle", item + " would contain itself", item, formatItemField(item));
+  }
+
+  static Failure invalidMove(String objectId, String message) {
+    return createRefusal("invalid_move", message, objectId, "");
+  }
+
+  static Failure noSuchObject(String objectId) {
+    return createRefusal("no_such_object", objectId + " does not exist", objectId, "");
+  }
+
+  static Failure alreadyExists(String objectId) {
+    return createRefusal("already_exists", objectId + " exists or was destroyed", objectId, "");
+  }
+
+  static Failure notEmpty(String objectId) {
+    return createRefusal(
+        "not_empty",
+        objectId + " cannot be destroyed while it holds items or currency",
+        objectId,
+        "");
+  }
+
+  static Failure busy(String objectId) {
+    return createRefusal(
+        "busy",
+        objectId + " cannot be destroyed while it has other open handlers or exchanges",
+        objectId,
+        "");
+  }
+
+  private static String formatItemField(String item) {
+    return ",\"item\":" + formatString(item);
+  }
+
+  private static String formatCurrencyField(String currency) {
+    return ",\"currency\":" + formatString(currency);
+  }
+
+  private static Failure createRefusal(
+      String reason, String message, String objectId, String otherFields) {
+    return new Failure(
+        ErrorCode.REFUSED,
+        reason,
+        message,
+        "{\"object\":" + formatString(objectId) + otherFields + "}");
+  }
+}

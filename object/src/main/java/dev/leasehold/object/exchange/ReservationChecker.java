@@ -1,0 +1,177 @@
+package dev.leasehold.object.exchange;
+
+import dev.leasehold.object.exchange.ExchangeChange.AddWaiter;
+import dev.leasehold.object.inventory.AssetLedger;
+import dev.leasehold.protocol.asset.Legs;
+import dev.leasehold.protocol.asset.Move;
+import dev.leasehold.protocol.asset.Requirement;
+import dev.leasehold.protocol.asset.Transfer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether an object's custody and open reservations admit one request. It changes nothing.
+ */
+final class ReservationChecker {
+  sealed interface Verdict {}
+
+  record Available() implements Verdict {}
+
+  /** The request fails however the open exchanges end. */
+  record Impossible(Failure failure) implements Verdict {}
+
+  /** The answer depends on open exchanges, of which {@code blocker} is the oldest. */
+  record Blocked(ExchangeId blocker) implements Verdict {}
+
+  /**
+   * An item named this object as its holder, and a settlement that is still under way makes that
+   * untrue.
+   */
+  record OutdatedHolder() implements Verdict {}
+
+  private static final Verdict AVAILABLE = new Available();
+
+  private final String objectId;
+  private final AssetLedger ledger;
+  private final ExchangeState state;
+  private final ExchangeMessage.Reserve request;
+  private @Nullable ExchangeId oldestBlocker;
+
+  ReservationChecker(
+      String objectId, AssetLedger ledger, ExchangeState state, ExchangeMessage.Reserve request) {
+    this.objectId = objectId;
+    this.ledger = ledger;
+    this.state = state;
+    this.request = request;
+  }
+
+  Verdict checkRequest(boolean objectExists) {
+    Legs legs = request.legs();
+    for (String item : request.pinnedItems()) {
+      if (!checkSharedItem(item)) {
+        return new OutdatedHolder();
+      }
+    }
+    for (Move move : legs.moves()) {
+      if (move.to() == null && !checkExclusiveItem(move.item())) {
+        return new OutdatedHolder();
+      }
+    }
+    if (!objectExists) {
+      return new Impossible(Refusals.noSuchObject(objectId));
+    }
+    int itemCount = ledger.getItemCount() + state.getReservedMoveCount();
+    for (Move move : legs.moves()) {
+      if (objectId.equals(move.to())) {
+        if (ledger.isReserved(move.item())) {
+          // The item is returning, and its removal must settle first.
+          recordBlockers(other -> Plans.movesItem(other.legs(), move.item()));
+        }
+        if (++itemCount > AssetLedger.MAX_ITEM_COUNT) {
+          return new Impossible(Refusals.inventoryFull(objectId));
+        }
+      } else if (!checkExclusiveItem(move.item())) {
+        return new Impossible(Refusals.notHolder(objectId, move.item()));
+      }
+    }
+    for (Requirement requirement : legs.requirements()) {
+      if (!checkSharedItem(requirement.item())) {
+        return new Impossible(Refusals.notHolder(objectId, requirement.item()));
+      }
+    }
+    Failure failure = legs.transfers().isEmpty() ? null : checkTransfers(legs.transfers());
+    if (failure != null) {
+      return new Impossible(failure);
+    }
+    return oldestBlocker == null ? AVAILABLE : new Blocked(oldestBlocker);
+  }
+
+  /** Records what blocks moving {@code item}, and returns whether it is here or may be arriving. */
+  private boolean checkExclusiveItem(String item) {
+    if (ledger.hasItem(item) && !state.isPinned(item)) {
+      return true;
+    }
+    return recordBlockers(other -> Plans.movesItem(other.legs(), item) || pinsItem(other, item))
+        || ledger.holdsItem(item);
+  }
+
+  /**
+   * Records what blocks pinning {@code item}, and returns whether it is here or may be arriving.
+   */
+  private boolean checkSharedItem(String item) {
+    if (!ledger.hasItem(item)) {
+      return recordBlockers(other -> Plans.movesItem(other.legs(), item)) || ledger.holdsItem(item);
+    }
+    // Overlapping pins would otherwise starve an older exchange that waits to move the item.
+    for (AddWaiter waiter : state.getBlockedWaiters()) {
+      ExchangeMessage.Reserve other = waiter.request();
+      if (waiter.isQueued()
+          && other.id().isOlderThan(request.id())
+          && Plans.movesItem(other.legs(), item)) {
+        recordBlocker(other.id());
+      }
+    }
+    return true;
+  }
+
+  private @Nullable Failure checkTransfers(List<Transfer> transfers) {
+    Map<String, Long> given = new LinkedHashMap<>(2);
+    Map<String, Long> received = new LinkedHashMap<>(2);
+    for (Transfer transfer : transfers) {
+      if (objectId.equals(transfer.from())) {
+        given.merge(transfer.currency(), transfer.amount(), ReservationChecker::addAmounts);
+      }
+      if (objectId.equals(transfer.to())
+          && received.merge(transfer.currency(), transfer.amount(), ReservationChecker::addAmounts)
+              > ledger.getBalanceCapacity(transfer.currency())) {
+        return Refusals.balanceOverflow(objectId, transfer.currency());
+      }
+    }
+    for (Map.Entry<String, Long> entry : given.entrySet()) {
+      String currency = entry.getKey();
+      long amount = entry.getValue();
+      long available = ledger.getBalance(currency);
+      if (amount > available) {
+        long bestCase =
+            available + ledger.getReservedBalance(currency) + ledger.getIncomingBalance(currency);
+        if (amount > bestCase || !recordBlockers(other -> transfersCurrency(other, currency))) {
+          return Refusals.insufficientFunds(objectId, currency, amount, available);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether any other exchange's reservation matches {@code conflicts}. */
+  private boolean recordBlockers(Predicate<ExchangeMessage.Reserve> conflicts) {
+    ExchangeId blocker = state.findOldestReservation(request.id(), conflicts);
+    if (blocker != null) {
+      recordBlocker(blocker);
+    }
+    return blocker != null;
+  }
+
+  private void recordBlocker(ExchangeId blocker) {
+    if (oldestBlocker == null || blocker.isOlderThan(oldestBlocker)) {
+      oldestBlocker = blocker;
+    }
+  }
+
+  private boolean pinsItem(ExchangeMessage.Reserve reservation, String item) {
+    return reservation.pinnedItems().contains(item)
+        || reservation.legs().requirements().contains(new Requirement(item, objectId));
+  }
+
+  private static boolean transfersCurrency(ExchangeMessage.Reserve reservation, String currency) {
+    return reservation.legs().transfers().stream()
+        .anyMatch(transfer -> transfer.currency().equals(currency));
+  }
+
+  /** Saturates above the largest balance, so that the sum of many legs cannot overflow. */
+  private static long addAmounts(long first, long second) {
+    return Math.min(first + second, AssetLedger.MAX_BALANCE + 1);
+  }
+}

@@ -1,0 +1,277 @@
+package dev.leasehold.object.log;
+
+import dev.leasehold.object.exchange.ExchangeAgent;
+import dev.leasehold.object.inventory.AssetLedger;
+import dev.leasehold.object.schedule.ObjectTimer;
+import dev.leasehold.object.schedule.Schedule;
+import dev.leasehold.object.schedule.ScheduleChange;
+import dev.leasehold.protocol.codec.ByteReader;
+import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.script.ScriptInstance;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The decoded content of an object's log: schedule, custody and script state.
+ *
+ * <p>The log is a sequence of sections, each introduced by a tag byte. A changed section format
+ * takes a new tag, and an unknown tag is refused. When the log has outgrown the content, the next
+ * record begins a snapshot, and the shard drops the earlier bytes once it is complete.
+ */
+public final class ObjectLog {
+  private static final int SCHEDULE_SECTION = 1;
+  private static final int CUSTODY_SECTION = 2;
+  private static final int SCRIPT_SECTION = 3;
+  private static final int VERSION_SECTION = 4;
+
+  /** An empty section that adds 1 to the version. */
+  private static final int NEXT_VERSION_SECTION = 5;
+
+  private static final int SNAPSHOT_CHUNK_BYTES = 64 << 10;
+  private static final int MIN_DELTA_BYTES = 1 << 10;
+  private static final int ESTIMATED_ITEM_BYTES = 32;
+  private static final int ACTIVATION_HEAP_BYTES = 1 << 10;
+  private static final int CUSTODY_ENTRY_HEAP_BYTES = 256;
+
+  private final ScriptInstance script;
+  private final ExchangeAgent exchanges;
+  private final Schedule schedule;
+
+  /** The length of the stored log, including records that are not committed yet. */
+  private long logBytes;
+
+  /** The length of the latest snapshot, without the records between its chunks, or an estimate. */
+  private long compactedBytes;
+
+  private long version;
+  private boolean hasUnwrittenVersion;
+  private boolean isSnapshotRequested;
+  private @Nullable Snapshot snapshot;
+
+  /** The progress of an unfinished snapshot. */
+  private static final class Snapshot {
+    long startOffset;
+    long chunkBytes;
+    boolean isScriptComplete;
+    boolean isCustodyComplete;
+  }
+
+  private ObjectLog(ScriptInstance script, ExchangeAgent exchanges, Schedule schedule) {
+    this.script = script;
+    this.exchanges = exchanges;
+    this.schedule = schedule;
+  }
+
+  public static ObjectLog createEmpty(String objectId) {
+    return new ObjectLog(
+        ScriptInstance.createEmpty(objectId), new ExchangeAgent(objectId), new Schedule());
+  }
+
+  /** Decodes the log of an {@code ObjectImage}. Needs no script engine. */
+  public static ObjectLog load(String objectId, List<byte[]> log) {
+    try {
+      return decodeSections(objectId, log);
+    } catch (DecodingException error) {
+      throw error;
+    } catch (RuntimeException error) {
+      // A well-formed change can still contradict earlier ones, such as a vote in no open exchange.
+      throw new DecodingException("The log of " + objectId + " is inconsistent: " + error, error);
+    }
+  }
+
+  private static ObjectLog decodeSections(String objectId, List<byte[]> log) {
+    ExchangeAgent exchanges = new ExchangeAgent(objectId);
+    Schedule schedule = new Schedule();
+    List<byte[]> scriptSections = new ArrayList<>();
+    long logBytes = 0;
+    long version = 0;
+    for (byte[] element : log) {
+      logBytes += element.length;
+      ByteReader input = new ByteReader(element);
+      while (input.hasRemaining()) {
+        int tag = input.readByte();
+        switch (tag) {
+          case SCHEDULE_SECTION -> schedule.applyChange(ScheduleChange.CODEC.read(input));
+          case CUSTODY_SECTION -> exchanges.loadChanges(input);
+          case VERSION_SECTION -> version = input.readLong();
+          case NEXT_VERSION_SECTION -> version++;
+          case SCRIPT_SECTION -> scriptSections.add(input.readBytes());
+          default ->
+              throw new DecodingException(
+                  "The log of "
+                      + objectId
+                      + " has unknown section tag "
+                      + tag
+                      + "; a newer version of Leasehold may have written it");
+        }
+      }
+    }
+    ScriptInstance script =
+        scriptSections.isEmpty()
+            ? ScriptInstance.createEmpty(objectId)
+            : ScriptInstance.load(objectId, scriptSections);
+    ObjectLog loaded = new ObjectLog(script, exchanges, schedule);
+    loaded.logBytes = logBytes;
+    loaded.version = version;
+    loaded.compactedBytes = (long) exchanges.getCustody().getItemCount() * ESTIMATED_ITEM_BYTES;
+    return loaded;
+  }
+
+  public ScriptInstance getScript() {
+    return script;
+  }
+
+  public ExchangeAgent getExchanges() {
+    return exchanges;
+  }
+
+  public Schedule getSchedule() {
+    return schedule;
+  }
+
+  /**
+   * Returns the version that clients see. The header's version counts all records; this one leaves
+   * out those that change nothing, such as a release, a snapshot chunk or another object's query.
+   */
+  public long getVersion() {
+    return version;
+  }
+
+  /** Gives the next record a new version, if it has none yet, and returns that version. */
+  public long advanceVersion() {
+    if (!hasUnwrittenVersion) {
+      hasUnwrittenVersion = true;
+      version++;
+    }
+    return version;
+  }
+
+  public long getLogBytes() {
+    return logBytes;
+  }
+
+  /** Returns a high estimate of the heap that the active object occupies, in constant time. */
+  public long estimateHeapBytes() {
+    AssetLedger ledger = exchanges.getCustody();
+    return ACTIVATION_HEAP_BYTES
+        + script.estimateHeapBytes()
+        + schedule.getTimerBytes()
+        + (long) CUSTODY_ENTRY_HEAP_BYTES * (ledger.getItemCount() + ledger.getCurrencyCount());
+  }
+
+  /** Returns the header's wake time: the due time of the earliest timer, or 0. */
+  public long getWakeTimeMillis() {
+    ObjectTimer timer = schedule.getEarliestTimer();
+    return timer == null ? 0 : Math.max(1, timer.dueTimeMillis());
+  }
+
+  public boolean hasOpenWork() {
+    return script.getHandlerCount() > 0 || exchanges.hasOpenWork();
+  }
+
+  /** Returns whether a change must be logged. A replanned tick can wait for the next record. */
+  public boolean hasChanges() {
+    return script.hasDelta() || exchanges.hasChanges() || schedule.hasChanges();
+  }
+
+  /** Returns the unwritten changes. After {@link #createEmpty}, they are a complete log. */
+  public byte[] encodeChanges() {
+    ByteWriter output = new ByteWriter();
+    output.writeByte(NEXT_VERSION_SECTION);
+    writeScriptDelta(output, new ByteWriter());
+    writeRuntimeChanges(output);
+    return output.toByteArray();
+  }
+
+  /** Makes the next record begin a snapshot, after a change that freed most of the content. */
+  public void requestSnapshot() {
+    isSnapshotRequested = true;
+  }
+
+  /** Returns whether an unfinished snapshot can proceed. */
+  public boolean hasSnapshotChunk() {
+    return snapshot != null && (!snapshot.isCustodyComplete || !script.isSnapshotBlocked());
+  }
+
+  /**
+   * Writes one record's data to the empty {@code output}, and returns its snapshot flags.
+   *
+   * @param continuesSnapshot whether to add the next chunk of an unfinished snapshot
+   */
+  public int writeRecordData(ByteWriter output, ByteWriter scratch, boolean continuesSnapshot) {
+    int flags = 0;
+    if (hasUnwrittenVersion) {
+      hasUnwrittenVersion = false;
+      output.writeByte(NEXT_VERSION_SECTION);
+    }
+    writeScriptDelta(output, scratch);
+    if (snapshot == null && (isSnapshotRequested || isSnapshotDue())) {
+      isSnapshotRequested = false;
+      flags = ObjectFlags.BEGIN_SNAPSHOT;
+      snapshot = new Snapshot();
+      snapshot.startOffset = logBytes;
+      script.beginSnapshot();
+      exchanges.beginSnapshot();
+      schedule.takeSnapshot();
+      output.writeByte(VERSION_SECTION);
+      output.writeLong(version);
+    }
+    if (snapshot != null && (flags != 0 || continuesSnapshot)) {
+      writeSnapshotChunk(snapshot, output, scratch);
+    }
+    writeRuntimeChanges(output);
+    logBytes += output.size();
+    if (snapshot != null && (flags != 0 || continuesSnapshot)) {
+      snapshot.chunkBytes += output.size();
+    }
+    if (snapshot != null && snapshot.isScriptComplete && snapshot.isCustodyComplete) {
+      flags |= ObjectFlags.END_SNAPSHOT;
+      logBytes -= snapshot.startOffset;
+      compactedBytes = snapshot.chunkBytes;
+      snapshot = null;
+    }
+    return flags;
+  }
+
+  private boolean isSnapshotDue() {
+    // A snapshot that begins under a suspended handler takes an extra record, so it waits.
+    int growthFactor = script.getHandlerCount() == 0 ? 2 : 3;
+    return logBytes
+        > growthFactor * (Math.max(compactedBytes, script.getStateBytes()) + MIN_DELTA_BYTES / 2);
+  }
+
+  private void writeSnapshotChunk(Snapshot progress, ByteWriter output, ByteWriter scratch) {
+    if (!progress.isScriptComplete && !script.isSnapshotBlocked()) {
+      progress.isScriptComplete = script.writeSnapshotChunk(scratch, SNAPSHOT_CHUNK_BYTES);
+      moveScriptSection(scratch, output);
+    }
+    if (!progress.isCustodyComplete) {
+      progress.isCustodyComplete = exchanges.continueSnapshot(SNAPSHOT_CHUNK_BYTES);
+    }
+  }
+
+  private void writeScriptDelta(ByteWriter output, ByteWriter scratch) {
+    if (script.hasDelta()) {
+      script.writeDelta(scratch);
+      moveScriptSection(scratch, output);
+    }
+  }
+
+  private void writeRuntimeChanges(ByteWriter output) {
+    schedule.writeChanges(output, SCHEDULE_SECTION);
+    if (exchanges.hasChanges()) {
+      output.writeByte(CUSTODY_SECTION);
+      exchanges.writeChanges(output);
+    }
+  }
+
+  private static void moveScriptSection(ByteWriter scratch, ByteWriter output) {
+    output.writeByte(SCRIPT_SECTION);
+    output.writeInt(scratch.size());
+    output.writeRaw(scratch.getBuffer(), 0, scratch.size());
+    scratch.truncate(0);
+  }
+}

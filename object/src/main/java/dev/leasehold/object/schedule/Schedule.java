@@ -1,0 +1,265 @@
+package dev.leasehold.object.schedule;
+
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** An object's durable tick schedule and timers. Times are wall-clock milliseconds. */
+public final class Schedule {
+  /** The largest difference between a worker's clock and that of the store. */
+  public static final long CLOCK_TOLERANCE_MILLIS = 1_000;
+
+  /**
+   * After a longer stop, the schedule restarts. An object that is late but still ticks catches up.
+   */
+  private static final long MAX_STOP_MILLIS = 60_000;
+
+  /** The limit of {@link #getTimerBytes}. A snapshot writes all timers in one record. */
+  public static final int MAX_TIMER_BYTES = 32 << 20;
+
+  public static final int TIMER_OVERHEAD_BYTES = 256;
+
+  /** Objects tick in this many groups per interval, so that their records share batches. */
+  static final int PHASE_SLOT_COUNT = 50;
+
+  /** The clock skew between workers that delays a tick without restarting the schedule. */
+  private static final long MAX_CLOCK_SKEW_MILLIS = 2 * CLOCK_TOLERANCE_MILLIS;
+
+  private static final Comparator<ObjectTimer> DUE_ORDER =
+      Comparator.comparingLong(ObjectTimer::dueTimeMillis).thenComparing(ObjectTimer::name);
+
+  private record TimerIndex(Map<String, ObjectTimer> byName, TreeSet<ObjectTimer> byDueTime) {}
+
+  private boolean isStopped;
+
+  /** 0 while no tick is planned. */
+  private int intervalMillis;
+
+  private long nextTickMillis;
+  private long lastTickMillis;
+  private long elapsedMillis;
+  private int probeCount;
+  private long ancestry;
+  private long timerBytes;
+  private boolean hasUnwrittenTicks;
+
+  /** Null while there is no timer. */
+  private @Nullable TimerIndex timers;
+
+  private @Nullable List<ScheduleChange> unwrittenChanges;
+
+  /**
+   * Returns whether ticks were stopped. An object that never stopped them ticks if its type does.
+   */
+  public boolean isStopped() {
+    return isStopped;
+  }
+
+  public void setStopped(boolean stopped) {
+    if (isStopped != stopped) {
+      isStopped = stopped;
+      intervalMillis = 0;
+      hasUnwrittenTicks = true;
+    }
+  }
+
+  /**
+   * Returns the time until the next tick may run, which is not positive if it is due. Restarts the
+   * schedule if there is none, the interval or the clock has changed, or the object was stopped.
+   */
+  public long planNextTick(String objectId, int typeIntervalMillis, long nowMillis) {
+    long delayMillis = nextTickMillis - nowMillis;
+    long stopMillis = nowMillis - Math.max(nextTickMillis, lastTickMillis);
+    if (intervalMillis != typeIntervalMillis
+        || stopMillis > MAX_STOP_MILLIS
+        || delayMillis > intervalMillis + MAX_CLOCK_SKEW_MILLIS) {
+      intervalMillis = typeIntervalMillis;
+      skipDueTicks(objectId, nowMillis);
+    }
+    // Late ticks run at twice the normal rate at most.
+    long earliestMillis =
+        lastTickMillis > nowMillis ? nowMillis : lastTickMillis + intervalMillis / 2;
+    return Math.max(nextTickMillis, earliestMillis) - nowMillis;
+  }
+
+  /** Moves the planned tick to the object's first phase slot after {@code nowMillis}. */
+  public void skipDueTicks(String objectId, long nowMillis) {
+    long slot = Math.floorMod(ObjectIds.computeHash(objectId), PHASE_SLOT_COUNT);
+    long phaseMillis = slot * intervalMillis / PHASE_SLOT_COUNT;
+    nextTickMillis =
+        nowMillis + intervalMillis - Math.floorMod(nowMillis - phaseMillis, intervalMillis);
+    hasUnwrittenTicks = true;
+  }
+
+  public long getNextTickMillis() {
+    return nextTickMillis;
+  }
+
+  /** Returns {@code ctx.elapsedMs} of the latest tick. */
+  public long getElapsedMillis() {
+    return elapsedMillis;
+  }
+
+  /** Returns {@code ctx.elapsedMs} of a tick that runs at {@code nowMillis}. */
+  public long computeElapsedMillis(long nowMillis) {
+    return lastTickMillis == 0 ? intervalMillis : Math.max(0, nowMillis - lastTickMillis);
+  }
+
+  /** Records that the planned tick ran at {@code nowMillis}. The next one keeps the phase. */
+  public void completeTick(long nowMillis) {
+    recordChange(new ScheduleChange.CompleteTick(nowMillis - nextTickMillis));
+  }
+
+  /** Sets {@code timer}, replacing one with the same name. */
+  public void setTimer(ObjectTimer timer) {
+    recordChange(timer);
+  }
+
+  public void removeTimer(String name) {
+    if (timers != null && timers.byName().containsKey(name)) {
+      recordChange(new ScheduleChange.RemoveTimer(name));
+    }
+  }
+
+  public @Nullable ObjectTimer getEarliestTimer() {
+    return timers == null ? null : timers.byDueTime().first();
+  }
+
+  /** Lists the timers, earliest first. */
+  public List<ObjectTimer> listTimers() {
+    return timers == null ? List.of() : List.copyOf(timers.byDueTime());
+  }
+
+  /** Returns the approximate heap use of the timers. */
+  public long getTimerBytes() {
+    return timerBytes;
+  }
+
+  /**
+   * Returns the types whose ticks, timers or hooks led to this object's creation, as the executor
+   * encodes them.
+   */
+  public long getAncestry() {
+    return ancestry;
+  }
+
+  public void setAncestry(long newAncestry) {
+    if (newAncestry != ancestry) {
+      recordChange(new ScheduleChange.SetAncestry(newAncestry));
+    }
+  }
+
+  /** Returns how many consecutive owners began to probe the object without finishing. */
+  public int getProbeCount() {
+    return probeCount;
+  }
+
+  public void setProbeCount(int count) {
+    if (count != probeCount) {
+      recordChange(new ScheduleChange.SetProbeCount(count));
+    }
+  }
+
+  public boolean hasChanges() {
+    return unwrittenChanges != null;
+  }
+
+  /**
+   * Restates the whole schedule after the unwritten changes. It cannot replace them: the earlier
+   * log is loaded too until the snapshot is complete, so it would restore a removed timer.
+   */
+  public void takeSnapshot() {
+    hasUnwrittenTicks |= isStopped || nextTickMillis != 0;
+    if (unwrittenChanges == null) {
+      unwrittenChanges = new ArrayList<>();
+    }
+    unwrittenChanges.removeIf(change -> change instanceof ObjectTimer);
+    unwrittenChanges.addAll(listTimers());
+    if (ancestry != 0) {
+      unwrittenChanges.add(new ScheduleChange.SetAncestry(ancestry));
+    }
+    if (probeCount != 0) {
+      unwrittenChanges.add(new ScheduleChange.SetProbeCount(probeCount));
+    }
+  }
+
+  /** Writes each unwritten change as a section that begins with {@code sectionTag}. */
+  public void writeChanges(ByteWriter output, int sectionTag) {
+    if (hasUnwrittenTicks) {
+      // It comes last and is absolute, so it corrects a CompleteTick that had another base.
+      recordChange(
+          new ScheduleChange.SetTicks(
+              isStopped, intervalMillis, nextTickMillis, lastTickMillis, elapsedMillis));
+      hasUnwrittenTicks = false;
+    }
+    if (unwrittenChanges != null) {
+      for (ScheduleChange change : unwrittenChanges) {
+        output.writeByte(sectionTag);
+        ScheduleChange.CODEC.write(output, change);
+      }
+      unwrittenChanges = null;
+    }
+  }
+
+  public void applyChange(ScheduleChange change) {
+    switch (change) {
+      case ScheduleChange.CompleteTick(long latenessMillis) -> {
+        long timeMillis = nextTickMillis + latenessMillis;
+        elapsedMillis = computeElapsedMillis(timeMillis);
+        lastTickMillis = timeMillis;
+        nextTickMillis += intervalMillis;
+      }
+      case ScheduleChange.SetTicks ticks -> {
+        isStopped = ticks.isStopped();
+        intervalMillis = ticks.intervalMillis();
+        nextTickMillis = ticks.nextTickMillis();
+        lastTickMillis = ticks.lastTickMillis();
+        elapsedMillis = ticks.elapsedMillis();
+      }
+      case ObjectTimer timer -> {
+        removeFromIndex(timer.name());
+        if (timers == null) {
+          timers = new TimerIndex(new HashMap<>(), new TreeSet<>(DUE_ORDER));
+        }
+        timers.byName().put(timer.name(), timer);
+        timers.byDueTime().add(timer);
+        timerBytes += measureTimer(timer);
+      }
+      case ScheduleChange.RemoveTimer(String name) -> removeFromIndex(name);
+      case ScheduleChange.SetProbeCount(int count) -> probeCount = count;
+      case ScheduleChange.SetAncestry(long types) -> ancestry = types;
+    }
+  }
+
+  private void removeFromIndex(String name) {
+    if (timers != null) {
+      ObjectTimer removed = timers.byName().remove(name);
+      if (removed != null) {
+        timers.byDueTime().remove(removed);
+        timerBytes -= measureTimer(removed);
+        timers = timers.byName().isEmpty() ? null : timers;
+      }
+    }
+  }
+
+  private static int measureTimer(ObjectTimer timer) {
+    return TIMER_OVERHEAD_BYTES
+        + timer.name().length()
+        + timer.method().length()
+        + timer.arguments().length;
+  }
+
+  private void recordChange(ScheduleChange change) {
+    if (unwrittenChanges == null) {
+      unwrittenChanges = new ArrayList<>(2);
+    }
+    unwrittenChanges.add(change);
+    applyChange(change);
+  }
+}

@@ -1,0 +1,67 @@
+package dev.leasehold.object.bulk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class ObjectLineTest {
+  @Test
+  void writesWhatItParsed() throws IOException {
+    String line =
+        """
+        {"id":"orc/é","state":{"name":"😀\\n","path":[1,{"$bytes":"AQ=="}]},"stateVersion":2,\
+        "holder":"room/1","moveCount":3,"balances":{"gold":9007199254740991},"ticking":false,\
+        "tickNumber":7,"timers":[{"name":"a","dueTimeMs":5,"method":"m","args":"text"},\
+        {"name":"b","dueTimeMs":6,"method":"m","args":-1.5}]}
+        """;
+
+    assertThat(ObjectLineWriter.formatLine(parseLine(line))).asString(UTF_8).isEqualTo(line);
+  }
+
+  @Test
+  void acceptsAnyFieldOrderSpacingAndIntegerSpelling() {
+    ObjectLine line =
+        parseLine(
+            " { \"state\" : {} , \"holder\": null, \"balances\": {\"gold\": 1e3, \"gems\": 2.0}, \"id\": \"orc/1\" }\r");
+
+    assertThat(line.state()).asString(UTF_8).isEqualTo("{}");
+    assertThat(line.balances()).isEqualTo(Map.of("gold", 1000L, "gems", 2L));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      []                                                    | the line must be a JSON object
+      {"state":{}}                                          | field 'id' is missing
+      {"id":"a/1"}                                          | field 'state' is missing
+      {"id":"a","state":{}}                                 | id must be type/key
+      {"id":"a/1","state":{                                 | the line ends inside a value
+      {"id":"a/1","state":{"x":NaN}}                        | invalid JSON at byte
+      {"id":"a/1","state":{}} {}                            | more than one JSON value
+      {"id":"a/1","state":{},"state":{}}                    | field 'state' appears twice
+      {"id":"a/1","state":{},"balance":{}}                  | unknown field 'balance'
+      {"id":"a/1","state":{},"balances":{"gold":-1}}        | balances.gold must be an integer
+      {"id":"a/1","state":{},"balances":{"gold":1.5}}       | found 1.5
+      {"id":"a/1","state":{},"balances":{"gold":1e9999999}} | found 1e9999999
+      {"id":"a/1","state":{},"ticking":"false"}             | ticking must be true or false
+      {"id":"a/1","state":{},"timers":[{"name":"a"}]}       | 'timers[].dueTimeMs' is missing
+      """)
+  void namesTheCauseOfABadLine(String line, String expectedMessage) {
+    assertThatThrownBy(() -> parseLine(line))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private static ObjectLine parseLine(String line) {
+    return ObjectLineParser.parseLine(line.getBytes(UTF_8));
+  }
+}

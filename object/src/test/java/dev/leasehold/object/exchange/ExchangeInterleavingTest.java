@@ -1,0 +1,276 @@
+package dev.leasehold.object.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.object.audit.AuditReport;
+import dev.leasehold.object.exchange.TestWorld.Operation;
+import dev.leasehold.object.exchange.TestWorld.TestObject;
+import dev.leasehold.protocol.asset.Legs;
+import dev.leasehold.protocol.asset.Move;
+import dev.leasehold.protocol.asset.Requirement;
+import dev.leasehold.protocol.asset.Transfer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Races random exchanges, creations, destructions and aborts over a few objects, with reloads and
+ * snapshots. A sequential model applies each exchange at its decision; every decision must be legal
+ * in the model, and the world must end equal to it.
+ */
+final class ExchangeInterleavingTest {
+  private static final int SEED_COUNT = Integer.getInteger("leasehold.exchange.seedCount", 40);
+  private static final int ROOT_COUNT = 4;
+  private static final long INITIAL_GOLD = 20;
+
+  @Test
+  void decisionsAreSerializableAndEveryExchangeEnds() {
+    Map<String, Integer> outcomeCounts = new TreeMap<>();
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Scenario scenario = new Scenario(seed);
+      try {
+        scenario.run();
+      } catch (RuntimeException | AssertionError error) {
+        throw new AssertionError("Failed with seed " + seed, error);
+      }
+      scenario.world.operations.forEach(
+          operation -> outcomeCounts.merge(operation.outcome, 1, Integer::sum));
+    }
+    assertThat(outcomeCounts)
+        .containsKeys(
+            "error",
+            "not_holder",
+            "insufficient_funds",
+            "containment_cycle",
+            "rejected",
+            "no_such_object",
+            "already_exists",
+            "not_empty",
+            "busy");
+    assertThat(outcomeCounts.get("ok")).isGreaterThan(SEED_COUNT * 50);
+  }
+
+  private static final class Scenario {
+    final TestWorld world;
+    final SplittableRandom random;
+    final List<String> roots = new ArrayList<>();
+    final List<String> items = new ArrayList<>();
+    final Map<String, String> expectedHolders = new HashMap<>();
+    final Map<String, Long> expectedMoveCounts = new HashMap<>();
+    final Map<String, Long> expectedGold = new HashMap<>();
+    final Map<String, Integer> capacities = new HashMap<>();
+
+    int expectedHookCount;
+    int hookCount;
+
+    Scenario(long seed) {
+      world = new TestWorld(seed);
+      random = world.random;
+    }
+
+    void run() {
+      world.lifecycleListener = this::applyLifecycleChange;
+      for (int index = 0; index < ROOT_COUNT; index++) {
+        roots.add(world.addRoot("player/" + index, INITIAL_GOLD).id);
+        expectedGold.put(roots.getLast(), INITIAL_GOLD);
+      }
+      world.getObject("player/0").hooks.put(Hook.ON_RECEIVED, _ -> ++hookCount > 0);
+      for (int index = 0; index < 6; index++) {
+        items.add("bag/" + index);
+        world.addItem(items.getLast(), chooseFrom(roots));
+      }
+      world.getObject("player/1").hooks.put(Hook.CAN_RECEIVE, _ -> random.nextInt(8) > 0);
+      for (String holder : List.of("player/2", "bag/0")) {
+        TestObject object = world.getObject(holder);
+        int capacity = Math.max(1, object.getCustody().getItemCount());
+        capacities.put(holder, capacity);
+        object.hooks.put(
+            Hook.CAN_RECEIVE, _ -> object.getCustody().getScriptView().getItemCount() < capacity);
+      }
+      int maxStepsBetweenStarts = 2 + random.nextInt(30);
+      for (int index = 0; index < 250; index++) {
+        startRandomOperation(index);
+        for (int remaining = random.nextInt(maxStepsBetweenStarts); remaining > 0; remaining--) {
+          world.runStep();
+        }
+        if (index % 5 == 0) {
+          checkCut();
+        }
+      }
+      world.runUntilIdle();
+      checkCut();
+      checkFinalState();
+    }
+
+    void startRandomOperation(int index) {
+      TestObject initiator = world.getObject(chooseObject());
+      int choice = random.nextInt(40);
+      if (!initiator.exists) {
+        if (initiator.isDestroyed || choice < 8) {
+          items.set(items.indexOf(initiator.id), "bag/new" + index);
+          world.startCreate(chooseFrom(roots), "bag/new" + index, chooseObject());
+        }
+      } else if (choice == 0) {
+        world.startCreate(initiator.id, chooseFrom(items), chooseObject());
+      } else if (choice < 6 && items.contains(initiator.id)) {
+        world.startDestroy(initiator.id);
+      } else if (choice == 6) {
+        for (long handlerId = Math.max(0, world.operations.size() - 3);
+            handlerId < world.operations.size();
+            handlerId++) {
+
+          initiator.agent.abortExchanges(initiator, handlerId);
+        }
+        initiator.writeRecord();
+      } else {
+        Operation operation = new Operation();
+        operation.plan = createPlan(initiator);
+        operation.commit = () -> random.nextInt(20) > 0 && applyDecision(operation.latestLegs);
+        world.startExchange(initiator.id, operation);
+      }
+    }
+
+    Supplier<Legs> createPlan(TestObject initiator) {
+      Map<String, String> receivers = new LinkedHashMap<>();
+      List<Transfer> transfers = new ArrayList<>();
+      for (int remaining = random.nextInt(3); remaining > 0; remaining--) {
+        receivers.put(chooseFrom(items), chooseObject());
+      }
+      for (int remaining = random.nextInt(3); remaining > 0; remaining--) {
+        transfers.add(
+            new Transfer("gold", random.nextInt(12), chooseFrom(roots), chooseFrom(roots), null));
+      }
+      List<String> required = random.nextInt(4) == 0 ? List.of(chooseFrom(items)) : List.of();
+      Supplier<Legs> currentPlan =
+          () ->
+              new Legs(
+                  receivers.entrySet().stream()
+                      .map(
+                          entry ->
+                              new Move(
+                                  entry.getKey(),
+                                  getHolder(entry.getKey()),
+                                  entry.getValue(),
+                                  null))
+                      .toList(),
+                  transfers,
+                  required.stream().map(item -> new Requirement(item, getHolder(item))).toList());
+      Legs initialLegs = currentPlan.get();
+      String receiver = chooseObject();
+      return switch (random.nextInt(4)) {
+        case 0 -> () -> initialLegs;
+        case 1 ->
+            () ->
+                new Legs(
+                    initiator.getCustody().listItems("bag", null, 1).stream()
+                        .map(item -> new Move(item, initiator.id, receiver, null))
+                        .toList(),
+                    transfers,
+                    List.of());
+        default -> currentPlan;
+      };
+    }
+
+    boolean applyDecision(Legs legs) {
+      legs.requirements()
+          .forEach(
+              requirement ->
+                  assertThat(expectedHolders)
+                      .containsEntry(requirement.item(), requirement.holder()));
+      for (Move move : legs.moves()) {
+        assertThat(setExpectedHolder(move.item(), move.to())).isEqualTo(move.from());
+        expectedMoveCounts.merge(move.item(), 1L, Long::sum);
+      }
+      for (Move move : legs.moves()) {
+        Set<String> ancestors = new HashSet<>();
+        for (String node = move.item(); node != null; node = expectedHolders.get(node)) {
+          assertThat(ancestors.add(node)).as("no cycle").isTrue();
+        }
+      }
+      legs.transfers()
+          .forEach(
+              transfer ->
+                  assertThat(expectedGold.merge(transfer.from(), -transfer.amount(), Long::sum))
+                      .isNotNegative());
+      for (Transfer transfer : legs.transfers()) {
+        expectedGold.merge(transfer.to(), transfer.amount(), Long::sum);
+        expectedHookCount += transfer.amount() > 0 && transfer.to().equals("player/0") ? 1 : 0;
+      }
+      checkCapacities();
+      return true;
+    }
+
+    void checkCapacities() {
+      capacities.forEach(
+          (holder, capacity) ->
+              assertThat(Collections.frequency(expectedHolders.values(), holder))
+                  .as(holder)
+                  .isLessThanOrEqualTo(capacity));
+    }
+
+    void applyLifecycleChange(TestObject object) {
+      if (object.exists) {
+        assertThat(setExpectedHolder(object.id, object.getCustody().getHolder())).isNull();
+        checkCapacities();
+      } else {
+        assertThat(expectedHolders).doesNotContainValue(object.id);
+        expectedHolders.remove(object.id);
+      }
+    }
+
+    String setExpectedHolder(String item, String holder) {
+      assertThat(world.getObject(holder).exists).isTrue();
+      expectedHookCount += holder.equals("player/0") ? 1 : 0;
+      return expectedHolders.put(item, holder);
+    }
+
+    void checkCut() {
+      assertThat(world.objects.keySet().stream().flatMap(id -> world.listItems(id).stream()))
+          .doesNotHaveDuplicates();
+      AuditReport report = world.runAudit();
+      assertThat(report.violations()).isEmpty();
+      assertThat(report.balances().get("gold")).isEqualTo(ROOT_COUNT * INITIAL_GOLD);
+    }
+
+    void checkFinalState() {
+      assertThat(world.operations)
+          .allMatch(operation -> operation.outcome != null)
+          .allMatch(
+              operation ->
+                  operation.plan == null
+                      || "ok".equals(operation.outcome) == (operation.committedLegs != null));
+      assertThat(hookCount).isEqualTo(expectedHookCount);
+      for (TestObject object : world.objects.values()) {
+        assertThat(object.agent.hasOpenWork()).isFalse();
+        assertThat(object.getCustody().getBalance("gold"))
+            .isEqualTo(expectedGold.getOrDefault(object.id, 0L));
+        if (object.exists) {
+          assertThat(object.getCustody().getHolder()).isEqualTo(expectedHolders.get(object.id));
+          assertThat(object.getCustody().getMoveCount())
+              .isEqualTo(expectedMoveCounts.getOrDefault(object.id, 0L));
+        }
+      }
+    }
+
+    String getHolder(String item) {
+      return expectedHolders.getOrDefault(item, "player/3");
+    }
+
+    String chooseObject() {
+      return chooseFrom(random.nextBoolean() ? roots : items);
+    }
+
+    String chooseFrom(List<String> ids) {
+      return ids.get(random.nextInt(ids.size()));
+    }
+  }
+}

@@ -1,0 +1,329 @@
+package dev.leasehold.object.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.object.audit.AssetAudit;
+import dev.leasehold.object.audit.AuditReport;
+import dev.leasehold.object.inventory.AssetLedger;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.asset.Legs;
+import dev.leasehold.protocol.codec.ByteReader;
+import dev.leasehold.protocol.codec.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Objects with in-memory hosts, FIFO channels that deliver in a seeded order, and object logs from
+ * which they reload.
+ */
+final class TestWorld {
+  /** One promise. */
+  static final class Operation {
+    Supplier<Legs> plan;
+    BooleanSupplier commit = () -> true;
+    Legs latestLegs;
+    Legs committedLegs;
+    String resultJson;
+
+    /** "ok", a refusal's reason, or "error"; null while pending. */
+    String outcome;
+
+    long handlerId;
+  }
+
+  final class TestObject implements ExchangeHost {
+    final String id;
+    final Map<Hook, Predicate<String>> hooks = new EnumMap<>(Hook.class);
+    final List<byte[]> log = new ArrayList<>();
+    ExchangeAgent agent;
+    boolean exists;
+    boolean isDestroyed;
+    boolean isQuarantined;
+    private Integer snapshotStartIndex;
+
+    TestObject(String id) {
+      this.id = id;
+      this.agent = new ExchangeAgent(id);
+    }
+
+    AssetLedger getCustody() {
+      return agent.getCustody();
+    }
+
+    ExchangeAgent loadAgent() {
+      ExchangeAgent loaded = new ExchangeAgent(id);
+      log.forEach(section -> loaded.loadChanges(new ByteReader(section)));
+      return loaded;
+    }
+
+    /** Ends a turn record, with a random part of a snapshot and a random reload. */
+    void writeRecord() {
+      if (snapshotStartIndex == null && random.nextInt(6) == 0) {
+        snapshotStartIndex = log.size();
+        agent.beginSnapshot();
+      }
+      if (snapshotStartIndex != null && agent.continueSnapshot(64)) {
+        log.subList(0, snapshotStartIndex).clear();
+        snapshotStartIndex = null;
+      }
+      if (agent.hasChanges()) {
+        ByteWriter output = new ByteWriter();
+        agent.writeChanges(output);
+        log.add(output.toByteArray());
+      }
+      if (random.nextInt(5) == 0) {
+        List<Object> expected = describeCustody();
+        agent = loadAgent();
+        snapshotStartIndex = null;
+        assertThat(describeCustody()).isEqualTo(expected);
+      }
+    }
+
+    private List<Object> describeCustody() {
+      AssetLedger ledger = getCustody();
+      return Arrays.asList(
+          listItems(id),
+          ledger.listReservedItems(),
+          ledger.getBalances(),
+          ledger.getReservedBalances(),
+          ledger.getHolder(),
+          ledger.getMoveRecords());
+    }
+
+    @Override
+    public boolean objectExists() {
+      return exists;
+    }
+
+    @Override
+    public boolean isDestroyed() {
+      return isDestroyed;
+    }
+
+    @Override
+    public boolean canRunScript() {
+      return !isQuarantined;
+    }
+
+    @Override
+    public long getWallTimeMillis() {
+      return messageCount / 10;
+    }
+
+    @Override
+    public void sendStep(String target, byte[] step) {
+      messageCount++;
+      channels.computeIfAbsent(new Channel(id, target), _ -> new ArrayDeque<>()).add(step);
+    }
+
+    @Override
+    public Legs runPlan(OperationId operationId) {
+      Operation operation = getOperation(operationId);
+      operation.latestLegs = operation.plan.get();
+      if (operation.latestLegs == null) {
+        settlePromise(operationId, "error");
+      }
+      return operation.latestLegs;
+    }
+
+    @Override
+    public boolean runCommit(OperationId operationId) {
+      Operation operation = getOperation(operationId);
+      assertThat(operation.committedLegs).isNull();
+      if (!operation.commit.getAsBoolean()) {
+        settlePromise(operationId, "error");
+        return false;
+      }
+      operation.committedLegs = operation.latestLegs;
+      return true;
+    }
+
+    @Override
+    public void previewHook(Hook hook, String legJson) {}
+
+    @Override
+    public void undoPreviews() {}
+
+    @Override
+    public void sendDeferredMessage(String target, byte[] payload) {
+      throw new UnsupportedOperationException("This world has no calls or sends");
+    }
+
+    @Override
+    public boolean hasHook(Hook hook) {
+      return hooks.containsKey(hook);
+    }
+
+    @Override
+    public Failure runHook(Hook hook, String legJson) {
+      return hooks.get(hook).test(legJson) ? null : Failure.HOOK_RETURNED_FALSE;
+    }
+
+    @Override
+    public Failure initObject(String creator, byte[] initRequest) {
+      if (id.startsWith("broken/")) {
+        return new Failure(ErrorCode.SCRIPT_ERROR, null, "init threw", null);
+      }
+      exists = true;
+      lifecycleListener.accept(this);
+      return null;
+    }
+
+    @Override
+    public boolean hasOtherWork(OperationId operation) {
+      return false;
+    }
+
+    @Override
+    public void destroyObject() {
+      exists = false;
+      isDestroyed = true;
+      lifecycleListener.accept(this);
+    }
+
+    @Override
+    public void resolveOperation(OperationId operationId, String resultJson) {
+      settlePromise(operationId, "ok");
+      getOperation(operationId).resultJson = resultJson;
+    }
+
+    @Override
+    public void rejectOperation(OperationId operationId, Failure failure) {
+      settlePromise(operationId, failure.reason() == null ? "error" : failure.reason());
+    }
+  }
+
+  private record Channel(String sender, String target) {}
+
+  final SplittableRandom random;
+  final Map<String, TestObject> objects = new LinkedHashMap<>();
+  final List<Operation> operations = new ArrayList<>();
+  Consumer<TestObject> lifecycleListener = _ -> {};
+  long messageCount;
+  private final Map<Channel, Deque<byte[]>> channels = new LinkedHashMap<>();
+
+  TestWorld(long seed) {
+    random = new SplittableRandom(seed);
+  }
+
+  TestObject getObject(String id) {
+    return objects.computeIfAbsent(id, TestObject::new);
+  }
+
+  TestObject addRoot(String id, long gold) {
+    TestObject object = getObject(id);
+    object.exists = true;
+    object.getCustody().adjustBalance("gold", gold);
+    object.writeRecord();
+    return object;
+  }
+
+  void addItem(String id, String holder) {
+    Operation operation = startCreate(holder, id, holder);
+    runUntilIdle();
+    assertThat(operation.outcome).isEqualTo("ok");
+  }
+
+  List<String> listItems(String holder) {
+    return getObject(holder).getCustody().listItems(null, null, Integer.MAX_VALUE);
+  }
+
+  Operation startExchange(String initiator, Supplier<Legs> plan) {
+    Operation operation = new Operation();
+    operation.plan = plan;
+    return startExchange(initiator, operation);
+  }
+
+  Operation startExchange(String initiator, Operation operation) {
+    return startOperation(
+        initiator, operation, (object, id) -> object.agent.startExchange(object, id));
+  }
+
+  Operation startCreate(String initiator, String item, String holder) {
+    return startOperation(
+        initiator,
+        new Operation(),
+        (object, id) -> object.agent.startCreate(object, id, item, holder, new byte[0]));
+  }
+
+  Operation startDestroy(String initiator) {
+    return startOperation(
+        initiator, new Operation(), (object, id) -> object.agent.startDestroy(object, id));
+  }
+
+  /** Runs one randomly chosen message or pending turn, and returns false if there is none. */
+  boolean runStep() {
+    List<Runnable> steps = new ArrayList<>();
+    channels
+        .keySet()
+        .forEach(channel -> steps.add(() -> deliverStep(channel.sender(), channel.target())));
+    for (TestObject object : objects.values()) {
+      if (object.agent.hasPendingTurn(object)) {
+        steps.add(
+            () -> {
+              object.agent.runPendingTurn(object);
+              object.writeRecord();
+            });
+      }
+    }
+    if (!steps.isEmpty()) {
+      steps.get(random.nextInt(steps.size())).run();
+    }
+    return !steps.isEmpty();
+  }
+
+  void deliverStep(String sender, String target) {
+    Channel channel = new Channel(sender, target);
+    byte[] step = channels.get(channel).remove();
+    channels.values().removeIf(Deque::isEmpty);
+    TestObject object = getObject(target);
+    object.agent.receiveStep(object, sender, step);
+    object.writeRecord();
+  }
+
+  void runUntilIdle() {
+    for (int stepCount = 0; runStep(); stepCount++) {
+      assertThat(stepCount).as("steps without becoming idle").isLessThan(100_000);
+    }
+  }
+
+  /** Audits the stored logs. Between two steps they are a consistent cut. */
+  AuditReport runAudit() {
+    AssetAudit audit = new AssetAudit();
+    objects
+        .values()
+        .forEach(object -> audit.addObject(object.id, object.exists, object.loadAgent()));
+    return audit.createReport();
+  }
+
+  private Operation startOperation(
+      String initiator, Operation operation, BiConsumer<TestObject, OperationId> start) {
+    operation.handlerId = operations.size();
+    operations.add(operation);
+    TestObject object = getObject(initiator);
+    start.accept(object, new OperationId(operation.handlerId, 0));
+    object.writeRecord();
+    return operation;
+  }
+
+  private Operation getOperation(OperationId id) {
+    return operations.get((int) id.handlerId());
+  }
+
+  private void settlePromise(OperationId id, String outcome) {
+    assertThat(getOperation(id).outcome).as("earlier outcome").isNull();
+    getOperation(id).outcome = outcome;
+  }
+}

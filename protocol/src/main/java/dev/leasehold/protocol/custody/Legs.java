@@ -1,6 +1,0 @@
-package dev.leasehold.protocol.custody;
-
-import java.util.List;
-
-/** The terms that an exchange's plan function returned. */
-public record Legs(List<Move> moves, List<Transfer> transfers, List<Requirement> requirements) {}

@@ -1,4 +1,0 @@
-package dev.leasehold.protocol.custody;
-
-/** The condition that {@code holder} holds {@code item} when an exchange is decided. */
-public record Requirement(String item, String holder) {}

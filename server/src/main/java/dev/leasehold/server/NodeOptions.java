@@ -1,0 +1,88 @@
+package dev.leasehold.server;
+
+import dev.leasehold.admin.cluster.LocalNode;
+import dev.leasehold.transport.netty.NettyNetwork;
+import dev.leasehold.transport.netty.NodeCredentials;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that store nodes and workers share. */
+public final class NodeOptions {
+  @Option(
+      names = "--name",
+      required = true,
+      paramLabel = "NAME",
+      description = "Name of this node, unique in the cluster.")
+  public String name = "";
+
+  @Option(
+      names = "--stores",
+      required = true,
+      split = ",",
+      paramLabel = "NAME=HOST:PORT",
+      description = "The store nodes.")
+  public Map<String, String> stores = new LinkedHashMap<>();
+
+  @Option(
+      names = "--credentials-dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "Directory written by 'leasehold certificates'.")
+  Path credentialsDirectory = Path.of("");
+
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      description = "Address to listen on. Any but loopback requires TLS. Default: 127.0.0.1.")
+  public String host = LocalNode.HOST;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "ZONE",
+      description = "Failure domain. The replicas of a shard go to different zones.")
+  public @Nullable String zone;
+
+  @Option(names = "--allow-plaintext", description = "Permit connections without TLS off loopback.")
+  boolean allowPlaintext;
+
+  @Option(
+      names = "--connect-via",
+      split = ",",
+      paramLabel = "HOST:PORT=HOST:PORT",
+      description = "Reach a store node through another address, such as a tunnel.")
+  Map<String, String> redirections = new LinkedHashMap<>();
+
+  NettyNetwork createNetwork() throws IOException {
+    if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")) {
+      throw new IllegalArgumentException(
+          "--name (" + name + ") must have 1 to 63 letters, digits, '.', '_' or '-'");
+    }
+    stores.values().forEach(NettyNetwork::parseAddress);
+    return new NettyNetwork(
+        NodeCredentials.load(credentialsDirectory), allowPlaintext, redirections);
+  }
+
+  /** Returns the context for HTTPS with the node certificate, or null if there is none. */
+  @Nullable SslContext createSslContext() throws IOException {
+    Path certificate = credentialsDirectory.resolve(NodeCredentials.CERTIFICATE_FILE);
+    Path key = credentialsDirectory.resolve(NodeCredentials.KEY_FILE);
+    return Files.exists(certificate)
+        ? SslContextBuilder.forServer(certificate.toFile(), key.toFile()).build()
+        : null;
+  }
+
+  static String formatUrl(boolean hasTls, String host, int port) {
+    boolean needsBrackets = host.contains(":") && !host.startsWith("[");
+    return (hasTls ? "https://" : "http://")
+        + (needsBrackets ? "[" + host + "]" : host)
+        + ":"
+        + port;
+  }
+}

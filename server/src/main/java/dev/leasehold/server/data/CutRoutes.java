@@ -1,0 +1,171 @@
+package dev.leasehold.server.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.leasehold.admin.data.DataRoute;
+import dev.leasehold.gateway.ApiException;
+import dev.leasehold.gateway.admin.ClusterAccess;
+import dev.leasehold.gateway.http.Routes;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.control.ControlRequest;
+import dev.leasehold.protocol.control.ControlResponse;
+import dev.leasehold.protocol.shard.Frame;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.transport.control.ControlClient;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Coordinates a consistent cut over all shards and relays its pages. The shards keep the cut, so
+ * any worker can serve any page.
+ */
+final class CutRoutes {
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
+  /** Bounds how long an unreachable shard makes the others hold their channels. */
+  private static final Duration STEP_TIMEOUT = Duration.ofMillis(450);
+
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The delay of new work in each attempt at a settled cut. */
+  private static final List<Integer> SETTLING_DELAYS_MILLIS = List.of(0, 500, 1_000, 2_000, 4_000);
+
+  private static final Duration SETTLING_POLL_INTERVAL = Duration.ofMillis(10);
+
+  private final ClusterAccess cluster;
+  private final ShardRequests shards;
+  private final SecureRandom random = new SecureRandom();
+
+  CutRoutes(ClusterAccess cluster) {
+    this.cluster = cluster;
+    this.shards = new ShardRequests(cluster);
+  }
+
+  void register(Routes routes) {
+    DataRoutes.addBinaryRoute(routes, DataRoute.TAKE_CUT, _ -> takeCut());
+    DataRoutes.addBinaryRoute(routes, DataRoute.TAKE_SETTLED_CUT, _ -> takeSettledCut());
+    DataRoutes.addBinaryRoute(routes, DataRoute.RELEASE_CUT, cut -> releaseCut(cut.id()));
+    DataRoutes.addBinaryRoute(
+        routes,
+        DataRoute.READ_OBJECTS,
+        page ->
+            (ShardResponse.ImagePage)
+                readShard(
+                    page.groupId(),
+                    new ShardRequest.ReadCutObjects(
+                        page.cutId(), new String(page.after(), UTF_8))));
+    DataRoutes.addBinaryRoute(
+        routes,
+        DataRoute.READ_RUNTIME_RECORDS,
+        page ->
+            (ShardResponse.RuntimeRecordPage)
+                readShard(
+                    page.groupId(),
+                    new ShardRequest.ReadCutRuntimeRecords(page.cutId(), page.after())));
+    DataRoutes.addBinaryRoute(routes, DataRoute.READ_ENTRIES, this::readEntries);
+  }
+
+  /**
+   * Takes a cut without messages, handlers or exchanges: each shard had none before it, and sent no
+   * message until after it.
+   */
+  private DataRoute.Cut takeSettledCut() {
+    for (int delayMillis : SETTLING_DELAYS_MILLIS) {
+      long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
+      if (delayMillis > 0) {
+        shards.sendToAllShards(new ShardRequest.DelayNewWork(delayMillis), LEADER_TIMEOUT);
+      }
+      OptionalLong messageCount = countMessagesIfSettled();
+      while (messageCount.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+        LockSupport.parkNanos(SETTLING_POLL_INTERVAL.toNanos());
+        messageCount = countMessagesIfSettled();
+      }
+      if (messageCount.isPresent()) {
+        DataRoute.Cut cut = takeCut();
+        if (countMessagesIfSettled().equals(messageCount)) {
+          return cut;
+        }
+        releaseCut(cut.id());
+      }
+    }
+    throw new ApiException(
+        ErrorCode.REFUSED,
+        "messages, handlers or exchanges stayed open although new calls and ticks were delayed, and an export would lose them. See 'leasehold handlers list', use 'leasehold backup', or add --omit-open-work");
+  }
+
+  /** Returns the number of messages ever sent, or nothing if any shard has open work. */
+  private OptionalLong countMessagesIfSettled() {
+    long messageCount = 0;
+    for (ShardResponse response :
+        shards.sendToAllShards(new ShardRequest.GetStatus(), LEADER_TIMEOUT)) {
+      ShardResponse.Status status = (ShardResponse.Status) response;
+      if (status.openWorkCount() > 0 || status.outboxMessageCount() > 0) {
+        return OptionalLong.empty();
+      }
+      messageCount += status.sentMessageCount();
+    }
+    return OptionalLong.of(messageCount);
+  }
+
+  private DataRoute.Cut takeCut() {
+    for (int attempt = 1; ; attempt++) {
+      // No channel is held until every shard has a leader.
+      shards.sendToAllShards(new ShardRequest.GetStatus(), LEADER_TIMEOUT);
+      long cutId = random.nextLong(Long.MAX_VALUE);
+      long startNanos = System.nanoTime();
+      try {
+        shards.sendToAllShards(new ShardRequest.HoldChannels(cutId), STEP_TIMEOUT);
+        shards.sendToAllShards(new ShardRequest.CaptureCut(cutId), STEP_TIMEOUT);
+        shards.sendToAllShards(new ShardRequest.ResumeChannels(cutId), LEADER_TIMEOUT);
+        return new DataRoute.Cut(
+            cutId,
+            cluster.getShardCount(),
+            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+      } catch (ApiException error) {
+        releaseCut(cutId);
+        if (attempt == MAX_ATTEMPT_COUNT) {
+          throw error;
+        }
+      }
+    }
+  }
+
+  /** Does not wait for the shards, because each also frees an unused cut by itself. */
+  private ShardResponse.Done releaseCut(long cutId) {
+    for (int shardId = 0; shardId < cluster.getShardCount(); shardId++) {
+      cluster
+          .getControl()
+          .getRouter()
+          .sendShardRequest(shardId, new ShardRequest.ReleaseCut(cutId), LEADER_TIMEOUT);
+    }
+    return new ShardResponse.Done();
+  }
+
+  private ShardResponse.EntryPage readEntries(DataRoute.PageRequest page) {
+    if (page.groupId() == Frame.CONTROL_GROUP_ID) {
+      return new ShardResponse.EntryPage(
+          cluster
+              .getControl()
+              .sendRequest(
+                  new ControlRequest.ReadEntries(page.after()),
+                  ControlResponse.EntryPage.class,
+                  ControlClient.DEFAULT_TIMEOUT)
+              .join()
+              .entries());
+    }
+    return (ShardResponse.EntryPage)
+        readShard(page.groupId(), new ShardRequest.ReadCutEntries(page.cutId(), page.after()));
+  }
+
+  private ShardResponse readShard(int shardId, ShardRequest request) {
+    if (shardId < 0 || shardId >= cluster.getShardCount()) {
+      throw new ApiException(ErrorCode.INVALID_REQUEST, "the cluster has no shard " + shardId);
+    }
+    return shards.sendToShard(shardId, request);
+  }
+}

@@ -1,0 +1,108 @@
+package dev.leasehold.server.data;
+
+import dev.leasehold.admin.data.DataRoute;
+import dev.leasehold.gateway.ApiException;
+import dev.leasehold.gateway.admin.ClusterAccess;
+import dev.leasehold.gateway.http.Routes;
+import dev.leasehold.object.bulk.CheckedBatch;
+import dev.leasehold.object.bulk.ImportBatch;
+import dev.leasehold.object.bulk.ObjectLineParser;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.protocol.shard.RuntimeRecord;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.transport.control.ControlClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Converts batches of import lines and passes the objects to their shards. */
+final class ImportRoutes {
+  /** Short, so that a shard without a leader does not delay the next renewal on the others. */
+  private static final Duration PHASE_TIMEOUT = Duration.ofSeconds(4);
+
+  private final ControlClient control;
+  private final ShardRequests shards;
+
+  ImportRoutes(ClusterAccess cluster) {
+    this.control = cluster.getControl();
+    this.shards = new ShardRequests(cluster);
+  }
+
+  void register(Routes routes) {
+    DataRoutes.addBinaryRoute(
+        routes, DataRoute.CHECK_LINES, batch -> CheckedBatch.checkLines(batch, fetchManifest()));
+    DataRoutes.addBinaryRoute(routes, DataRoute.FIND_OBJECTS, this::findObjects);
+    DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_LINES, this::importLines);
+    DataRoutes.addBinaryRoute(
+        routes,
+        DataRoute.IMPORT_RUNTIME_RECORDS,
+        request -> {
+          shards.sendByObjectId(
+              request.records(), RuntimeRecord::objectId, ShardRequest.ImportRuntimeRecords::new);
+          return new ShardResponse.Done();
+        });
+    DataRoutes.addBinaryRoute(
+        routes,
+        DataRoute.RESERVE_IDS,
+        request ->
+            mergeExistingIds(
+                shards.sendByObjectId(
+                    request.objectIds(),
+                    objectId -> objectId,
+                    objectIds -> new ShardRequest.ReserveIds(objectIds, request.isReserved()))));
+    DataRoutes.addBinaryRoute(
+        routes,
+        DataRoute.SET_IMPORT_PHASE,
+        request -> {
+          shards.sendToAllShards(request, PHASE_TIMEOUT);
+          return new ShardResponse.Done();
+        });
+  }
+
+  private ShardResponse.ObjectPage findObjects(ShardRequest.FindObjects request) {
+    return new ShardResponse.ObjectPage(
+        shards
+            .sendByObjectId(
+                request.objectIds(), objectId -> objectId, ShardRequest.FindObjects::new)
+            .stream()
+            .flatMap(response -> ((ShardResponse.ObjectPage) response).objects().stream())
+            .toList());
+  }
+
+  private ShardResponse.Imported importLines(ImportBatch batch) {
+    ReleaseManifest manifest = fetchManifest();
+    List<ShardRequest.ImportedObject> objects = new ArrayList<>();
+    for (ImportBatch.Line line : batch.lines()) {
+      try {
+        objects.add(
+            ObjectLineParser.parseLine(line.json())
+                .buildObject(manifest, line.inventory(), line.notifiesHolder()));
+      } catch (IllegalArgumentException error) {
+        throw new ApiException(
+            ErrorCode.INVALID_REQUEST, "a line is no longer valid: " + error.getMessage(), error);
+      }
+    }
+    return mergeExistingIds(
+        shards.sendByObjectId(
+            objects, ShardRequest.ImportedObject::objectId, ShardRequest.ImportObjects::new));
+  }
+
+  private static ShardResponse.Imported mergeExistingIds(List<ShardResponse> responses) {
+    return new ShardResponse.Imported(
+        responses.stream()
+            .flatMap(response -> ((ShardResponse.Imported) response).existingObjectIds().stream())
+            .toList());
+  }
+
+  private ReleaseManifest fetchManifest() {
+    int release = control.fetchConfiguration().join().settings().activeRelease();
+    if (release == 0) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          "the cluster has no scripts; run 'leasehold deploy WORLD' before an import");
+    }
+    return control.fetchRelease(release).join().manifest();
+  }
+}

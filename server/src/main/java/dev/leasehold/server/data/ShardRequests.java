@@ -1,0 +1,82 @@
+package dev.leasehold.server.data;
+
+import dev.leasehold.gateway.ApiException;
+import dev.leasehold.gateway.admin.ClusterAccess;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Blocking requests to shard leaders, for route handlers. A failure is thrown as an {@link
+ * ApiException}.
+ */
+final class ShardRequests {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
+
+  private final ClusterAccess cluster;
+
+  ShardRequests(ClusterAccess cluster) {
+    this.cluster = cluster;
+  }
+
+  ShardResponse sendToShard(int shardId, ShardRequest request) {
+    return sendRequests(Map.of(shardId, request), DEFAULT_TIMEOUT).getFirst();
+  }
+
+  List<ShardResponse> sendToAllShards(ShardRequest request, Duration timeout) {
+    return sendRequests(
+        IntStream.range(0, cluster.getShardCount())
+            .boxed()
+            .collect(Collectors.toMap(shardId -> shardId, _ -> request)),
+        timeout);
+  }
+
+  /** Sends one request to each shard that has some of {@code values}. */
+  <T> List<ShardResponse> sendByObjectId(
+      List<T> values,
+      Function<T, String> getObjectId,
+      Function<List<T>, ShardRequest> createRequest) {
+    Map<Integer, ShardRequest> requests =
+        values.stream()
+            .collect(
+                Collectors.groupingBy(
+                    value ->
+                        ObjectIds.getShardId(getObjectId.apply(value), cluster.getShardCount()),
+                    Collectors.collectingAndThen(Collectors.toList(), createRequest)));
+    return sendRequests(requests, DEFAULT_TIMEOUT);
+  }
+
+  private List<ShardResponse> sendRequests(Map<Integer, ShardRequest> requests, Duration timeout) {
+    List<CompletableFuture<ShardResponse>> responses = new ArrayList<>();
+    requests.forEach(
+        (shardId, request) ->
+            responses.add(
+                cluster
+                    .getControl()
+                    .getRouter()
+                    .sendShardRequest(shardId, request, timeout)
+                    .exceptionally(
+                        error ->
+                            new ShardResponse.Failure(
+                                ErrorCode.UNAVAILABLE,
+                                "shard " + shardId + " did not answer: " + error.getMessage()))));
+    return responses.stream().map(ShardRequests::awaitSuccess).toList();
+  }
+
+  private static ShardResponse awaitSuccess(CompletableFuture<ShardResponse> future) {
+    ShardResponse response = future.join();
+    if (response instanceof ShardResponse.Failure failure) {
+      throw new ApiException(failure.code(), failure.message());
+    }
+    return response;
+  }
+}

@@ -1,0 +1,144 @@
+package dev.leasehold.testkit.command;
+
+import ch.qos.logback.classic.Level;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.leasehold.cli.ExtensionCommand;
+import dev.leasehold.cli.OutputOptions;
+import dev.leasehold.testkit.history.HistoryFile;
+import dev.leasehold.testkit.simulation.SimulatedWorld;
+import dev.leasehold.testkit.simulation.Simulation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs deterministic simulations, one seed after another on each thread. */
+@Command(
+    name = "simulate",
+    description = "Run the cluster's logic under simulated faults and check every promise.")
+final class SimulateCommand implements ExtensionCommand {
+  private static final int MAX_FAILURE_COUNT = 10;
+  private static final int PROGRESS_INTERVAL = 500;
+
+  @Option(names = "--seed", paramLabel = "N", description = "The first seed (default: random).")
+  private long firstSeed = new SplittableRandom().nextLong(1L << 40);
+
+  @Option(
+      names = "--count",
+      paramLabel = "N",
+      description = "The number of consecutive seeds (default: 1).")
+  private int seedCount = 1;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Seeds to run at once (default: one per core).")
+  private int threadCount = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--history",
+      paramLabel = "FILE",
+      description = "Write the first seed's history as JSON Lines.")
+  private @Nullable Path historyFile;
+
+  @Mixin private final OutputOptions output = new OutputOptions();
+
+  private final AtomicInteger nextIndex = new AtomicInteger();
+  private final Set<Long> failedSeeds = new ConcurrentSkipListSet<>();
+  private int passedCount;
+  private long operationCount;
+  private long faultCount;
+  private long traceHash;
+
+  private record Summary(
+      long firstSeed,
+      int passedCount,
+      Set<Long> failedSeeds,
+      long operationCount,
+      long faultCount,
+      String traceHash) {}
+
+  @Override
+  public Integer call() throws Exception {
+    if (seedCount < 1 || threadCount < 1) {
+      throw new IllegalArgumentException(
+          "--count (%d) and --threads (%d) must be positive".formatted(seedCount, threadCount));
+    }
+    if (seedCount > 1) {
+      // Every injected fault causes warnings. They help only when one seed is replayed.
+      ((ch.qos.logback.classic.Logger) LoggerFactory.getLogger("dev.leasehold"))
+          .setLevel(Level.ERROR);
+    }
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      for (Future<?> thread :
+          threads.invokeAll(
+              Collections.nCopies(
+                  Math.min(threadCount, seedCount), Executors.callable(this::runSeeds)))) {
+        thread.get();
+      }
+    }
+    output.print(
+        new ObjectMapper()
+            .valueToTree(
+                new Summary(
+                    firstSeed,
+                    passedCount,
+                    failedSeeds,
+                    operationCount,
+                    faultCount,
+                    Long.toHexString(traceHash))),
+        "%s: %d seeds from %d passed, failed seeds %s; %d operations, %d faults, trace hash %x"
+            .formatted(
+                failedSeeds.isEmpty() ? "PASS" : "FAIL",
+                passedCount,
+                firstSeed,
+                failedSeeds,
+                operationCount,
+                faultCount,
+                traceHash));
+    return failedSeeds.isEmpty() ? 0 : 1;
+  }
+
+  private void runSeeds() {
+    try (SimulatedWorld world = Simulation.createWorld()) {
+      for (int index = nextIndex.getAndIncrement();
+          index < seedCount && failedSeeds.size() < MAX_FAILURE_COUNT;
+          index = nextIndex.getAndIncrement()) {
+        recordResult(Simulation.runSeed(firstSeed + index, world));
+      }
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  private synchronized void recordResult(Simulation.Result result) throws IOException {
+    if (historyFile != null && result.seed() == firstSeed) {
+      HistoryFile.writeEvents(historyFile, result.history());
+    }
+    traceHash += result.traceHash();
+    if (result.report() != null) {
+      operationCount += result.report().operationCount();
+      faultCount += result.report().faultCount();
+    }
+    if (result.failure() != null) {
+      failedSeeds.add(result.seed());
+      System.err.printf(
+          "Seed %d failed:%n%s%nReplay: leasehold simulate --seed %d%n",
+          result.seed(), result.failure(), result.seed());
+    } else if (++passedCount % PROGRESS_INTERVAL == 0) {
+      System.err.printf("%d of %d seeds passed%n", passedCount, seedCount);
+    }
+  }
+}

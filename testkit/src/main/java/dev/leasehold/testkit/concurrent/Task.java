@@ -1,7 +1,0 @@
-package dev.leasehold.testkit.concurrent;
-
-/** A blocking operation. */
-@FunctionalInterface
-public interface Task {
-  void run() throws Exception;
-}

@@ -1,0 +1,96 @@
+package dev.leasehold.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.cli.Main;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+class DevClusterTest {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void swapsOnSaveKeepsReleaseAfterErrorAndKeepsDataAcrossKill() throws Exception {
+    writeScript("ctx.state.count += 1");
+    Files.writeString(
+        Files.createDirectory(directory.resolve("my world/public")).resolve("index.html"),
+        "game page");
+    try (DevProcess dev = startDev()) {
+      assertThat(callAdd()).isEqualTo(1);
+      assertThat(getDataDirectory().resolve(".gitignore")).hasContent("*");
+      try (InputStream page = dev.readUrl().resolve("/").toURL().openStream()) {
+        assertThat(page).hasContent("game page");
+      }
+
+      writeScript("ctx.state.count += 10");
+      dev.waitForOutput("Release 2 is active");
+      assertThat(callAdd()).isEqualTo(11);
+
+      writeScript("ctx.state.count +* 100");
+      dev.waitForOutput("The previous release keeps running");
+      assertThat(callAdd()).isEqualTo(21);
+      assertThat(dev.readOutput())
+          .contains("scripts/counter.js:4", "ctx.state.count +* 100")
+          .doesNotContainIgnoringCase("warn");
+      assertThat(
+              CommandResult.execute("cluster", "down", "--data-dir", getDataDirectory())
+                  .requireFailure())
+          .contains("is in use");
+    }
+
+    writeScript("ctx.state.count += 100");
+    try (DevProcess _ = startDev()) {
+      assertThat(callAdd()).isEqualTo(121);
+    }
+  }
+
+  /** Writes the file as some Windows editors do, with a byte order mark and CRLF. */
+  private void writeScript(String expression) throws IOException {
+    String source =
+        """
+        import { defineObject } from "leasehold";
+        export default defineObject({
+          init: () => ({ count: 0 }),
+          methods: { add: (ctx) => %s },
+        });
+        """
+            .formatted(expression);
+    Files.writeString(
+        Files.createDirectories(directory.resolve("my world/scripts")).resolve("counter.js"),
+        "\uFEFF" + source.replace("\n", "\r\n"));
+  }
+
+  private DevProcess startDev() throws Exception {
+    return DevProcess.start(
+        directory,
+        List.of(
+            System.getProperty("java.home") + "/bin/java",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-XX:TieredStopAtLevel=1",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName(),
+            "dev",
+            "my world",
+            "--port",
+            "0"));
+  }
+
+  private Path getDataDirectory() {
+    return directory.resolve("my world/.leasehold");
+  }
+
+  private int callAdd() throws IOException {
+    return CommandResult.execute("call", "counter/1", "add", "--data-dir", getDataDirectory())
+        .requireJson()
+        .asInt();
+  }
+}

@@ -1,0 +1,76 @@
+package dev.leasehold.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.cli.Main;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import javax.xml.parsers.DocumentBuilderFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands that start their own cluster with the example world. */
+class ExampleWorldClusterTest {
+  @TempDir Path directory;
+
+  @Test
+  void benchVerifiesWorldAcrossWorkerKill() throws Exception {
+    Path reportFile = directory.resolve("report.json");
+    Path plotFile = directory.resolve("report.svg");
+    JsonNode report =
+        CommandResult.execute(
+                "bench",
+                "--scale=0.001",
+                "--workers=2",
+                "--stores=1",
+                "--warm-up=1",
+                "--duration=2",
+                "--load-factor=3",
+                "--faults=worker-kill",
+                "--fault-duration=2",
+                "--json",
+                "--data-dir",
+                directory.resolve("cluster"),
+                "--report",
+                reportFile)
+            .requireJson();
+
+    assertThat(report.get("violations")).isEmpty();
+    assertThat(report.at("/phases/2/commands/count").intValue()).isPositive();
+    assertThat(report.at("/phases/2/usage/tickLateness/count").intValue()).isPositive();
+    assertThat(report.at("/phases/2/usage/objectCallsPerSecond").doubleValue()).isPositive();
+    assertThat(report.at("/phases/3/recovery/seconds").doubleValue()).isPositive();
+
+    CommandResult.execute("bench", "plot", reportFile, plotFile).requireSuccess();
+    var plot = DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(plotFile.toFile());
+    assertThat(plot.getElementsByTagName("title").getLength()).isEqualTo(9);
+  }
+
+  @Test
+  void demoServesPlayableGame() throws Exception {
+    String home = System.getProperty("leasehold.home");
+    Path outputFile = directory.resolve("game.log");
+    Process process =
+        new ProcessBuilder(
+                "node",
+                Path.of(home, "tests/system/src/test/js/game.test.js").toString(),
+                Path.of(System.getProperty("java.home"), "bin/java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-Dleasehold.home=" + home,
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "demo",
+                "--port=0")
+            .redirectErrorStream(true)
+            .redirectOutput(outputFile.toFile())
+            .start();
+    if (!process.waitFor(3, TimeUnit.MINUTES)) {
+      process.descendants().forEach(ProcessHandle::destroyForcibly);
+      process.destroyForcibly();
+    }
+    assertThat(process.waitFor()).as(Files.readString(outputFile)).isZero();
+  }
+}

@@ -1,0 +1,488 @@
+package dev.leasehold.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.leasehold.admin.PrivateFiles;
+import dev.leasehold.admin.cluster.LocalCluster;
+import dev.leasehold.admin.cluster.LocalNode;
+import dev.leasehold.cli.Installation;
+import dev.leasehold.testkit.chaos.CheckedLoad;
+import dev.leasehold.testkit.chaos.LoadOptions;
+import dev.leasehold.testkit.history.CheckReport;
+import dev.leasehold.testkit.history.TestWorld;
+import dev.leasehold.testkit.history.WorkloadOptions;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Runs the operator commands on 3 store and 3 worker processes, under a load whose history is
+ * checked at the end.
+ */
+class OperatorClusterTest {
+  private static final String PROBE_SCRIPT =
+      """
+      import { defineObject } from "leasehold";
+      export default defineObject({
+        init: () => ({ count: 0, isOpen: false }),
+        methods: {
+          add(ctx) { console.log("adding to", ctx.state.count); return ++ctx.state.count; },
+          open(ctx) { ctx.state.isOpen = true; },
+          post(ctx, { to }) { ctx.send(to, "receive", {}); },
+          receive(ctx) {
+            if (!ctx.state.isOpen) throw new Error("receiver is closed");
+            ctx.state.count += 1;
+          },
+          async poll(ctx, { target }) { while (await ctx.call(target, "getCountSlowly") === 0); },
+        },
+        queries: {
+          getCount: (ctx) => ctx.state.count,
+          getCountSlowly(ctx) {
+            let sum = 0;
+            for (let index = 0; index < 20000; index++) sum += index;
+            return Math.min(sum, ctx.state.count);
+          },
+          getLabel: () => "LABEL",
+          getCaller: (ctx) => ctx.caller,
+        },
+        playerAccess: { receive: "any" },
+      });
+      """;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path directory;
+
+  private static LocalCluster cluster;
+  private static CheckedLoad load;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    CommandResult result =
+        CommandResult.execute(
+            "cluster",
+            "up",
+            "--data-dir",
+            directory.resolve("data"),
+            "--port",
+            0,
+            "--world",
+            writeWorld("first", PROBE_SCRIPT));
+    cluster = LocalCluster.open(directory.resolve("data"));
+    result.requireSuccess();
+    load =
+        CheckedLoad.start(cluster, LoadOptions.createSmall("operator").withoutTickScheduleCheck());
+  }
+
+  @AfterAll
+  static void checkHistoryAndStopCluster() throws Exception {
+    try (CheckedLoad finishing = load) {
+      CheckReport.check(finishing.finish()).requirePassed();
+    } finally {
+      runCommand("cluster", "down").requireSuccess();
+    }
+  }
+
+  @Test
+  void deploysRefusesAndRollsBackReleases() throws Exception {
+    Path second = writeWorld("second", PROBE_SCRIPT);
+    assertThat(runCommand("deploy", second, "--dry-run").requireSuccess())
+        .contains("changed  scripts/probe.js");
+    assertThat(runCommand("deploy", writeWorld("broken", "\n\nexport default {{")).requireFailure())
+        .contains("scripts/probe.js:3");
+    assertLabelOnEveryWorker("first");
+
+    runCommand("deploy", second).requireSuccess();
+    assertLabelOnEveryWorker("second");
+    runCommand("rollback").requireSuccess();
+    assertLabelOnEveryWorker("first");
+
+    assertThat(readJson("releases").findValuesAsText("status"))
+        .containsExactly("superseded", "superseded", "active");
+  }
+
+  @Test
+  void editsStateOnlyAtExpectedVersion() throws Exception {
+    long version = readJson("call", "probe/edit", "add").path("version").asLong();
+
+    assertThat(
+            runCommand(
+                    "object",
+                    "edit",
+                    "probe/edit",
+                    "{\"count\":7}",
+                    "--expected-version",
+                    version + 1000)
+                .requireFailure())
+        .contains("version_mismatch");
+    JsonNode unchanged = readJson("inspect", "probe/edit");
+    assertThat(unchanged.at("/state/count").asInt()).isEqualTo(1);
+    runCommand(
+            "object",
+            "edit",
+            "probe/edit",
+            "{\"count\":40}",
+            "--expected-version",
+            unchanged.path("version"))
+        .requireSuccess();
+
+    assertThat(callForInteger("probe/edit", "add")).isEqualTo(41);
+  }
+
+  @Test
+  void callsOnBehalfOfAnotherCaller() throws Exception {
+    callForInteger("probe/caller", "add");
+
+    assertThat(
+            readJson("call", "probe/caller", "getCaller", "--caller", "player/zoë+1")
+                .path("result")
+                .asText())
+        .isEqualTo("player/zoë+1");
+  }
+
+  @Test
+  void tellsPlayerWhyAnObjectIsAbsentButNotWhyAScriptFailed() throws Exception {
+    Path token = directory.resolve("player.token");
+    runCommand("token", "create", "--role=player", "--subject=probe/player", "--output", token)
+        .requireSuccess();
+
+    assertThat(
+            runCommand("call", "probe/absent", "receive", "--token-file", token).requireFailure())
+        .contains("a player token creates only its own object");
+    assertThat(
+            runCommand("call", "probe/player", "receive", "--token-file", token).requireFailure())
+        .contains("script_error")
+        .doesNotContain("receiver is closed", "probe.js");
+  }
+
+  @Test
+  void importsAndBacksUpUnderLoad() throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("one.jsonl"), "{\"id\":\"probe/imported\",\"state\":{\"count\":8}}");
+
+    runCommand("import", file).requireSuccess();
+
+    assertThat(callForInteger("probe/imported", "add")).isEqualTo(9);
+    assertThat(readJson("backup", directory.resolve("backup")).path("byteCount").asLong())
+        .isPositive();
+  }
+
+  @Test
+  void firesEachAlertOnItsSymptom() throws Exception {
+    Path tests = Installation.getHomeDirectory().resolve("deploy/prometheus/alerts.test.yml");
+    Process promtool =
+        new ProcessBuilder("promtool", "test", "rules", tests.toString())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(promtool.getInputStream().readAllBytes(), UTF_8);
+
+    assertThat(promtool.waitFor()).as(output).isZero();
+  }
+
+  @Test
+  void movesObjectToEachWorker() throws Exception {
+    callForInteger("probe/move", "add");
+    for (LocalNode worker : cluster.getWorkers()) {
+      runCommand("object", "move", "probe/move", worker.name()).requireSuccess();
+      assertThat(readJson("inspect", "probe/move").path("worker").asText())
+          .isEqualTo(worker.name());
+    }
+    assertThat(runCommand("object", "move", "probe/move", "worker-99").requireFailure())
+        .contains("worker-99");
+  }
+
+  @Test
+  void disablesAndEnablesMethod() throws Exception {
+    assertThat(runCommand("method", "disable", "probe.ad").requireFailure())
+        .contains("no method or query");
+    runCommand("method", "disable", "probe.add").requireSuccess();
+    CommandResult refusal = runCommand("call", "probe/disable", "add");
+    runCommand("method", "enable", "probe.add").requireSuccess();
+
+    assertThat(refusal.requireFailure()).contains("disabled");
+    assertThat(callForInteger("probe/disable", "add")).isEqualTo(1);
+  }
+
+  @Test
+  void pausesAndResumesTicks() throws Exception {
+    runCommand("ticks", "pause").requireSuccess();
+    long tickNumber = readTickNumber();
+    Thread.sleep(1200);
+    long laterTickNumber = readTickNumber();
+    runCommand("ticks", "resume").requireSuccess();
+
+    assertThat(laterTickNumber).isEqualTo(tickNumber);
+    Polling.waitUntil("ticks resume", () -> readTickNumber() > tickNumber);
+  }
+
+  @Test
+  void keepsDeadLetterUntilRetrySucceedsAndAppliesItOnce() throws Exception {
+    for (int index = 0; index < 2; index++) {
+      runCommand("call", "probe/sender", "post", "{\"to\":\"probe/receiver\"}").requireSuccess();
+    }
+    Polling.waitUntil(
+        "two dead letters exist",
+        () -> readJson("dead-letters", "list").path("deadLetters").size() == 2);
+    List<String> ids = readJson("dead-letters", "list").findValuesAsText("id");
+    assertThat(runCommand("dead-letters", "retry", ids.getFirst()).requireFailure())
+        .contains("receiver is closed");
+
+    runCommand("call", "probe/receiver", "open").requireSuccess();
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      IntStream.range(0, 3)
+          .forEach(_ -> threads.execute(() -> runCommand("dead-letters", "retry", ids.getFirst())));
+    }
+    runCommand("dead-letters", "discard", ids.getLast()).requireSuccess();
+
+    assertThat(callForInteger("probe/receiver", "getCount")).isEqualTo(1);
+    assertThat(readJson("dead-letters", "list").path("deadLetters")).isEmpty();
+  }
+
+  @Test
+  void quarantinesAndReleasesObject() throws Exception {
+    callForInteger("probe/suspect", "add");
+    runCommand("quarantine", "add", "probe/suspect", "--reason", "under review").requireSuccess();
+
+    assertThat(runCommand("call", "probe/suspect", "add").requireFailure()).contains("quarantined");
+    assertThat(runCommand("quarantine", "list").requireSuccess())
+        .contains("probe/suspect", "under review");
+    runCommand("quarantine", "release", "probe/suspect").requireSuccess();
+    assertThat(callForInteger("probe/suspect", "add")).isEqualTo(2);
+  }
+
+  @Test
+  void cancelsSuspendedHandler() throws Exception {
+    runCommand("call", "probe/target", "open").requireSuccess();
+    CompletableFuture<CommandResult> call =
+        CompletableFuture.supplyAsync(
+            () -> runCommand("call", "probe/poller", "poll", "{\"target\":\"probe/target\"}"),
+            Thread.ofPlatform()::start);
+    List<JsonNode> handlers = new ArrayList<>();
+    Polling.waitUntil(
+        "the handler is listed",
+        () ->
+            handlers.addAll(
+                readJson("handlers", "list")
+                    .path("handlers")
+                    .valueStream()
+                    .filter(row -> row.path("object").asText().equals("probe/poller"))
+                    .toList()));
+
+    runCommand("handlers", "cancel", "probe/poller", handlers.getFirst().path("handlerId"))
+        .requireSuccess();
+
+    assertThat(call.join().requireFailure()).contains("cancel");
+  }
+
+  @Test
+  void tagsConsoleOutputWithObjectAndCall() throws Exception {
+    runCommand("call", "probe/log", "add", "--call-id", "logged-call").requireSuccess();
+
+    assertThat(runCommand("logs", "--object", "probe/log").requireSuccess())
+        .contains("probe/log add call=logged-call: adding to 0");
+    List<JsonNode> lines = new ArrayList<>();
+    for (LocalNode node : cluster.getNodes()) {
+      String log = Files.readString(cluster.getLogFile(node.name()));
+      assertThat(log)
+          .doesNotContain(
+              cluster.readAdminToken(),
+              PrivateFiles.read(cluster.getCredentialsDirectory().resolve("cluster.secret")));
+      for (String line : log.lines().toList()) {
+        lines.add(new ObjectMapper().readTree(line));
+      }
+    }
+    assertThat(lines)
+        .anyMatch(
+            line ->
+                line.path("callId").asText().equals("logged-call")
+                    && line.path("object").asText().equals("probe/log"));
+  }
+
+  @Test
+  void keepsSecretsReadableOnlyByOwner() throws Exception {
+    for (Path path :
+        List.of(
+            cluster.getAdminTokenFile(),
+            cluster.getCredentialsDirectory().resolve("cluster.secret"),
+            cluster.getDataDirectory("store-1"))) {
+      assertThat(Files.getPosixFilePermissions(path))
+          .as(path.toString())
+          .allMatch(permission -> permission.name().startsWith("OWNER"));
+    }
+  }
+
+  @Test
+  void listsObjectsInPagesAndByCost() throws Exception {
+    JsonNode firstPage = readJson("objects", "--type", "counter", "--limit", 7);
+    List<String> ids = new ArrayList<>(firstPage.findValuesAsText("id"));
+    ids.addAll(
+        readJson("objects", "--type", "counter", "--after", firstPage.path("next").asText())
+            .findValuesAsText("id"));
+
+    assertThat(ids)
+        .isEqualTo(
+            IntStream.range(0, WorkloadOptions.createSmall("operator").counterCount())
+                .mapToObj(index -> "counter/operator-" + index)
+                .sorted()
+                .toList());
+    Polling.waitUntil(
+        "top lists the ticks",
+        () -> readJson("top", "--limit", 100).findValuesAsText("name").contains("counter.tick"));
+  }
+
+  @Test
+  void drainsWorkerAndStoreNode() throws Exception {
+    for (String name :
+        List.of("worker-3", readJson("cluster", "status").at("/shards/0/leader").asText())) {
+      load.runFault(
+          "drain",
+          name,
+          () -> {
+            runCommand("node", "drain", name).requireSuccess();
+            JsonNode status = readJson("cluster", "status");
+            cluster.stopNode(name);
+            runCommand("cluster", "up").requireSuccess();
+
+            assertThat(findNode(status, name).path("activeObjectCount").asInt(-1)).isZero();
+            assertThat(status.findValuesAsText("leader")).doesNotContain(name, "null");
+          });
+    }
+  }
+
+  @Test
+  void reportsPausedWorkerAsDown() throws Exception {
+    load.runFault(
+        "pause",
+        "worker-1",
+        () -> {
+          cluster.pauseNode("worker-1");
+          try {
+            JsonNode status = readJson("cluster", "status");
+            assertThat(findNode(status, "worker-1").path("up").asBoolean(true)).isFalse();
+            assertThat(status.path("shards"))
+                .isNotEmpty()
+                .allMatch(
+                    shard ->
+                        shard.path("leader").asText().startsWith("store-")
+                            && shard.path("replicas").size() == 3);
+          } finally {
+            cluster.resumeNode("worker-1");
+            cluster.waitUntilReady("worker-1");
+          }
+        });
+  }
+
+  @Test
+  void exposesEveryMetricOfAlertRulesToPrometheus() throws Exception {
+    runCommand("call", "probe/failing", "receive").requireFailure();
+    Path rulesFile = Installation.getHomeDirectory().resolve("deploy/prometheus/alerts.yml");
+    List<String> metrics =
+        Pattern.compile("leasehold_\\w+")
+            .matcher(Files.readString(rulesFile))
+            .results()
+            .map(MatchResult::group)
+            .toList();
+
+    try (PrometheusProcess prometheus =
+        PrometheusProcess.start(directory.resolve("prometheus"), cluster, rulesFile)) {
+      Polling.waitUntil(
+          "every node is scraped",
+          () -> prometheus.evaluateQuery("up == 1").size() == cluster.getNodes().size());
+      assertThat(metrics)
+          .isNotEmpty()
+          .allSatisfy(
+              metric -> assertThat(prometheus.evaluateQuery(metric)).as(metric).isNotEmpty());
+      assertThat(prometheus.readData("rules").findValuesAsText("health")).containsOnly("ok");
+      assertThat(
+              prometheus.evaluateQuery(
+                  "sum by (release) (leasehold_script_errors_total{release!=''}) > 0"))
+          .isNotEmpty();
+    }
+  }
+
+  @Test
+  void aggregatesRatesAndLatenciesOfAllWorkers() throws Exception {
+    Polling.waitUntil(
+        "every statistic is positive",
+        () -> {
+          JsonNode statistics = cluster.createAdminClient().get("/v1/admin/statistics");
+          return Stream.of(
+                  "/ratesPerSecond/calls",
+                  "/ratesPerSecond/ticks",
+                  "/callLatency/p50Millis",
+                  "/tickLateness/p50Millis")
+              .allMatch(pointer -> statistics.at(pointer).asDouble() > 0);
+        });
+  }
+
+  private static Path writeWorld(String label, String probeScript) throws IOException {
+    Path world = TestWorld.writeTo(directory.resolve(label), 1);
+    Files.writeString(world.resolve("scripts/probe.js"), probeScript.replace("LABEL", label));
+    return world;
+  }
+
+  private static void assertLabelOnEveryWorker(String expectedLabel) throws Exception {
+    callForInteger("probe/label", "add");
+    for (URI url : cluster.getWorkerUrls()) {
+      assertThat(
+              CommandResult.execute(
+                      "call",
+                      "probe/label",
+                      "getLabel",
+                      "--url",
+                      url,
+                      "--token-file",
+                      cluster.getAdminTokenFile())
+                  .requireJson()
+                  .asText())
+          .isEqualTo(expectedLabel);
+    }
+  }
+
+  private static JsonNode findNode(JsonNode status, String name) {
+    return status
+        .path("nodes")
+        .valueStream()
+        .filter(node -> node.path("name").asText().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static long readTickNumber() throws IOException {
+    return readJson("inspect", "counter/operator-0").path("tickNumber").asLong();
+  }
+
+  private static int callForInteger(String objectId, String method) throws IOException {
+    return readJson("call", objectId, method).path("result").asInt(-1);
+  }
+
+  private static JsonNode readJson(Object... arguments) throws IOException {
+    return runCommand(Stream.concat(Arrays.stream(arguments), Stream.of("--json")).toArray())
+        .requireJson();
+  }
+
+  private static CommandResult runCommand(Object... arguments) {
+    return CommandResult.execute(
+        Stream.concat(Arrays.stream(arguments), Stream.of("--data-dir", directory.resolve("data")))
+            .toArray());
+  }
+}

@@ -1,0 +1,78 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { LeaseholdClient } from "../../../../../clients/typescript/src/index.js";
+import { launchBrowser } from "./browser.js";
+import { createOutputDirectory, token, urls } from "./environment.js";
+
+const MARKUP = "<img src=x onerror=alert(1)>";
+
+test("shows the cluster and an object, and keeps markup as text", async (context) => {
+  const browser = await launchBrowser();
+  context.after(() => browser.close());
+  const page = await browser.newPage({ viewport: { width: 1280, height: 800 } });
+  const problems = [];
+  page.on("pageerror", (error) => problems.push(error));
+  page.on("request", (request) => request.url().startsWith(urls[0]) || problems.push(request.url()));
+  const waitForText = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+  const checkPage = async (name) => {
+    await page.screenshot({ path: `${createOutputDirectory("screenshots")}/console-${name}.png`, fullPage: true });
+    assert.equal(await page.locator("img").count(), 0);
+    assert.equal(await page.locator("#error").textContent(), "");
+  };
+  const callMethod = async (method) => {
+    await page.getByLabel("Method").fill(method);
+    await page.getByLabel("Arguments").fill(JSON.stringify({ text: MARKUP }));
+    await page.getByRole("button", { name: "Call" }).click();
+  };
+  context.after(startLoad());
+
+  await page.goto(`${urls[0]}/console#token=wrong`);
+  await waitForText("#error", "unauthenticated");
+  assert.doesNotMatch(page.url(), /wrong/);
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await page.getByLabel("Admin token").fill(token);
+  await page.getByRole("button", { name: "Sign in" }).click();
+  await waitForText("#nodes", "worker-3");
+  await waitForText("#shards", "store-1");
+  await waitForText("#rate-plot", /calls [1-9].*ticks [1-9]/);
+  await waitForText("#latency-plot", /p99 \d/);
+  await waitForText("#lateness-plot", /p99 \d/);
+  await waitForText("#costly-objects", "counter/");
+  await waitForText("#costly-methods", "counter.");
+  await checkPage("overview");
+
+  await page.getByRole("link", { name: "Objects" }).click();
+  await page.locator("#object-list").getByRole("link", { name: "counter/console-0" }).click();
+  await callMethod("write");
+  await waitForText("#lease", /Ownerworker-\dEpoch[1-9]/);
+  for (const selector of ["#call-result", "#state", "#inventory", "#events"]) await waitForText(selector, MARKUP);
+  await callMethod("fail");
+  await waitForText("#call-result", /script_error.*<img/s);
+  await checkPage("object");
+  await page.getByRole("link", { name: MARKUP }).click();
+  await waitForText("#lease", "Holdercounter/console-0");
+  await checkPage("item");
+
+  await page.emulateMedia({ colorScheme: "dark" });
+  await page.getByRole("link", { name: "Scripts" }).click();
+  await waitForText("#releases", "active");
+  await waitForText("#script-errors", MARKUP);
+  await checkPage("scripts");
+  assert.deepEqual(problems, []);
+});
+
+/** Creates counter/console-0, calls a few other counters repeatedly, and returns a function that stops. */
+function startLoad() {
+  const client = new LeaseholdClient({ urls, token });
+  let isStopped = false;
+  const finished = (async () => {
+    await client.call("counter/console-0", "add");
+    for (let index = 0; !isStopped; index++)
+      await Promise.all([client.call(`counter/console-${1 + (index % 5)}`, "add"), sleep(20)]);
+  })().finally(() => client.close());
+  return () => {
+    isStopped = true;
+    return finished;
+  };
+}
