@@ -45,7 +45,7 @@ public final class Schedule {
   private long lastTickMillis;
   private long elapsedMillis;
   private int probeCount;
-  private long ancestry;
+  private long creatorTypes;
   private long timerBytes;
   private boolean hasUnwrittenTicks;
 
@@ -145,13 +145,13 @@ public final class Schedule {
    * Returns the types whose ticks, timers or hooks led to this object's creation, as the executor
    * encodes them.
    */
-  public long getAncestry() {
-    return ancestry;
+  public long getCreatorTypes() {
+    return creatorTypes;
   }
 
-  public void setAncestry(long newAncestry) {
-    if (newAncestry != ancestry) {
-      recordChange(new ScheduleChange.SetAncestry(newAncestry));
+  public void setCreatorTypes(long newCreatorTypes) {
+    if (newCreatorTypes != creatorTypes) {
+      recordChange(new ScheduleChange.SetCreatorTypes(newCreatorTypes));
     }
   }
 
@@ -181,8 +181,8 @@ public final class Schedule {
     }
     unwrittenChanges.removeIf(change -> change instanceof ObjectTimer);
     unwrittenChanges.addAll(listTimers());
-    if (ancestry != 0) {
-      unwrittenChanges.add(new ScheduleChange.SetAncestry(ancestry));
+    if (creatorTypes != 0) {
+      unwrittenChanges.add(new ScheduleChange.SetCreatorTypes(creatorTypes));
     }
     if (probeCount != 0) {
       unwrittenChanges.add(new ScheduleChange.SetProbeCount(probeCount));
@@ -233,7 +233,7 @@ public final class Schedule {
       }
       case ScheduleChange.RemoveTimer(String name) -> removeFromIndex(name);
       case ScheduleChange.SetProbeCount(int count) -> probeCount = count;
-      case ScheduleChange.SetAncestry(long types) -> ancestry = types;
+      case ScheduleChange.SetCreatorTypes(long types) -> creatorTypes = types;
     }
   }
 

@@ -9,7 +9,7 @@ public sealed interface ScheduleChange
         ScheduleChange.CompleteTick,
         ScheduleChange.RemoveTimer,
         ScheduleChange.SetProbeCount,
-        ScheduleChange.SetAncestry,
+        ScheduleChange.SetCreatorTypes,
         ObjectTimer {
   Codec<ScheduleChange> CODEC = Codec.of(ScheduleChange.class);
 
@@ -33,5 +33,5 @@ public sealed interface ScheduleChange
   record SetProbeCount(int probeCount) implements ScheduleChange {}
 
   @Tag(5)
-  record SetAncestry(long ancestry) implements ScheduleChange {}
+  record SetCreatorTypes(long creatorTypes) implements ScheduleChange {}
 }

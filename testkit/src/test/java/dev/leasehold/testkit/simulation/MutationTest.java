@@ -91,9 +91,10 @@ class MutationTest {
   void detectsDoubledTick() throws Exception {
     assertDetected(
         Check.P3,
-        WORKER + "executor/ScheduleRunner.java",
+        WORKER + "executor/TurnRunner.java",
         Map.of(
-            "activation.tickNumber++;", "if (nowMillis % 7 != 0 && ++activation.tickNumber > 0)"));
+            "turn.consumeInput(new TurnInput.Tick(",
+            "if (nowMillis % 7 != 0) turn.consumeInput(new TurnInput.Tick("));
   }
 
   @Test

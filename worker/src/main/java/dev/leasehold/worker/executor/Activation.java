@@ -7,18 +7,46 @@ import dev.leasehold.object.schedule.Schedule;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.Quarantine;
+import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.ScriptFailure;
 import dev.leasehold.script.ScriptInstance;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One object on this executor under one epoch. It holds data; {@link ActivationDriver} runs it. */
-final class Activation {
-  /** The value of {@link #boundRelease} that makes the next turn choose a release first. */
-  static final int UNBOUND = Integer.MIN_VALUE;
-
-  /** The number of pointers that {@link #prefetchFields} follows. */
+/**
+ * One object on this executor under one epoch. {@link ActivationDriver} runs it, and changes it
+ * only through the transitions below. An illegal transition throws, which quarantines the object.
+ *
+ * <pre>
+ * lease      granted -> loaded -> discarded;  granted -> discarded
+ * existence  ABSENT -> EXISTING -> DESTROYED
+ * binding    UNBOUND -> READY | UNKNOWN_TYPE
+ *            READY -> AWAITING_MIGRATION;  READY | UNKNOWN_TYPE -> BLOCKED
+ *            any -> READY | UNKNOWN_TYPE, once the binding is outdated
+ * </pre>
+ *
+ * <p>The states are fields of this object, because a turn would miss the cache on any other one.
+ */
+final class Activation extends SchedulerEntry {
+  /** The number of references that {@link #prefetchFields} follows. */
   static final int PREFETCH_DEPTH = 7;
+
+  private enum Existence {
+    ABSENT,
+    EXISTING,
+    DESTROYED
+  }
+
+  private enum Binding {
+    UNBOUND,
+    READY,
+    UNKNOWN_TYPE,
+    /** A migration waits for suspended handlers, and {@link #type} is of their release. */
+    AWAITING_MIGRATION,
+    /** A quarantine or a failed migration keeps scripts from running. */
+    BLOCKED
+  }
 
   final ShardRegistration registration;
   final String objectId;
@@ -27,77 +55,55 @@ final class Activation {
   final Mailbox mailbox = new Mailbox();
   final CostCounter cost = new CostCounter();
 
-  // The header as of the latest record, which may not be committed yet.
-  long recordVersion;
-  long tickNumber;
-  int release;
-  boolean exists;
-  boolean isDestroyed;
-  boolean isTicking;
-
-  /** The active release when {@link ReleaseBinder} last set the following four fields. */
-  int boundRelease = UNBOUND;
-
-  /** The scripts that new handlers run, or null if the release has no such type. */
-  @Nullable TypeBinding type;
-
-  /** Whether a migration waits for suspended handlers, so that new work is held back. */
-  boolean isAwaitingMigration;
-
-  /** Whether the log cannot be compacted during a shard's outage, so that all work is held back. */
-  boolean isAwaitingShard;
-
-  /** Until this time, the log may also grow by the work that was held back during an outage. */
-  long outageGraceEndNanos;
-
-  /**
-   * Whether a tick that began while the migration waited has suspended. Further ticks are then held
-   * back too, because each could prolong the wait.
-   */
-  boolean hasTickDelayedMigration;
-
-  /** Why the object runs no script: a quarantine or a failed migration. */
-  @Nullable ScriptFailure blockingFailure;
-
-  /** Whether the object was imported and has had no input since. Its records keep release 0. */
-  boolean isFreshImport;
-
-  /**
-   * Whether the log of this quarantined object has failed to decode or apply. An empty log replaces
-   * it in memory, and records leave the stored log and header as they are.
-   */
-  boolean isLogUnusable;
-
-  // As of the latest record. They are kept current only during a quarantine.
-  int storedStatusFlags;
-  long storedWakeTimeMillis;
-
-  boolean isTickSuspended;
-  long tickNotBeforeNanos;
-  long lastUseNanos;
-
-  /** The time before which the mailbox's delay had another cause than load. */
-  long runnableSinceNanos;
-
-  /** Null until a client's call has been delayed. */
-  @Nullable OverloadDetector overload;
-
-  Isolation.@Nullable Probe probe;
-  boolean shouldRelease;
-  boolean isDiscarded;
-
-  // Owned by the memory budget. The maximum is 0 while the heap is below its limits.
-  long heapBytes;
-  long maxHeapBytes;
-
-  // Owned by the scheduler.
-  boolean isInInputQueue;
-  boolean isInWakeQueue;
-  long wokenAtNanos;
-  long wakeUptimeMillis = TimerWheel.NEVER;
-
   private List<byte[]> encodedLog;
   private @Nullable ObjectLog log;
+  private boolean isLogUnusable;
+  private boolean isDeactivationRequested;
+  private boolean isDiscarded;
+
+  // The header as of the latest record, which may not be committed yet.
+  private long recordVersion;
+  private long tickNumber;
+  private int releaseNumber;
+  private Existence existence;
+  private boolean isTicking;
+  private boolean isFreshImport;
+
+  // Kept current only during a quarantine, for the records of an object whose log is unusable.
+  private int storedStatusFlags;
+  private long storedWakeTimeMillis;
+
+  private Binding binding = Binding.UNBOUND;
+  private boolean isBindingOutdated = true;
+
+  /** The release that was active at the latest {@link #bindType}. */
+  private int boundReleaseNumber;
+
+  private @Nullable TypeBinding type;
+
+  /** Not null exactly if {@link #binding} is {@code BLOCKED}. */
+  private @Nullable ScriptFailure blockingFailure;
+
+  /**
+   * Whether a tick has suspended while the migration waited. Further ones could prolong the wait.
+   */
+  private boolean hasTickDelayedMigration;
+
+  private boolean isTickSuspended;
+  private long tickNotBeforeNanos;
+  private boolean isAwaitingShard;
+  private long outageGraceEndNanos;
+  private long lastUseNanos;
+  private long runnableSinceNanos;
+
+  /** Null until a client's call has been delayed. */
+  private @Nullable OverloadDetector overload;
+
+  private CrashLoopDetector.@Nullable Probe probe;
+  private long heapBytes;
+
+  /** 0 while the heap is below the limits of {@link MemoryBudget}. */
+  private long maxHeapBytes;
 
   Activation(
       ShardRegistration registration, ObjectHeader header, List<byte[]> encodedLog, long nowNanos) {
@@ -110,30 +116,27 @@ final class Activation {
     tickNumber = header.tickNumber();
     storedStatusFlags = header.flags() & ObjectFlags.STATUS_MASK;
     storedWakeTimeMillis = header.wakeTimeMillis();
-    release = header.release();
-    exists = (header.flags() & ObjectFlags.EXISTS) != 0;
-    isDestroyed = (header.flags() & ObjectFlags.DESTROYED) != 0;
+    releaseNumber = header.release();
+    existence = decodeExistence(header.flags());
     isTicking = (header.flags() & ObjectFlags.TICKING) != 0;
-    isFreshImport = exists && release == 0;
+    isFreshImport = exists() && releaseNumber == 0;
+    probe = CrashLoopDetector.createProbe(header);
     tickNotBeforeNanos = nowNanos;
     outageGraceEndNanos = nowNanos;
     lastUseNanos = nowNanos;
     runnableSinceNanos = nowNanos;
   }
 
-  boolean isLoaded() {
-    return log != null;
-  }
-
   /**
-   * Reads fields that a turn needs and that are {@code depth} pointers away. Returns any number.
+   * Loads into the CPU cache the fields that a turn needs and that are {@code depth} references
+   * away. The result has no meaning; the caller consumes it so that the JIT keeps the loads.
    */
   long prefetchFields(int depth) {
     if (log == null) {
       return 0;
     }
     return switch (depth) {
-      case 0 -> epoch + wakeUptimeMillis;
+      case 0 -> epoch + getWakeUptimeMillis();
       case 1 ->
           log.getVersion()
               + cost.getTurnCount()
@@ -150,6 +153,12 @@ final class Activation {
     };
   }
 
+  // Lease and log.
+
+  boolean isLoaded() {
+    return log != null;
+  }
+
   /** Returns the granted log, once. */
   List<byte[]> takeEncodedLog() {
     List<byte[]> granted = encodedLog;
@@ -157,8 +166,48 @@ final class Activation {
     return granted;
   }
 
-  void setLog(ObjectLog log) {
-    this.log = log;
+  void completeLoad(ObjectLog loadedLog) {
+    checkState(log == null && !isDiscarded, "load");
+    log = loadedLog;
+    isTickSuspended =
+        hasSuspendedHandlers()
+            && getScript().listHandlers().stream()
+                .anyMatch(handler -> handler.invocation().kind() == HandlerKind.TICK);
+  }
+
+  /**
+   * Gives up the log of a quarantined object, which has failed to decode or apply. An empty log
+   * replaces it in memory, and records leave the stored log and header as they are.
+   */
+  void abandonLog() {
+    checkState(quarantine != null && !isLogUnusable, "abandon its log");
+    isLogUnusable = true;
+    if (log != null) {
+      log = ObjectLog.createEmpty(objectId);
+    }
+    invalidateBinding();
+  }
+
+  /** Makes the next visit give the lease back. */
+  void requestDeactivation() {
+    isDeactivationRequested = true;
+  }
+
+  void discard() {
+    checkState(!isDiscarded, "be discarded");
+    isDiscarded = true;
+  }
+
+  boolean isLogUnusable() {
+    return isLogUnusable;
+  }
+
+  boolean isDeactivationRequested() {
+    return isDeactivationRequested;
+  }
+
+  boolean isDiscarded() {
+    return isDiscarded;
   }
 
   ObjectLog getLog() {
@@ -173,16 +222,190 @@ final class Activation {
     return getLog().getSchedule();
   }
 
+  boolean hasSuspendedHandlers() {
+    return getScript().getHandlerCount() > 0;
+  }
+
+  // Header.
+
+  boolean exists() {
+    return existence == Existence.EXISTING;
+  }
+
+  boolean isDestroyed() {
+    return existence == Existence.DESTROYED;
+  }
+
+  /** Records that {@code init} has succeeded. */
+  void markCreated() {
+    checkState(existence == Existence.ABSENT, "be created");
+    existence = Existence.EXISTING;
+    setTicking(requireNonNull(type).hasTick() && !getSchedule().isStopped());
+  }
+
+  void markDestroyed() {
+    checkState(exists(), "be destroyed");
+    existence = Existence.DESTROYED;
+    setTicking(false);
+  }
+
+  /** Returns whether the object was imported and has had no input since. */
+  boolean isFreshImport() {
+    return isFreshImport;
+  }
+
+  /** Records that a call, message, tick or timer has reached the object. */
+  void markInputConsumed() {
+    isFreshImport = false;
+  }
+
+  /** Moves the header to a new record with {@code flags}, and returns that record's version. */
+  long advanceRecordVersion(int flags, long wakeTimeMillis) {
+    checkState(!isDiscarded, "write a record");
+    if (quarantine != null) {
+      storedStatusFlags = flags & ObjectFlags.STATUS_MASK;
+      storedWakeTimeMillis = wakeTimeMillis;
+    }
+    isFreshImport &= !getLog().hasOpenWork();
+    return ++recordVersion;
+  }
+
+  /** Returns the release number of the next record, which is 0 for a fresh import. */
+  int getRecordReleaseNumber() {
+    return isFreshImport ? 0 : releaseNumber;
+  }
+
+  int getStatusFlags() {
+    return (exists() ? ObjectFlags.EXISTS : 0)
+        | (isDestroyed() ? ObjectFlags.DESTROYED : 0)
+        | (isTicking ? ObjectFlags.TICKING : 0)
+        | (getLog().hasOpenWork() ? ObjectFlags.OPEN_WORK : 0)
+        | (blockingFailure != null && quarantine == null ? ObjectFlags.MIGRATION_FAILED : 0)
+        | (probe == null ? 0 : probe.getRecordFlags());
+  }
+
+  long getRecordVersion() {
+    return recordVersion;
+  }
+
+  int getReleaseNumber() {
+    return releaseNumber;
+  }
+
+  int getStoredStatusFlags() {
+    return storedStatusFlags;
+  }
+
+  long getStoredWakeTimeMillis() {
+    return storedWakeTimeMillis;
+  }
+
+  // Binding.
+
+  /** Returns whether a turn may run without {@link #bindType}. */
+  boolean isBoundTo(int activeReleaseNumber) {
+    return boundReleaseNumber == activeReleaseNumber
+        && !isBindingOutdated
+        && !(isAwaitingMigration() && !hasSuspendedHandlers());
+  }
+
+  /** Makes the next turn choose a release first. */
+  void invalidateBinding() {
+    isBindingOutdated = true;
+  }
+
+  /** Binds the active release; {@code activeType} is null if that lacks the object's type. */
+  void bindType(int activeReleaseNumber, @Nullable TypeBinding activeType) {
+    checkState(!isBoundTo(activeReleaseNumber), "bind a release");
+    binding = activeType == null ? Binding.UNKNOWN_TYPE : Binding.READY;
+    isBindingOutdated = false;
+    boundReleaseNumber = activeReleaseNumber;
+    type = activeType;
+    blockingFailure = null;
+    hasTickDelayedMigration = false;
+  }
+
+  /** Makes the bound release the object's own, once the state has its {@code stateVersion}. */
+  void adoptRelease() {
+    checkState(binding == Binding.READY, "adopt a release");
+    TypeBinding boundType = requireNonNull(type);
+    releaseNumber = boundType.releaseNumber;
+    // An object whose type has lost its tick function stays active, so a rollback resumes it.
+    if (exists() && boundType.hasTick() && !getSchedule().isStopped()) {
+      setTicking(true);
+    }
+  }
+
+  /** Keeps the object on {@code oldType} until its suspended handlers have ended. */
+  void awaitMigration(@Nullable TypeBinding oldType) {
+    checkState(binding == Binding.READY && hasSuspendedHandlers(), "await a migration");
+    binding = Binding.AWAITING_MIGRATION;
+    type = oldType;
+  }
+
+  void blockScripts(ScriptFailure failure) {
+    checkState(binding == Binding.READY || binding == Binding.UNKNOWN_TYPE, "block its scripts");
+    binding = Binding.BLOCKED;
+    blockingFailure = failure;
+  }
+
+  boolean isAwaitingMigration() {
+    return binding == Binding.AWAITING_MIGRATION;
+  }
+
+  int getBoundReleaseNumber() {
+    return boundReleaseNumber;
+  }
+
+  /** Lists the releases that the suspended handlers of a loaded activation keep in use. */
+  List<Integer> listUsedReleases() {
+    if (!hasSuspendedHandlers()) {
+      return List.of();
+    }
+    // While a migration waits, the calls that these handlers depend on run the object's release.
+    List<Integer> numbers = new ArrayList<>(List.of(releaseNumber));
+    getScript().listHandlers().forEach(handler -> numbers.add(handler.release()));
+    return numbers;
+  }
+
+  /** Returns the scripts that new handlers run, or null if the release has no such type. */
+  @Nullable TypeBinding getType() {
+    return type;
+  }
+
+  /** Returns why the object runs no script: a quarantine or a failed migration. */
+  @Nullable ScriptFailure getBlockingFailure() {
+    return blockingFailure;
+  }
+
+  // Ticks.
+
   /** Returns whether the object may start a tick, which runs the old release before a migration. */
   boolean acceptsTick() {
-    return exists && type != null && blockingFailure == null && !hasTickDelayedMigration;
+    return exists() && type != null && blockingFailure == null && !hasTickDelayedMigration;
   }
 
   void setTicking(boolean ticking) {
+    checkState(exists() || !ticking, "start ticking");
     if (isTicking != ticking) {
       isTicking = ticking;
       registration.getActivations().adjustTickingCount(ticking ? 1 : -1);
     }
+  }
+
+  /** Records whether the tick handler is suspended after one of its steps. */
+  void endTickStep(boolean isSuspended) {
+    isTickSuspended = isSuspended;
+  }
+
+  /** Records that the first step of a tick has succeeded, and returns the tick's number. */
+  long advanceTickNumber() {
+    hasTickDelayedMigration = isAwaitingMigration() && isTickSuspended;
+    return ++tickNumber;
+  }
+
+  boolean hasSuspendedTick() {
+    return isTickSuspended && hasSuspendedHandlers();
   }
 
   /** Keeps ticks and timers from running before {@code timeNanos}. They catch up afterwards. */
@@ -192,12 +415,124 @@ final class Activation {
     }
   }
 
-  int getStatusFlags() {
-    return (exists ? ObjectFlags.EXISTS : 0)
-        | (isDestroyed ? ObjectFlags.DESTROYED : 0)
-        | (isTicking ? ObjectFlags.TICKING : 0)
-        | (getLog().hasOpenWork() ? ObjectFlags.OPEN_WORK : 0)
-        | (blockingFailure != null && quarantine == null ? ObjectFlags.MIGRATION_FAILED : 0)
-        | (probe == null ? 0 : probe.getRecordFlags());
+  boolean isTicking() {
+    return isTicking;
+  }
+
+  long getTickNumber() {
+    return tickNumber;
+  }
+
+  long getTickNotBeforeNanos() {
+    return tickNotBeforeNanos;
+  }
+
+  // Shard outages; see RetainedLogLimit.
+
+  /** Holds back all work, because the log cannot be compacted during a shard's outage. */
+  void beginShardWait() {
+    isAwaitingShard = true;
+  }
+
+  void endShardWait(long nowNanos) {
+    checkState(isAwaitingShard, "end its wait for a shard");
+    isAwaitingShard = false;
+    markRunnable(nowNanos);
+    mailbox.restoreHeld();
+  }
+
+  boolean isAwaitingShard() {
+    return isAwaitingShard;
+  }
+
+  /** Lets the log grow by the work that an outage held back, until {@code endNanos}. */
+  void extendOutageGrace(long endNanos) {
+    outageGraceEndNanos = endNanos;
+  }
+
+  boolean isInOutageGrace(long nowNanos) {
+    return nowNanos - outageGraceEndNanos < 0;
+  }
+
+  // Load.
+
+  void markUsed(long nowNanos) {
+    lastUseNanos = nowNanos;
+  }
+
+  /** Records that the mailbox's delay before {@code nowNanos} had another cause than load. */
+  void markRunnable(long nowNanos) {
+    runnableSinceNanos = nowNanos;
+  }
+
+  long getLastUseNanos() {
+    return lastUseNanos;
+  }
+
+  long getRunnableSinceNanos() {
+    return runnableSinceNanos;
+  }
+
+  OverloadDetector getOrCreateOverloadDetector(long maxDelayNanos, long nowNanos) {
+    if (overload == null) {
+      overload = new OverloadDetector(maxDelayNanos, nowNanos);
+    }
+    return overload;
+  }
+
+  CrashLoopDetector.@Nullable Probe getProbe() {
+    return probe;
+  }
+
+  void endProbe() {
+    checkState(probe != null, "end a probe");
+    probe = null;
+    getSchedule().setProbeCount(0);
+  }
+
+  // Heap; see MemoryBudget.
+
+  long getHeapBytes() {
+    return heapBytes;
+  }
+
+  /** Sets the estimated heap use, and returns by how much it has grown. */
+  long updateHeapBytes(long newHeapBytes) {
+    long growthBytes = newHeapBytes - heapBytes;
+    heapBytes = newHeapBytes;
+    return growthBytes;
+  }
+
+  /**
+   * Limits growth to {@code marginBytes} unless it is limited already. Returns the maximum size.
+   */
+  long limitHeapGrowth(long marginBytes) {
+    if (maxHeapBytes == 0) {
+      maxHeapBytes = heapBytes + marginBytes;
+    }
+    return Math.max(maxHeapBytes, heapBytes);
+  }
+
+  void liftHeapLimit() {
+    maxHeapBytes = 0;
+  }
+
+  private static Existence decodeExistence(int flags) {
+    if ((flags & ObjectFlags.EXISTS) != 0) {
+      return Existence.EXISTING;
+    }
+    return (flags & ObjectFlags.DESTROYED) != 0 ? Existence.DESTROYED : Existence.ABSENT;
+  }
+
+  private void checkState(boolean isLegal, String transition) {
+    if (!isLegal) {
+      throw createTransitionError(transition);
+    }
+  }
+
+  private IllegalStateException createTransitionError(String transition) {
+    return new IllegalStateException(
+        "%s cannot %s: epoch=%d, existence=%s, binding=%s, isLoaded=%b, isDiscarded=%b"
+            .formatted(objectId, transition, epoch, existence, binding, isLoaded(), isDiscarded));
   }
 }

@@ -1,14 +1,10 @@
 package dev.leasehold.worker.executor;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.leasehold.object.exchange.ExchangeAgent;
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.Quarantine;
-import dev.leasehold.script.HandlerKind;
+import dev.leasehold.script.ScriptFailure;
 import dev.leasehold.script.js.AbandonedStepError;
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,37 +16,50 @@ final class ActivationDriver implements Scheduler.Tasks {
   private static final int MAX_TURNS_PER_VISIT = 32;
 
   private static final long SNAPSHOT_CHUNK_INTERVAL_MILLIS = 2;
-  private static final long OUTAGE_POLL_INTERVAL_MILLIS = 100;
-  private static final long OUTAGE_GRACE_NANOS = 60_000_000_000L;
 
   /** The idle timeout of an ID without an object, which a stray message has activated. */
   private static final long ABSENT_IDLE_TIMEOUT_MILLIS = 1_000;
 
   private final ExecutorContext context;
-  private final ExecutorServices services;
-  private final Scheduler scheduler;
   private final TurnClock clock;
   private final Turn turn;
+  private final Scheduler scheduler;
+  private final ReleaseCache releases;
+  private final AdmissionControl admission;
+  private final MemoryBudget memory;
+  private final CrashLoopDetector crashLoops;
+  private final RetainedLogLimit logLimit;
+  private final ChainBudget chainBudget;
   private final HandlerRunner handlers;
-  private final ExchangeBridge exchangeHost;
-  private final InputRunner inputs;
-  private final ScheduleRunner schedules;
-  private final ReleaseBinder binder;
-  private final BooleanSupplier areAllShardsReachable;
+  private final TurnRunner turns;
 
   ActivationDriver(
-      ExecutorContext context, ExecutorServices services, BooleanSupplier areAllShardsReachable) {
-    this.areAllShardsReachable = areAllShardsReachable;
+      ExecutorContext context,
+      TurnClock clock,
+      Turn turn,
+      Scheduler scheduler,
+      ReleaseCache releases,
+      AdmissionControl admission,
+      MemoryBudget memory,
+      CrashLoopDetector crashLoops,
+      RetainedLogLimit logLimit) {
     this.context = context;
-    this.services = services;
-    scheduler = services.scheduler();
-    clock = services.clock();
-    turn = services.turn();
-    handlers = new HandlerRunner(context, services);
-    exchangeHost = handlers.getExchangeHost();
-    inputs = new InputRunner(context, services, handlers);
-    schedules = new ScheduleRunner(clock, context.metrics(), turn, handlers, inputs);
-    binder = new ReleaseBinder(services, handlers);
+    this.clock = clock;
+    this.turn = turn;
+    this.scheduler = scheduler;
+    this.releases = releases;
+    this.admission = admission;
+    this.memory = memory;
+    this.crashLoops = crashLoops;
+    this.logLimit = logLimit;
+    chainBudget = new ChainBudget(context.limits().maxChainMessageCount());
+    handlers = new HandlerRunner(context, clock, turn, releases, chainBudget, memory);
+    turns =
+        new TurnRunner(context, clock, turn, releases, admission, chainBudget, logLimit, handlers);
+  }
+
+  void forgetInactiveChains() {
+    chainBudget.forgetInactiveChains();
   }
 
   @Override
@@ -69,7 +78,7 @@ final class ActivationDriver implements Scheduler.Tasks {
       for (int turnCount = 0; prepareTurn(activation); turnCount++) {
         boolean mayRun =
             turnCount == 0 || (turnCount < MAX_TURNS_PER_VISIT && !scheduler.isSliceOver());
-        if (!mayRun || !runTurn(activation, isForInputs)) {
+        if (!mayRun || !turns.runTurn(activation, isForInputs)) {
           endVisit(activation, isForInputs);
           return;
         }
@@ -92,7 +101,7 @@ final class ActivationDriver implements Scheduler.Tasks {
 
   /** Returns whether a turn may run. If not, the activation is gone or will be woken. */
   private boolean prepareTurn(Activation activation) {
-    if (activation.isDiscarded) {
+    if (activation.isDiscarded()) {
       return false;
     }
     ShardRegistration registration = activation.registration;
@@ -103,145 +112,106 @@ final class ActivationDriver implements Scheduler.Tasks {
     if (!activation.isLoaded()) {
       loadActivation(activation);
     }
-    if (activation.shouldRelease) {
-      releaseActivation(activation);
+    if (activation.isDeactivationRequested()) {
+      deactivateObject(activation);
       return false;
     }
-    if (activation.probe != null
-        && !services
-            .isolation()
-            .advanceProbe(activation, activation.probe, turn, services.releases())) {
+    if (activation.getProbe() != null
+        && !crashLoops.advanceProbe(activation, activation.getProbe(), turn, releases)) {
       return false;
     }
-    return binder.isBound(activation) || bindRelease(activation);
+    return activation.isBoundTo(releases.getActiveNumber()) || bindRelease(activation);
   }
 
   private void loadActivation(Activation activation) {
     activation.registration.getActivations().loadActivation(activation);
-    if (activation.getScript().getHandlerCount() > 0) {
-      activation.isTickSuspended =
-          activation.getScript().listHandlers().stream()
-              .anyMatch(handler -> handler.invocation().kind() == HandlerKind.TICK);
-      if (activation.getScript().getRetainedLogBytes() > context.limits().maxRetainedLogBytes()) {
-        // The previous owner was in a grace period.
-        activation.outageGraceEndNanos = clock.getNanoTime() + OUTAGE_GRACE_NANOS;
-      }
-    }
+    logLimit.restoreGracePeriod(activation);
     clock.refresh();
   }
 
+  /**
+   * Moves {@code activation} to the active release between two turns. Returns false if a release
+   * must be loaded first; the activation is woken afterwards.
+   */
   private boolean bindRelease(Activation activation) {
-    boolean isFirstBinding = activation.type == null;
-    if (!binder.bindRelease(activation)) {
+    int activeNumber = releases.getActiveNumber();
+    if (!releases.requireRelease(activeNumber, activation)) {
       return false;
     }
-    if (isFirstBinding && activation.isTicking && activation.probe != null) {
+    for (int number : activation.listUsedReleases()) {
+      if (!releases.requireRelease(number, activation)) {
+        return false;
+      }
+    }
+    boolean isFirstBinding = activation.getType() == null;
+    TypeBinding type = releases.findType(activeNumber, activation.objectId);
+    activation.bindType(activeNumber, type);
+    if (activation.mailbox.hasHeldInput()) {
+      activation.markRunnable(clock.getNanoTime());
+      activation.mailbox.restoreHeld();
+    }
+    if (activation.quarantine != null) {
+      activation.blockScripts(
+          ScriptFailure.createScriptError(
+              activation.objectId
+                  + " is quarantined until a new release is deployed or an operator lifts the quarantine: "
+                  + activation.quarantine.reason()));
+    } else if (type != null) {
+      upgradeState(activation, type);
+    }
+    if (isFirstBinding && activation.isTicking() && activation.getProbe() != null) {
       context.metrics().lastRecoveryMillis.lazySet(clock.getWallTimeMillis());
     }
     return true;
   }
 
-  /** Returns false if there was nothing to run. */
-  private boolean runTurn(Activation activation, boolean isForInputs) {
-    long retainedLogBytes = activation.getScript().getRetainedLogBytes();
-    updateOutageWait(activation, retainedLogBytes);
-    if (retainedLogBytes > getRetainedLogLimit(activation)) {
-      turn.begin(activation);
-      handlers.expireOldestHandler();
-      turn.finish();
-      return true;
+  private void upgradeState(Activation activation, TypeBinding type) {
+    if (!activation.exists()
+        || activation.getScript().getStateVersion() == type.manifest.stateVersion()) {
+      activation.adoptRelease();
+    } else if (activation.hasSuspendedHandlers()) {
+      activation.awaitMigration(
+          releases.findType(activation.getReleaseNumber(), activation.objectId));
+    } else {
+      turns.migrateState(activation, type);
     }
-    Quarantine quarantine = activation.quarantine;
-    if (quarantine != null
-        && activation.getScript().getAttachment(quarantine.handlerId()) != null) {
-      turn.begin(activation);
-      activation.mailbox.restoreHeld();
-      handlers.cancelHandler(quarantine.handlerId(), requireNonNull(activation.blockingFailure));
-      turn.finish();
-      return true;
-    }
-    return isForInputs
-        ? runInput(activation)
-        : (!activation.isAwaitingShard && schedules.runDueWork(activation));
-  }
-
-  /**
-   * Stops the growth of the log while its oldest handler may be waiting for an unreachable shard,
-   * so that an outage does not fail that handler. The wait ends with the outage, so it cannot
-   * deadlock.
-   */
-  private void updateOutageWait(Activation activation, long retainedLogBytes) {
-    if (retainedLogBytes > context.limits().maxRetainedLogBytes() / 2
-        && !areAllShardsReachable.getAsBoolean()) {
-      activation.isAwaitingShard = true;
-      activation.outageGraceEndNanos = clock.getNanoTime() + OUTAGE_GRACE_NANOS;
-    } else if (activation.isAwaitingShard) {
-      activation.isAwaitingShard = false;
-      activation.runnableSinceNanos = clock.getNanoTime();
-      activation.mailbox.restoreHeld();
-    }
-  }
-
-  /** After an outage, the inputs that were held back run before the delayed responses arrive. */
-  private long getRetainedLogLimit(Activation activation) {
-    boolean isInGracePeriod = clock.getNanoTime() - activation.outageGraceEndNanos < 0;
-    return context.limits().maxRetainedLogBytes() * (isInGracePeriod ? 2 : 1);
-  }
-
-  private boolean runInput(Activation activation) {
-    if (tryBeginExchangeTurn(activation)) {
-      activation.getLog().getExchanges().runPendingTurn(exchangeHost);
-      turn.finish();
-      return true;
-    }
-    return inputs.runNextInput(activation);
-  }
-
-  /** Returns whether the exchange agent has a pending turn, which has then begun. */
-  private boolean tryBeginExchangeTurn(Activation activation) {
-    ExchangeAgent agent = activation.getLog().getExchanges();
-    if (!agent.hasOpenWork()) {
-      return false;
-    }
-    turn.begin(activation);
-    return agent.hasPendingTurn(exchangeHost);
   }
 
   private void endVisit(Activation activation, boolean isForInputs) {
     ObjectLog log = activation.getLog();
-    services.memory().setSize(activation, log.estimateHeapBytes());
+    memory.setSize(activation, log.estimateHeapBytes());
     long idleDelayMillis = getIdleDelayMillis(activation);
     if (!isForInputs) {
       if (log.hasSnapshotChunk()) {
         turn.writeSnapshotChunk(activation);
       } else if (idleDelayMillis <= 0) {
 
-        releaseActivation(activation);
+        deactivateObject(activation);
         return;
       }
       if (activation.mailbox.hasHeldInput()) {
-        services.admission().expireHeldCalls(activation);
+        admission.expireHeldCalls(activation);
       }
     }
-    if (activation.mailbox.hasRunnableInput() || tryBeginExchangeTurn(activation)) {
+    if (activation.mailbox.hasRunnableInput() || turns.tryBeginExchangeTurn(activation)) {
       scheduler.scheduleInputs(activation);
     }
     long maintenanceDelayMillis =
         log.hasSnapshotChunk() ? SNAPSHOT_CHUNK_INTERVAL_MILLIS : idleDelayMillis;
     long workDelayMillis =
-        activation.isAwaitingShard
-            ? OUTAGE_POLL_INTERVAL_MILLIS
-            : schedules.getDelayMillis(activation);
+        activation.isAwaitingShard()
+            ? RetainedLogLimit.OUTAGE_POLL_INTERVAL_MILLIS
+            : turns.getScheduleDelayMillis(activation);
     scheduler.wakeAfter(activation, Math.min(workDelayMillis, maintenanceDelayMillis));
-    if (activation.probe != null) {
-      services.isolation().finishProbeIfDone(activation, activation.probe, turn);
+    if (activation.getProbe() != null) {
+      crashLoops.finishProbeIfDone(activation, activation.getProbe(), turn);
     }
   }
 
   /** Returns the time until the activation may be released as idle, or {@link TimerWheel#NEVER}. */
   private long getIdleDelayMillis(Activation activation) {
-    if (activation.isTicking
-        || activation.probe != null
+    if (activation.isTicking()
+        || activation.getProbe() != null
         || activation.getLog().hasOpenWork()
         || activation.mailbox.hasRunnableInput()
         || activation.mailbox.hasHeldInput()) {
@@ -252,15 +222,18 @@ final class ActivationDriver implements Scheduler.Tasks {
     if (wakeTimeMillis != 0 && wakeTimeMillis - clock.getWallTimeMillis() < timeoutMillis) {
       return TimerWheel.NEVER;
     }
-    long idleMillis = (clock.getNanoTime() - activation.lastUseNanos) / TurnClock.NANOS_PER_MILLI;
-    return (activation.exists ? timeoutMillis : Math.min(timeoutMillis, ABSENT_IDLE_TIMEOUT_MILLIS))
+    long idleMillis =
+        (clock.getNanoTime() - activation.getLastUseNanos()) / TurnClock.NANOS_PER_MILLI;
+    return (activation.exists()
+            ? timeoutMillis
+            : Math.min(timeoutMillis, ABSENT_IDLE_TIMEOUT_MILLIS))
         - idleMillis;
   }
 
-  private void releaseActivation(Activation activation) {
+  private void deactivateObject(Activation activation) {
     turn.begin(activation);
-    exchangeHost.clearDestroyedState();
-    Isolation.withdrawProbe(activation);
+    handlers.getExchangeHost().clearDestroyedState();
+    CrashLoopDetector.withdrawProbe(activation);
     turn.writeRecord(activation, ObjectFlags.RELEASE);
     activation.registration.discardActivation(activation);
   }
@@ -273,11 +246,9 @@ final class ActivationDriver implements Scheduler.Tasks {
   private void containFailure(Activation activation, String reason, long handlerId) {
     turn.discard();
     if (activation.quarantine == null) {
-      services
-          .isolation()
-          .quarantine(
-              activation, new Quarantine(services.releases().getActiveNumber(), reason, handlerId));
-    } else if (activation.isLogUnusable || activation.isDiscarded) {
+      crashLoops.quarantine(
+          activation, new Quarantine(releases.getActiveNumber(), reason, handlerId));
+    } else if (activation.isLogUnusable() || activation.isDiscarded()) {
       activation.registration.discardActivation(activation);
     } else {
       continueWithoutLog(activation);
@@ -288,14 +259,11 @@ final class ActivationDriver implements Scheduler.Tasks {
    * Lets a quarantined object reject its requests, so that their senders do not wait for a repair.
    */
   private void continueWithoutLog(Activation activation) {
-    activation.isLogUnusable = true;
-    if (activation.isLoaded()) {
-      activation.setLog(ObjectLog.createEmpty(activation.objectId));
-    } else {
+    activation.abandonLog();
+    if (!activation.isLoaded()) {
       // The failed attempt has taken the granted log, so this loads an empty one.
       loadActivation(activation);
     }
-    activation.boundRelease = Activation.UNBOUND;
     scheduler.wakeNow(activation);
   }
 }

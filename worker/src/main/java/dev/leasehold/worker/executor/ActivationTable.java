@@ -23,7 +23,12 @@ final class ActivationTable {
   private static final long MAX_SHED_LOG_BYTES = 256 << 10;
 
   private final ShardRegistration registration;
-  private final ExecutorServices services;
+  private final TurnClock clock;
+  private final Scheduler scheduler;
+  private final ReleaseCache releases;
+  private final AdmissionControl admission;
+  private final MemoryBudget memory;
+  private final CrashLoopDetector crashLoops;
   private final WorkerMetrics metrics;
   private final GrantCredit credit;
   private final ObjectMap<Activation> activations =
@@ -33,11 +38,21 @@ final class ActivationTable {
 
   ActivationTable(
       ShardRegistration registration,
-      ExecutorServices services,
+      TurnClock clock,
+      Scheduler scheduler,
+      ReleaseCache releases,
+      AdmissionControl admission,
+      MemoryBudget memory,
+      CrashLoopDetector crashLoops,
       WorkerMetrics metrics,
       GrantCredit credit) {
     this.registration = registration;
-    this.services = services;
+    this.clock = clock;
+    this.scheduler = scheduler;
+    this.releases = releases;
+    this.admission = admission;
+    this.memory = memory;
+    this.crashLoops = crashLoops;
     this.metrics = metrics;
     this.credit = credit;
   }
@@ -67,7 +82,7 @@ final class ActivationTable {
   /** Drops what a closed link has delivered, because the next link delivers it again. */
   void discardDeliveries() {
     grantPrefix.clear();
-    forEach(activation -> activation.mailbox.clear(services.admission()::countRemoved));
+    forEach(activation -> activation.mailbox.clear(admission::countRemoved));
   }
 
   /** Returns the number of loaded activations that tick. */
@@ -95,37 +110,35 @@ final class ActivationTable {
     if (previous != null) {
       discardActivation(previous);
     }
-    Activation activation =
-        new Activation(registration, header, log, services.clock().getNanoTime());
-    activation.probe = Isolation.createProbe(header);
+    Activation activation = new Activation(registration, header, log, clock.getNanoTime());
     activations.put(activation.objectId, activation);
-    services.releases().activateRelease(header.release());
-    services.scheduler().wakeNow(activation);
+    releases.activateRelease(header.release());
+    scheduler.wakeNow(activation);
   }
 
   /** Decodes the granted log, and returns the credit that the grant used. */
   void loadActivation(Activation activation) {
     List<byte[]> encodedLog = activation.takeEncodedLog();
     credit.returnBytes(encodedLog);
-    activation.setLog(ObjectLog.load(activation.objectId, encodedLog));
+    activation.completeLoad(ObjectLog.load(activation.objectId, encodedLog));
     credit.returnObject();
-    tickingCount += activation.isTicking ? 1 : 0;
+    tickingCount += activation.isTicking() ? 1 : 0;
     metrics.activations.increment();
   }
 
   void discardActivation(Activation activation) {
-    if (activation.isDiscarded) {
+    if (activation.isDiscarded()) {
       return;
     }
-    activation.isDiscarded = true;
+    activation.discard();
     activations.remove(activation.objectId);
-    activation.mailbox.clear(services.admission()::countRemoved);
-    services.isolation().abandonProbe(activation);
-    services.memory().setSize(activation, 0);
+    activation.mailbox.clear(admission::countRemoved);
+    crashLoops.abandonProbe(activation);
+    memory.setSize(activation, 0);
     if (!activation.isLoaded()) {
       credit.returnBytes(activation.takeEncodedLog());
       credit.returnObject();
-    } else if (activation.isTicking) {
+    } else if (activation.isTicking()) {
       tickingCount--;
     }
   }
@@ -143,25 +156,27 @@ final class ActivationTable {
   }
 
   void delayTicks(WorkerMessage.Throttle throttle) {
-    long timeNanos =
-        services.clock().getNanoTime() + throttle.delayMillis() * TurnClock.NANOS_PER_MILLI;
+    long timeNanos = clock.getNanoTime() + throttle.delayMillis() * TurnClock.NANOS_PER_MILLI;
     forEachActive(throttle.objectIds(), activation -> activation.delayTick(timeNanos));
   }
 
   void shedActivations(WorkerMessage.Shed shed) {
-    forEachActive(shed.objectIds(), this::requestRelease);
-    int releasedCount = releaseActivations(shed.objectCount(), this::isCheapToMove);
-    releaseActivations(shed.objectCount() - releasedCount, activation -> !activation.isLoaded());
+    forEachActive(shed.objectIds(), this::requestDeactivation);
+    int deactivatedCount = requestDeactivations(shed.objectCount(), this::isCheapToMove);
+    requestDeactivations(
+        shed.objectCount() - deactivatedCount, activation -> !activation.isLoaded());
   }
 
-  /** Releases up to {@code objectCount} activations that match {@code filter}; returns how many. */
-  int releaseActivations(int objectCount, Predicate<Activation> filter) {
+  /**
+   * Deactivates up to {@code objectCount} activations that match {@code filter}; returns how many.
+   */
+  int requestDeactivations(int objectCount, Predicate<Activation> filter) {
     List<Activation> chosen =
         activations.values().stream()
-            .filter(activation -> !activation.shouldRelease && filter.test(activation))
+            .filter(activation -> !activation.isDeactivationRequested() && filter.test(activation))
             .limit(objectCount)
             .toList();
-    chosen.forEach(this::requestRelease);
+    chosen.forEach(this::requestDeactivation);
     return chosen.size();
   }
 
@@ -178,18 +193,18 @@ final class ActivationTable {
           case Delivery.Read read ->
               decodeRequest(read.deliveryId(), read.key(), null, read.payload());
         };
-    if (services.admission().admitInput(activation, input)) {
+    if (admission.admitInput(activation, input)) {
       activation.mailbox.add(input);
     }
-    services.scheduler().scheduleInputs(activation);
+    scheduler.scheduleInputs(activation);
   }
 
   private Input decodeMessage(Delivery.ObjectMessage delivery) {
     ObjectMessage message = ObjectMessage.CODEC.decode(delivery.payload());
     if (message instanceof ObjectMessage.Request request) {
-      services.releases().activateRelease(request.release());
+      releases.activateRelease(request.releaseNumber());
     } else if (message instanceof ObjectMessage.ExchangeMessage step) {
-      services.releases().activateRelease(step.release());
+      releases.activateRelease(step.releaseNumber());
     }
     return new Input.FromObject(delivery.input(), delivery.sender(), message);
   }
@@ -202,21 +217,21 @@ final class ActivationTable {
         call,
         ObjectRequest.CODEC.decode(payload),
         payload.length,
-        services.clock().getNanoTime());
+        clock.getNanoTime());
   }
 
   private boolean isCheapToMove(Activation activation) {
     return activation.isLoaded()
-        && activation.probe == null
-        && activation.cost.getHotLoad(services.clock().getUptimeMillis()) == 0
+        && activation.getProbe() == null
+        && activation.cost.getHotLoad(clock.getUptimeMillis()) == 0
         && !activation.mailbox.hasRunnableInput()
         && !activation.getLog().hasOpenWork()
         && activation.getLog().getLogBytes() < MAX_SHED_LOG_BYTES;
   }
 
-  private void requestRelease(Activation activation) {
-    activation.shouldRelease = true;
-    services.scheduler().wakeNow(activation);
+  private void requestDeactivation(Activation activation) {
+    activation.requestDeactivation();
+    scheduler.wakeNow(activation);
   }
 
   private void forEachActive(List<String> objectIds, Consumer<Activation> action) {

@@ -66,20 +66,18 @@ final class AdmissionControl {
   boolean rejectIfLate(Activation activation, Input.FromClient call) {
     long nowNanos = clock.getNanoTime();
     long delayNanos =
-        Math.min(nowNanos - call.arrivalNanos(), nowNanos - activation.runnableSinceNanos);
+        Math.min(nowNanos - call.arrivalNanos(), nowNanos - activation.getRunnableSinceNanos());
     if (delayNanos <= overloadDelayNanos || !(call.request() instanceof ObjectRequest.Invoke)) {
       return false;
     }
-    if (activation.overload == null) {
-      activation.overload = new OverloadDetector(maxDelayNanos, nowNanos);
-    }
-    activation.overload.recordDelay(delayNanos, nowNanos);
-    long executorDelayNanos = Math.min(delayNanos, nowNanos - activation.lastUseNanos);
+    OverloadDetector overload = activation.getOrCreateOverloadDetector(maxDelayNanos, nowNanos);
+    overload.recordDelay(delayNanos, nowNanos);
+    long executorDelayNanos = Math.min(delayNanos, nowNanos - activation.getLastUseNanos());
     if (executorDelayNanos > overloadDelayNanos) {
       executorOverload.recordDelay(executorDelayNanos, nowNanos);
     }
     boolean isOverloaded =
-        activation.overload.isOverloaded(nowNanos) || executorOverload.isOverloaded(nowNanos);
+        overload.isOverloaded(nowNanos) || executorOverload.isOverloaded(nowNanos);
     if (isOverloaded) {
       rejectCall(activation, call);
     }

@@ -10,37 +10,37 @@ import org.jspecify.annotations.Nullable;
  * @param callId the ID of the client's command, if a command began the chain
  * @param hopCount the number of calls, sends and creations that lead to the handler
  * @param callDepth the number of handlers that wait for this one
- * @param oldestRelease the lowest release among this handler and those that wait for it
- * @param ancestry see {@link Ancestry}
+ * @param oldestReleaseNumber the lowest release among this handler and those that wait for it
+ * @param creatorTypes see {@link CreatorTypes}
  */
 record Chain(
     long id,
     @Nullable String callId,
     int hopCount,
     int callDepth,
-    int oldestRelease,
-    long ancestry) {
+    int oldestReleaseNumber,
+    long creatorTypes) {
   static final int MAX_CALL_DEPTH = 256;
 
   static Chain createRoot(
-      RandomGenerator random, @Nullable String callId, int release, long ancestry) {
+      RandomGenerator random, @Nullable String callId, int releaseNumber, long creatorTypes) {
     // 35 bits are encoded in 5 bytes.
-    return new Chain(random.nextLong() >>> 29, callId, 0, 0, release, ancestry);
+    return new Chain(random.nextLong() >>> 29, callId, 0, 0, releaseNumber, creatorTypes);
   }
 
-  /** Returns the chain of a call or creation by a handler of {@code release}. */
-  Chain extendByCall(int release) {
+  /** Returns the chain of a call or creation by a handler of {@code releaseNumber}. */
+  Chain extendByCall(int releaseNumber) {
     return new Chain(
         id,
         callId,
         hopCount + 1,
         callDepth + 1,
-        callDepth == 0 ? release : Math.min(oldestRelease, release),
-        ancestry);
+        callDepth == 0 ? releaseNumber : Math.min(oldestReleaseNumber, releaseNumber),
+        creatorTypes);
   }
 
   /** Returns the chain of a send, for which nothing waits. */
-  Chain extendBySend(int release) {
-    return new Chain(id, callId, hopCount + 1, 0, release, ancestry);
+  Chain extendBySend(int releaseNumber) {
+    return new Chain(id, callId, hopCount + 1, 0, releaseNumber, creatorTypes);
   }
 }

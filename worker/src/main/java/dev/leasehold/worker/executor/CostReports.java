@@ -22,9 +22,9 @@ public final class CostReports {
 
   /** Returns one executor's report. Runs on its loop. */
   static CostReport createReport(
-      ExecutorServices services, List<ShardRegistration> registrations, int limit) {
-    services.clock().refresh();
-    long uptimeMillis = services.clock().getUptimeMillis();
+      TurnClock clock, ReleaseCache releases, List<ShardRegistration> registrations, int limit) {
+    clock.refresh();
+    long uptimeMillis = clock.getUptimeMillis();
     PriorityQueue<Activation> largest =
         new PriorityQueue<>(
             Comparator.comparingLong(activation -> activation.cost.getRecentNanos(uptimeMillis)));
@@ -46,7 +46,7 @@ public final class CostReports {
         largest.stream()
             .map(activation -> activation.cost.createEntry(activation.objectId, uptimeMillis))
             .toList(),
-        services.releases().listActiveTypes().stream()
+        releases.listActiveTypes().stream()
             .flatMap(type -> type.listFunctions().stream())
             .filter(method -> method.cost.getRecentNanos(uptimeMillis) > 0)
             .map(method -> method.cost.createEntry(method.qualifiedName, uptimeMillis))

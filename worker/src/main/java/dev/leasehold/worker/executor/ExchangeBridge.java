@@ -20,40 +20,43 @@ final class ExchangeBridge implements ExchangeHost {
   private static final byte[] JSON_FALSE = "false".getBytes(UTF_8);
   private static final byte[] EMPTY_STATE = "{}".getBytes(UTF_8);
 
-  private final ExecutorServices services;
+  private final TurnClock clock;
+  private final ChainBudget chainBudget;
   private final Turn turn;
   private final HandlerRunner handlers;
 
-  ExchangeBridge(ExecutorServices services, HandlerRunner handlers) {
-    this.services = services;
-    this.turn = services.turn();
+  ExchangeBridge(TurnClock clock, Turn turn, ChainBudget chainBudget, HandlerRunner handlers) {
+    this.clock = clock;
+    this.chainBudget = chainBudget;
+    this.turn = turn;
     this.handlers = handlers;
   }
 
   @Override
   public boolean objectExists() {
-    return turn.getActivation().exists;
+    return turn.getActivation().exists();
   }
 
   @Override
   public boolean isDestroyed() {
-    return turn.getActivation().isDestroyed;
+    return turn.getActivation().isDestroyed();
   }
 
   @Override
   public boolean canRunScript() {
-    return turn.getActivation().blockingFailure == null;
+    return turn.getActivation().getBlockingFailure() == null;
   }
 
   @Override
   public long getWallTimeMillis() {
-    return services.clock().getWallTimeMillis();
+    return clock.getWallTimeMillis();
   }
 
   @Override
   public void sendStep(String target, byte[] step) {
     turn.sendMessage(
-        List.of(target), new ObjectMessage.ExchangeMessage(turn.getActivation().release, step));
+        List.of(target),
+        new ObjectMessage.ExchangeMessage(turn.getActivation().getReleaseNumber(), step));
   }
 
   @Override
@@ -115,11 +118,11 @@ final class ExchangeBridge implements ExchangeHost {
     Activation activation = turn.getActivation();
     ObjectMessage.Request request = (ObjectMessage.Request) ObjectMessage.CODEC.decode(initRequest);
     ScriptFailure failure =
-        activation.type == null
+        activation.getType() == null
             ? RequestFailures.createUnknownType(activation)
-            : activation.blockingFailure;
+            : activation.getBlockingFailure();
     if (failure == null) {
-      failure = services.chainBudget().checkLimits(request.chain());
+      failure = chainBudget.checkLimits(request.chain());
     }
     if (failure == null) {
       failure = handlers.initObject(request.arguments(), creator, request.chain());
@@ -135,12 +138,10 @@ final class ExchangeBridge implements ExchangeHost {
   @Override
   public void destroyObject() {
     Activation activation = turn.getActivation();
-    activation.exists = false;
-    activation.isDestroyed = true;
-    if (activation.type != null) {
-      activation.type.multiplication.countDestruction();
+    activation.markDestroyed();
+    if (activation.getType() != null) {
+      activation.getType().creationLimit.countDestruction();
     }
-    activation.setTicking(false);
     Schedule schedule = activation.getSchedule();
     schedule.listTimers().forEach(timer -> schedule.removeTimer(timer.name()));
   }
@@ -148,7 +149,7 @@ final class ExchangeBridge implements ExchangeHost {
   /** Frees the state of a destroyed object, once its last handler has ended. */
   void clearDestroyedState() {
     Activation activation = turn.getActivation();
-    if (activation.isDestroyed && !activation.getLog().hasOpenWork()) {
+    if (activation.isDestroyed() && !activation.getLog().hasOpenWork()) {
       handlers.replaceState(EMPTY_STATE);
       activation.getLog().requestSnapshot();
     }
@@ -190,7 +191,7 @@ final class ExchangeBridge implements ExchangeHost {
   }
 
   private @Nullable MethodBinding findHook(Hook hook) {
-    TypeBinding type = turn.getActivation().type;
+    TypeBinding type = turn.getActivation().getType();
     return type == null ? null : type.findHook(hook.getScriptName());
   }
 

@@ -7,7 +7,7 @@ package dev.leasehold.worker.executor;
  * @param maxChainMessageCount see {@link ChainBudget}
  * @param maxQueueDelayMillis a client's call that waited longer is rejected; see {@link
  *     AdmissionControl}
- * @param maxPopulationGrowth see {@link MultiplicationLimit}
+ * @param maxPopulationGrowth see {@link CreationRateLimit}
  * @param maxRetainedLogBytes a suspended handler fails once other handlers of its object have
  *     logged more, because the log cannot be cut past its start. While a shard is unreachable, the
  *     object holds back its inputs from half of this on

@@ -29,12 +29,18 @@ final class HandlerRunner {
   private final ScriptBridge host;
   private long currentHandlerId;
 
-  HandlerRunner(ExecutorContext context, ExecutorServices services) {
+  HandlerRunner(
+      ExecutorContext context,
+      TurnClock clock,
+      Turn turn,
+      ReleaseCache releases,
+      ChainBudget chainBudget,
+      MemoryBudget memory) {
     this.context = context;
-    this.clock = services.clock();
-    this.turn = services.turn();
-    exchanges = new ExchangeBridge(services, this);
-    host = new ScriptBridge(context, services, exchanges);
+    this.clock = clock;
+    this.turn = turn;
+    exchanges = new ExchangeBridge(clock, turn, chainBudget, this);
+    host = new ScriptBridge(context, clock, turn, releases, chainBudget, memory, exchanges);
   }
 
   /** Returns the ID of the handler whose step ran last, or 0 if that was its first step. */
@@ -47,16 +53,18 @@ final class HandlerRunner {
   }
 
   Chain createChain(@Nullable String callId) {
-    return Chain.createRoot(context.random(), callId, turn.getActivation().release, Ancestry.NONE);
+    return Chain.createRoot(
+        context.random(), callId, turn.getActivation().getReleaseNumber(), CreatorTypes.NONE);
   }
 
   /** Begins the chain of a tick, timer, migration or hook of the current object. */
   Chain createOwnChain() {
     Activation activation = turn.getActivation();
-    long ancestry =
-        Ancestry.addType(
-            activation.getSchedule().getAncestry(), requireNonNull(activation.type).ancestryHash);
-    return Chain.createRoot(context.random(), null, activation.release, ancestry);
+    long creatorTypes =
+        CreatorTypes.addType(
+            activation.getSchedule().getCreatorTypes(),
+            requireNonNull(activation.getType()).typeHash);
+    return Chain.createRoot(context.random(), null, activation.getReleaseNumber(), creatorTypes);
   }
 
   /** Starts a handler that has no caller: a tick, timer, migration or hook. */
@@ -71,10 +79,10 @@ final class HandlerRunner {
       Chain chain,
       ReplyAddress replyAddress) {
     Activation activation = turn.getActivation();
-    TypeBinding type = requireNonNull(activation.type);
+    TypeBinding type = requireNonNull(activation.getType());
     HandlerContext handler =
         new HandlerContext(
-            replyAddress, method.name, type.release, chain, clock.getWallTimeMillis());
+            replyAddress, method.name, type.releaseNumber, chain, clock.getWallTimeMillis());
     host.beginStep(handler, method.kind == HandlerKind.TICK);
     currentHandlerId = 0;
     turn.chargeTo(method);
@@ -110,12 +118,12 @@ final class HandlerRunner {
     if (hook.breaker.getOpenNanos(activation.objectId, clock.getNanoTime()) > 0) {
       return;
     }
-    TypeBinding type = requireNonNull(activation.type);
+    TypeBinding type = requireNonNull(activation.getType());
     host.beginStep(
         new HandlerContext(
             ReplyAddress.NONE,
             hook.name,
-            type.release,
+            type.releaseNumber,
             createOwnChain(),
             clock.getWallTimeMillis()),
         false);
@@ -132,22 +140,21 @@ final class HandlerRunner {
   /** Creates the object by running {@code init}. Returns null on success. */
   @Nullable ScriptFailure initObject(byte[] arguments, @Nullable String caller, Chain chain) {
     Activation activation = turn.getActivation();
-    TypeBinding type = requireNonNull(activation.type);
-    if (type.multiplication.isOpen(chain.ancestry(), clock.getNanoTime())) {
-      return type.multiplication.createFailure(clock.getNanoTime());
+    TypeBinding type = requireNonNull(activation.getType());
+    if (type.creationLimit.isOpen(chain.creatorTypes(), clock.getNanoTime())) {
+      return type.creationLimit.createFailure(clock.getNanoTime());
     }
     ScriptFailure failure =
         startHandler(type.init, arguments, caller, chain, ReplyAddress.NONE).failure();
     if (failure == null) {
-      activation.exists = true;
-      activation.setTicking(type.hasTick() && !activation.getSchedule().isStopped());
+      activation.markCreated();
       host.planFirstTick();
-      activation.getSchedule().setAncestry(chain.ancestry());
-      if (type.multiplication.countCreation(
-          chain.ancestry(), context.limits().maxPopulationGrowth(), clock.getNanoTime())) {
+      activation.getSchedule().setCreatorTypes(chain.creatorTypes());
+      if (type.creationLimit.countCreation(
+          chain.creatorTypes(), context.limits().maxPopulationGrowth(), clock.getNanoTime())) {
         host.log(
             ScriptLogEntry.SCRIPT_ERROR,
-            type.multiplication.createFailure(clock.getNanoTime()).message());
+            type.creationLimit.createFailure(clock.getNanoTime()).message());
       }
     }
     return failure;
@@ -260,7 +267,7 @@ final class HandlerRunner {
                   method,
                   send.arguments(),
                   callId,
-                  turn.getActivation().boundRelease,
+                  turn.getActivation().getBoundReleaseNumber(),
                   clock.getWallTimeMillis(),
                   reply));
       case ReplyAddress.None _, ReplyAddress.Tick _ -> {}
@@ -289,8 +296,8 @@ final class HandlerRunner {
   }
 
   private @Nullable MethodBinding findMethod(HandlerContext handler) {
-    TypeBinding type = turn.getActivation().type;
-    if (type == null || type.release != handler.release()) {
+    TypeBinding type = turn.getActivation().getType();
+    if (type == null || type.releaseNumber != handler.releaseNumber()) {
       return null;
     }
     return handler.replyAddress() instanceof ReplyAddress.Tick
@@ -325,7 +332,7 @@ final class HandlerRunner {
       sendResult(handler.replyAddress(), result.result());
     }
     if (handler.replyAddress() instanceof ReplyAddress.Tick) {
-      activation.isTickSuspended = !result.finished();
+      activation.endTickStep(!result.finished());
     }
     ExchangeAgent agent = activation.getLog().getExchanges();
     if (result.attachment() != null

@@ -34,23 +34,19 @@ final class MemoryBudget {
 
   /** Sets the size of {@code activation}, which is 0 once it is discarded. */
   void setSize(Activation activation, long heapBytes) {
-    unpublishedBytes += heapBytes - activation.heapBytes;
-    activation.heapBytes = heapBytes;
+    unpublishedBytes += activation.updateHeapBytes(heapBytes);
     publishIfDue();
   }
 
   /** Returns why {@code activation} may not grow to {@code heapBytes}, or null. */
   @Nullable String checkGrowth(Activation activation, long heapBytes) {
     int percent = heapBytes > LARGE_OBJECT_BYTES ? LARGE_OBJECT_PERCENT : ALL_OBJECTS_PERCENT;
-    if (workerBytes + heapBytes - activation.heapBytes <= percent * percentBytes) {
-      activation.maxHeapBytes = 0;
+    if (workerBytes + heapBytes - activation.getHeapBytes() <= percent * percentBytes) {
+      activation.liftHeapLimit();
       return null;
     }
-    if (activation.maxHeapBytes == 0) {
-      activation.maxHeapBytes =
-          activation.heapBytes + activation.heapBytes / MARGIN_DIVISOR + MIN_MARGIN_BYTES;
-    }
-    return heapBytes <= Math.max(activation.maxHeapBytes, activation.heapBytes)
+    long marginBytes = activation.getHeapBytes() / MARGIN_DIVISOR + MIN_MARGIN_BYTES;
+    return heapBytes <= activation.limitHeapGrowth(marginBytes)
         ? null
         : "%s cannot grow to about %d KiB of memory, because its worker's objects have reached the limit of %d%% of a %d MiB heap. Check for state that grows without end, or add workers"
             .formatted(activation.objectId, heapBytes >> 10, percent, worker.getHeapBytes() >> 20);

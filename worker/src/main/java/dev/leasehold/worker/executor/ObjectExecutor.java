@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * them.
  *
  * <p>The path of an input is {@link ShardRegistration}, {@link ActivationTable}, {@link Mailbox},
- * {@link Scheduler}, {@link ActivationDriver}, {@link InputRunner}, {@link HandlerRunner}, {@link
+ * {@link Scheduler}, {@link ActivationDriver}, {@link TurnRunner}, {@link HandlerRunner}, {@link
  * Turn} and {@link BatchStream}. Everything runs on the router's loop and uses nothing outside
  * {@link ExecutorContext}, so the simulator runs this code unchanged. Public methods are callable
  * from any thread.
@@ -28,8 +28,9 @@ public final class ObjectExecutor implements AutoCloseable {
   private static final long DRAIN_INTERVAL_NANOS = 20_000_000L;
 
   /**
-   * A drain spreads its releases over at most 8 s, so that the shards see which executors become
-   * busy before most objects are placed. In a rolling restart, one of the receivers is a cold JVM.
+   * A drain spreads its deactivations over at most 8 s, so that the shards see which executors
+   * become busy before most objects are placed. In a rolling restart, one of the receivers is a
+   * cold JVM.
    */
   private static final int DRAIN_ROUND_COUNT = 400;
 
@@ -40,7 +41,14 @@ public final class ObjectExecutor implements AutoCloseable {
 
   private final ExecutorContext context;
   private final EventLoop loop;
-  private final ExecutorServices services;
+  private final TurnClock clock;
+  private final Turn turn;
+  private final Scheduler scheduler;
+  private final ReleaseCache releases;
+  private final AdmissionControl admission;
+  private final MemoryBudget memory;
+  private final CrashLoopDetector crashLoops;
+  private final ActivationDriver driver;
   private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
   private volatile List<ShardRegistration> registrations = List.of();
   private volatile ExecutorStatus status = ExecutorStatus.EMPTY;
@@ -53,17 +61,25 @@ public final class ObjectExecutor implements AutoCloseable {
   public ObjectExecutor(ExecutorContext context) {
     this.context = context;
     loop = context.getLoop();
-    services = ExecutorServices.create(context);
+    clock = new TurnClock(loop, context.leaseRenewer().getClock());
+    turn = new Turn(clock, context.metrics());
+    scheduler = new Scheduler(loop, clock);
+    releases = new ReleaseCache(context, clock, scheduler);
+    admission = new AdmissionControl(context, clock);
+    memory = new MemoryBudget(context.memory(), clock);
+    crashLoops = new CrashLoopDetector(context, scheduler);
+    RetainedLogLimit logLimit =
+        new RetainedLogLimit(
+            context.limits().maxRetainedLogBytes(), clock, this::areAllShardsReachable);
+    driver =
+        new ActivationDriver(
+            context, clock, turn, scheduler, releases, admission, memory, crashLoops, logLimit);
   }
 
   public void start() {
     loop.execute(
         () -> {
-          services
-              .scheduler()
-              .start(
-                  new ActivationDriver(context, services, this::areAllShardsReachable),
-                  () -> registrations.forEach(ShardRegistration::flush));
+          scheduler.start(driver, () -> registrations.forEach(ShardRegistration::flush));
           publishStatus(loop.getNanoTime(), 0);
           evictUnusedEntries();
         });
@@ -73,7 +89,7 @@ public final class ObjectExecutor implements AutoCloseable {
             welcome -> {
               registrations =
                   IntStream.range(0, welcome.shardCount())
-                      .mapToObj(shardId -> new ShardRegistration(shardId, context, services))
+                      .mapToObj(this::createRegistration)
                       .toList();
               return new ShardListener();
             });
@@ -106,16 +122,15 @@ public final class ObjectExecutor implements AutoCloseable {
   }
 
   public int getActiveRelease() {
-    return services.releases().getActiveNumber();
+    return releases.getActiveNumber();
   }
 
   /** Compiles a release before it is activated, so that no turn waits for it. */
   public CompletableFuture<?> preloadRelease(int number) {
-    return CompletableFuture.completedFuture(number)
-        .thenComposeAsync(services.releases()::loadRelease, loop);
+    return CompletableFuture.completedFuture(number).thenComposeAsync(releases::loadRelease, loop);
   }
 
-  /** Stops taking objects and releases all, paced. Completes when the releases are committed. */
+  /** Stops taking objects and deactivates all, paced. Completes when that is committed. */
   public CompletableFuture<?> drain() {
     loop.execute(
         () -> {
@@ -133,7 +148,7 @@ public final class ObjectExecutor implements AutoCloseable {
    */
   public CompletableFuture<CostReport> readCosts(int limit) {
     return CompletableFuture.supplyAsync(
-        () -> CostReports.createReport(services, registrations, limit), loop);
+        () -> CostReports.createReport(clock, releases, registrations, limit), loop);
   }
 
   /** Stops at once, as a crash would. The leases end also if the executor's thread is stuck. */
@@ -146,9 +161,14 @@ public final class ObjectExecutor implements AutoCloseable {
         context.leaseRenewer().removeLease(lease);
       }
     }
-    loop.execute(services.scheduler()::stop);
-    loop.execute(services.memory()::close);
+    loop.execute(scheduler::stop);
+    loop.execute(memory::close);
     context.router().close();
+  }
+
+  private ShardRegistration createRegistration(int shardId) {
+    return new ShardRegistration(
+        shardId, context, clock, scheduler, releases, admission, memory, crashLoops);
   }
 
   /** Keeps running after the drain is complete, because a grant may have been in flight. */
@@ -157,7 +177,7 @@ public final class ObjectExecutor implements AutoCloseable {
     for (ShardRegistration registration : registrations) {
       registration.beginDrain();
       ActivationTable activations = registration.getActivations();
-      activations.releaseActivations(
+      activations.requestDeactivations(
           Math.ceilDiv(activations.size(), remainingRoundCount), _ -> true);
       isEmpty &= registration.isDrained();
     }
@@ -171,13 +191,13 @@ public final class ObjectExecutor implements AutoCloseable {
 
   private void publishStatus(long previousNanos, long previousBusyNanos) {
     long nowNanos = loop.getNanoTime();
-    long busyNanos = services.scheduler().getBusyNanos();
+    long busyNanos = scheduler.getBusyNanos();
     double elapsedNanos = (double) Math.max(1, nowNanos - previousNanos);
 
     double recentLoad = Math.min(1, (busyNanos - previousBusyNanos) / elapsedNanos);
     double weight = Math.min(1, elapsedNanos / LOAD_AVERAGE_NANOS);
     load += (recentLoad - load) * weight;
-    hotLoad += (services.turn().takeHotLoad() - hotLoad) * weight;
+    hotLoad += (turn.takeHotLoad() - hotLoad) * weight;
     int loadPermille = (int) (load * 1000);
     int activeCount = 0;
     int tickingCount = 0;
@@ -188,28 +208,28 @@ public final class ObjectExecutor implements AutoCloseable {
       if (lease != null) {
         // A hot object counts twice, so that shards move other objects away before its queue grows.
         lease.setLoadPermille(loadPermille + (int) (hotLoad * 1000));
-        if (services.releases().isLoaded(getActiveRelease())) {
+        if (releases.isLoaded(getActiveRelease())) {
           hasLoadedRelease = true;
         }
       }
     }
     status =
         new ExecutorStatus(
-            activeCount, tickingCount, services.admission().getQueuedInputCount(), loadPermille);
+            activeCount, tickingCount, admission.getQueuedInputCount(), loadPermille);
     scheduleUnlessClosed(STATUS_INTERVAL_NANOS, () -> publishStatus(nowNanos, busyNanos));
   }
 
   private void evictUnusedEntries() {
-    services.chainBudget().forgetInactiveChains();
-    if (services.releases().hasOldReleases()) {
+    driver.forgetInactiveChains();
+    if (releases.hasOldReleases()) {
       Set<Integer> usedNumbers = new HashSet<>();
       forEachActivation(
           activation -> {
             if (activation.isLoaded()) {
-              usedNumbers.addAll(ReleaseBinder.listUsedReleases(activation));
+              usedNumbers.addAll(activation.listUsedReleases());
             }
           });
-      services.releases().unloadOldReleases(usedNumbers);
+      releases.unloadOldReleases(usedNumbers);
     }
     scheduleUnlessClosed(CLEANUP_INTERVAL_NANOS, this::evictUnusedEntries);
   }
@@ -233,7 +253,7 @@ public final class ObjectExecutor implements AutoCloseable {
     @Override
     public void onMessage(int shardId, Message message) {
       if (!isClosed) {
-        services.clock().refresh();
+        clock.refresh();
         registrations.get(shardId).onMessage(message);
       }
     }

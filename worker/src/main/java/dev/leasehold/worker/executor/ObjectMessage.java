@@ -17,7 +17,7 @@ sealed interface ObjectMessage {
    * A call, a send, or the request for {@code init} inside a creation.
    *
    * @param operation the caller's promise; null for a send
-   * @param release the sender's release. The receiver's shard may not have learned of it yet
+   * @param releaseNumber the sender's release. The receiver's shard may not have learned of it yet
    */
   @Tag(0)
   record Request(
@@ -25,7 +25,7 @@ sealed interface ObjectMessage {
       byte[] arguments,
       @Nullable OperationId operation,
       boolean queryOnly,
-      int release,
+      int releaseNumber,
       Chain chain)
       implements ObjectMessage {}
 
@@ -36,5 +36,5 @@ sealed interface ObjectMessage {
   record Rejection(OperationId operation, ScriptFailure failure) implements ObjectMessage {}
 
   @Tag(3)
-  record ExchangeMessage(int release, byte[] step) implements ObjectMessage {}
+  record ExchangeMessage(int releaseNumber, byte[] step) implements ObjectMessage {}
 }

@@ -38,7 +38,7 @@ final class OperatorRequests {
   void runRequest(Activation activation, ObjectRequest request, ReplyAddress replyAddress) {
     ScriptFailure failure = null;
     byte[] result = JSON_NULL;
-    if (activation.isLogUnusable) {
+    if (activation.isLogUnusable()) {
       failure =
           ScriptFailure.createScriptError(
               "The log of "
@@ -46,7 +46,7 @@ final class OperatorRequests {
                   + " cannot be read; the log file of "
                   + workerName
                   + " has the cause");
-    } else if (!activation.exists) {
+    } else if (!activation.exists()) {
       failure = RequestFailures.createMissingObject(activation);
     } else {
       switch (request) {
@@ -77,7 +77,7 @@ final class OperatorRequests {
               .formatted(
                   activation.objectId, activation.getLog().getVersion(), edit.expectedVersion()));
     }
-    if (activation.quarantine != null && activation.getScript().getHandlerCount() > 0) {
+    if (activation.quarantine != null && activation.hasSuspendedHandlers()) {
       return RequestFailures.createRefusal(
           "handlers_suspended",
           activation.objectId
@@ -90,7 +90,7 @@ final class OperatorRequests {
           ErrorCode.INVALID_REQUEST, String.valueOf(error.getMessage()), null, null);
     }
     // A migration that failed on the old state may succeed now.
-    activation.boundRelease = Activation.UNBOUND;
+    activation.invalidateBinding();
     return null;
   }
 
@@ -110,9 +110,9 @@ final class OperatorRequests {
     json.writeNumberField("version", activation.getLog().getVersion());
     json.writeNumberField("epoch", activation.epoch);
     json.writeStringField("worker", workerName);
-    json.writeNumberField("release", activation.release);
-    json.writeNumberField("tickNumber", activation.tickNumber);
-    json.writeBooleanField("ticking", activation.isTicking);
+    json.writeNumberField("release", activation.getReleaseNumber());
+    json.writeNumberField("tickNumber", activation.getTickNumber());
+    json.writeBooleanField("ticking", activation.isTicking());
     json.writeNumberField("stateVersion", activation.getScript().getStateVersion());
     json.writeFieldName("state");
     json.writeRawValue(new String(activation.getScript().getStateJson(), UTF_8));
@@ -132,8 +132,8 @@ final class OperatorRequests {
     json.writeEndArray();
     json.writeNumberField("suspendedHandlerCount", activation.getScript().getHandlerCount());
     json.writeNumberField("logBytes", activation.getLog().getLogBytes());
-    if (activation.blockingFailure != null) {
-      json.writeStringField("blockedReason", activation.blockingFailure.message());
+    if (activation.getBlockingFailure() != null) {
+      json.writeStringField("blockedReason", activation.getBlockingFailure().message());
     }
     json.writeEndObject();
   }

@@ -149,7 +149,7 @@ final class ReleaseCache {
     loadRelease(activeNumber);
     clock.refresh();
     for (Activation activation : waitingActivations) {
-      activation.runnableSinceNanos = clock.getNanoTime();
+      activation.markRunnable(clock.getNanoTime());
       scheduler.wakeNow(activation);
     }
     waitingActivations.clear();

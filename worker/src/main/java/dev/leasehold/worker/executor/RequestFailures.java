@@ -11,14 +11,14 @@ final class RequestFailures {
   static ScriptFailure createUnknownType(Activation activation) {
     return createNotFound(
         "Release "
-            + activation.boundRelease
+            + activation.getBoundReleaseNumber()
             + " has no type "
             + ObjectIds.getType(activation.objectId));
   }
 
   static ScriptFailure createMissingObject(Activation activation) {
     return createNotFound(
-        activation.objectId + (activation.isDestroyed ? " was destroyed" : " does not exist"));
+        activation.objectId + (activation.isDestroyed() ? " was destroyed" : " does not exist"));
   }
 
   static ScriptFailure createNotFound(String message) {

@@ -66,18 +66,15 @@ final class Scheduler {
   }
 
   void scheduleInputs(Activation activation) {
-    if (!activation.isInInputQueue) {
-      activation.isInInputQueue = true;
+    if (activation.enterInputQueue()) {
       inputQueue.addLast(activation);
       requestSlice();
     }
   }
 
   void wakeNow(Activation activation) {
-    if (!activation.isInWakeQueue) {
-      activation.isInWakeQueue = true;
-      activation.wokenAtNanos = clock.getNanoTime();
-      (activation.isLoaded() && activation.probe == null ? wakeQueue : recoveryQueue)
+    if (activation.enterWakeQueue(clock.getNanoTime())) {
+      (activation.isLoaded() && activation.getProbe() == null ? wakeQueue : recoveryQueue)
           .addLast(activation);
       requestSlice();
     }
@@ -148,7 +145,7 @@ final class Scheduler {
     }
     Activation withInput = inputQueue.removeFirst();
     long startNanos = clock.getNanoTime();
-    withInput.isInInputQueue = false;
+    withInput.leaveInputQueue();
     current.runInputs(withInput);
     runWakeShare(getCostNanos(startNanos), current);
   }
@@ -159,7 +156,8 @@ final class Scheduler {
       wakeCreditNanos = 0;
       return;
     }
-    boolean isLate = clock.getNanoTime() - wakeQueue.getFirst().wokenAtNanos > MAX_WAKE_DELAY_NANOS;
+    boolean isLate =
+        clock.getNanoTime() - wakeQueue.getFirst().getWokenAtNanos() > MAX_WAKE_DELAY_NANOS;
     wakeCreditNanos += isLate ? inputNanos : inputNanos / INPUT_TO_WAKE_TIME_RATIO;
     while (wakeCreditNanos > 0 && !wakeQueue.isEmpty()) {
       long startNanos = clock.getNanoTime();
@@ -173,7 +171,7 @@ final class Scheduler {
   }
 
   private static void visitWoken(Activation activation, Tasks current) {
-    activation.isInWakeQueue = false;
+    activation.leaveWakeQueue();
     current.runScheduledWork(activation);
   }
 

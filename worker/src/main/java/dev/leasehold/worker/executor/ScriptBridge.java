@@ -15,11 +15,15 @@ import org.jspecify.annotations.Nullable;
 /** Implements {@code ctx} for the handler that is running, by adding its effects to the turn. */
 final class ScriptBridge implements ScriptHost {
   private static final HandlerContext NO_HANDLER =
-      new HandlerContext(ReplyAddress.NONE, "", 0, new Chain(0, null, 0, 0, 0, Ancestry.NONE), 0);
+      new HandlerContext(
+          ReplyAddress.NONE, "", 0, new Chain(0, null, 0, 0, 0, CreatorTypes.NONE), 0);
   private static final long TIMER_BACKOFF_NANOS = 10_000_000_000L;
 
   private final ExecutorContext context;
-  private final ExecutorServices services;
+  private final TurnClock clock;
+  private final ReleaseCache releases;
+  private final ChainBudget chainBudget;
+  private final MemoryBudget memory;
   private final Turn turn;
   private final ExchangeBridge exchanges;
   private HandlerContext handler = NO_HANDLER;
@@ -31,10 +35,20 @@ final class ScriptBridge implements ScriptHost {
 
   private int messageCount;
 
-  ScriptBridge(ExecutorContext context, ExecutorServices services, ExchangeBridge exchanges) {
+  ScriptBridge(
+      ExecutorContext context,
+      TurnClock clock,
+      Turn turn,
+      ReleaseCache releases,
+      ChainBudget chainBudget,
+      MemoryBudget memory,
+      ExchangeBridge exchanges) {
     this.context = context;
-    this.services = services;
-    this.turn = services.turn();
+    this.clock = clock;
+    this.releases = releases;
+    this.chainBudget = chainBudget;
+    this.memory = memory;
+    this.turn = turn;
     this.exchanges = exchanges;
   }
 
@@ -45,14 +59,14 @@ final class ScriptBridge implements ScriptHost {
   }
 
   void endStep() {
-    services.chainBudget().countMessages(handler.chain(), messageCount);
+    chainBudget.countMessages(handler.chain(), messageCount);
   }
 
   /** Plans the tick in the record that starts the ticks, so that a failover cannot postpone it. */
   void planFirstTick() {
     Activation activation = turn.getActivation();
-    TypeBinding type = activation.type;
-    if (activation.isTicking && type != null && type.hasTick() && !isFirstStepOfTick) {
+    TypeBinding type = activation.getType();
+    if (activation.isTicking() && type != null && type.hasTick() && !isFirstStepOfTick) {
       activation
           .getSchedule()
           .planNextTick(
@@ -62,12 +76,12 @@ final class ScriptBridge implements ScriptHost {
 
   @Override
   public LoadedRelease getRelease(int number) {
-    return services.releases().getScripts(number);
+    return releases.getScripts(number);
   }
 
   @Override
   public long getWallTimeMillis() {
-    return services.clock().getWallTimeMillis();
+    return clock.getWallTimeMillis();
   }
 
   @Override
@@ -77,7 +91,7 @@ final class ScriptBridge implements ScriptHost {
 
   @Override
   public long getTickNumber() {
-    return turn.getActivation().tickNumber + (isFirstStepOfTick ? 1 : 0);
+    return turn.getActivation().getTickNumber() + (isFirstStepOfTick ? 1 : 0);
   }
 
   @Override
@@ -103,10 +117,11 @@ final class ScriptBridge implements ScriptHost {
             timerBytes + (long) timerCount * Schedule.TIMER_OVERHEAD_BYTES);
     if (violation != null
         && timerCount > 0
-        && activation.type != null
-        && Ancestry.containsType(handler.chain().ancestry(), activation.type.ancestryHash)) {
+        && activation.getType() != null
+        && CreatorTypes.containsType(
+            handler.chain().creatorTypes(), activation.getType().typeHash)) {
       // Timers that multiply would otherwise stay at the limit, and fail as fast as they can run.
-      activation.delayTick(services.clock().getNanoTime() + TIMER_BACKOFF_NANOS);
+      activation.delayTick(clock.getNanoTime() + TIMER_BACKOFF_NANOS);
     }
     return violation;
   }
@@ -121,8 +136,8 @@ final class ScriptBridge implements ScriptHost {
     }
     long heapBytes = activation.getLog().estimateHeapBytes();
     // This step may have been the first to decode the state.
-    services.memory().setSize(activation, heapBytes - stateGrowthBytes);
-    return services.memory().checkGrowth(activation, heapBytes + addedTimerBytes);
+    memory.setSize(activation, heapBytes - stateGrowthBytes);
+    return memory.checkGrowth(activation, heapBytes + addedTimerBytes);
   }
 
   @Override
@@ -139,7 +154,7 @@ final class ScriptBridge implements ScriptHost {
       byte[] arguments,
       boolean queryOnly) {
     messageCount++;
-    int release = handler.release();
+    int releaseNumber = handler.releaseNumber();
     turn.sendInScriptOrder(
         List.of(target),
         new ObjectMessage.Request(
@@ -147,18 +162,23 @@ final class ScriptBridge implements ScriptHost {
             arguments,
             new OperationId(handlerId, operationIndex),
             queryOnly,
-            release,
-            handler.chain().extendByCall(release)));
+            releaseNumber,
+            handler.chain().extendByCall(releaseNumber)));
   }
 
   @Override
   public void send(List<String> targets, String method, byte[] arguments) {
     messageCount += targets.size();
-    int release = handler.release();
+    int releaseNumber = handler.releaseNumber();
     turn.sendInScriptOrder(
         targets,
         new ObjectMessage.Request(
-            method, arguments, null, false, release, handler.chain().extendBySend(release)));
+            method,
+            arguments,
+            null,
+            false,
+            releaseNumber,
+            handler.chain().extendBySend(releaseNumber)));
   }
 
   @Override
@@ -169,11 +189,16 @@ final class ScriptBridge implements ScriptHost {
       byte[] arguments,
       @Nullable String holder) {
     messageCount++;
-    int release = handler.release();
+    int releaseNumber = handler.releaseNumber();
     byte[] initRequest =
         ObjectMessage.CODEC.encode(
             new ObjectMessage.Request(
-                "init", arguments, null, false, release, handler.chain().extendByCall(release)));
+                "init",
+                arguments,
+                null,
+                false,
+                releaseNumber,
+                handler.chain().extendByCall(releaseNumber)));
     turn.defer(
         () ->
             getAgent()
@@ -205,7 +230,7 @@ final class ScriptBridge implements ScriptHost {
   @Override
   public void setTimer(String name, long delayMillis, String method, byte[] arguments) {
     Activation activation = turn.getActivation();
-    if (!activation.isDestroyed) {
+    if (!activation.isDestroyed()) {
       activation
           .getSchedule()
           .setTimer(new ObjectTimer(name, getWallTimeMillis() + delayMillis, method, arguments));
@@ -221,14 +246,14 @@ final class ScriptBridge implements ScriptHost {
   public void setTicking(boolean ticking) {
     Activation activation = turn.getActivation();
     activation.getSchedule().setStopped(!ticking);
-    activation.setTicking(ticking && activation.exists);
+    activation.setTicking(ticking && activation.exists());
     planFirstTick();
   }
 
   @Override
   public void log(String level, String message) {
     if (level.equals(ScriptLogEntry.SCRIPT_ERROR)) {
-      context.metrics().countScriptError(handler.release());
+      context.metrics().countScriptError(handler.releaseNumber());
     }
     context
         .scriptLog()
@@ -239,7 +264,7 @@ final class ScriptBridge implements ScriptHost {
                 turn.getActivation().objectId,
                 handler.method(),
                 handler.chain().callId(),
-                handler.release(),
+                handler.releaseNumber(),
                 message));
   }
 

@@ -28,7 +28,10 @@ final class ShardRegistration {
 
   private final int shardId;
   private final ExecutorContext context;
-  private final ExecutorServices services;
+  private final TurnClock clock;
+  private final Scheduler scheduler;
+  private final ReleaseCache releases;
+  private final MemoryBudget memory;
   private final GrantCredit credit = new GrantCredit();
   private final ActivationTable activations;
   private final List<WorkerMessage.ReadResponse> answers = new ArrayList<>();
@@ -47,12 +50,33 @@ final class ShardRegistration {
   private long channelOutageEndNanos;
   private WorldSettings settings = WorldSettings.INITIAL;
 
-  ShardRegistration(int shardId, ExecutorContext context, ExecutorServices services) {
+  ShardRegistration(
+      int shardId,
+      ExecutorContext context,
+      TurnClock clock,
+      Scheduler scheduler,
+      ReleaseCache releases,
+      AdmissionControl admission,
+      MemoryBudget memory,
+      CrashLoopDetector crashLoops) {
     this.shardId = shardId;
     this.context = context;
-    this.services = services;
-    channelOutageEndNanos = services.clock().getNanoTime();
-    activations = new ActivationTable(this, services, context.metrics(), credit);
+    this.clock = clock;
+    this.scheduler = scheduler;
+    this.releases = releases;
+    this.memory = memory;
+    channelOutageEndNanos = clock.getNanoTime();
+    activations =
+        new ActivationTable(
+            this,
+            clock,
+            scheduler,
+            releases,
+            admission,
+            memory,
+            crashLoops,
+            context.metrics(),
+            credit);
     batches = new BatchStream(context.metrics());
   }
 
@@ -79,14 +103,14 @@ final class ShardRegistration {
 
   /** Returns whether the shard's leader has recently reported that it cannot reach another one. */
   boolean hasChannelOutage() {
-    return services.clock().getNanoTime() - channelOutageEndNanos < 0;
+    return clock.getNanoTime() - channelOutageEndNanos < 0;
   }
 
   boolean canRunTurns() {
     RegistrationLease current = lease;
     return isAttached
         && current != null
-        && current.isValid(services.clock().getNanoTime())
+        && current.isValid(clock.getNanoTime())
         && !batches.isFull();
   }
 
@@ -106,7 +130,7 @@ final class ShardRegistration {
   void addAnswer(Activation activation, long deliveryId, byte @Nullable [] reply) {
     answers.add(
         new WorkerMessage.ReadResponse(
-            deliveryId, activation.epoch, activation.recordVersion, reply));
+            deliveryId, activation.epoch, activation.getRecordVersion(), reply));
   }
 
   /** Runs {@code callback} when the latest record is committed, or the registration has expired. */
@@ -124,7 +148,7 @@ final class ShardRegistration {
       link.send(new WorkerMessage.ReadResponses(answers));
       answers.clear();
     }
-    if (credit.isUpdateDue() && services.memory().acceptsObjects()) {
+    if (credit.isUpdateDue() && memory.acceptsObjects()) {
       link.send(credit.takeUpdate());
     }
   }
@@ -168,7 +192,7 @@ final class ShardRegistration {
       case WorkerMessage.SettingsChanged changed -> applySettings(changed.settings());
       case WorkerMessage.ChannelOutage outage ->
           channelOutageEndNanos =
-              services.clock().getNanoTime() + outage.durationMillis() * TurnClock.NANOS_PER_MILLI;
+              clock.getNanoTime() + outage.durationMillis() * TurnClock.NANOS_PER_MILLI;
       case WorkerMessage.Shed shed -> activations.shedActivations(shed);
       case WorkerMessage.Throttle throttle -> activations.delayTicks(throttle);
       default ->
@@ -204,10 +228,7 @@ final class ShardRegistration {
     if (lease == null) {
       RegistrationLease created =
           new RegistrationLease(
-              shardId,
-              attached.registrationId(),
-              services.clock().getNanoTime(),
-              this::onLeaseRenewed);
+              shardId, attached.registrationId(), clock.getNanoTime(), this::onLeaseRenewed);
       lease = created;
       context.leaseRenewer().addLease(created);
     }
@@ -219,15 +240,13 @@ final class ShardRegistration {
     }
     // A new JVM needs seconds to load its first release, and a granted object would wait for it.
     int attachedLinkNumber = linkNumber;
-    services
-        .releases()
-        .runWhenActiveIsLoaded(
-            this,
-            () -> {
-              if (linkNumber == attachedLinkNumber) {
-                currentLink.send(GrantCredit.INITIAL);
-              }
-            });
+    releases.runWhenActiveIsLoaded(
+        this,
+        () -> {
+          if (linkNumber == attachedLinkNumber) {
+            currentLink.send(GrantCredit.INITIAL);
+          }
+        });
     credit.reset();
     acknowledgeBatches(attached.lastBatchNumber());
   }
@@ -259,7 +278,7 @@ final class ShardRegistration {
           .getLoop()
           .execute(
               () -> {
-                services.clock().refresh();
+                clock.refresh();
                 resumeBlockedActivations();
               });
     }
@@ -268,8 +287,8 @@ final class ShardRegistration {
   private void resumeBlockedActivations() {
     if (hasBlockedActivations && canRunTurns()) {
       for (Activation activation : blockedActivations) {
-        activation.runnableSinceNanos = services.clock().getNanoTime();
-        services.scheduler().wakeNow(activation);
+        activation.markRunnable(clock.getNanoTime());
+        scheduler.wakeNow(activation);
       }
       blockedActivations.clear();
       hasBlockedActivations = false;
@@ -288,6 +307,6 @@ final class ShardRegistration {
   private void applySettings(WorldSettings newSettings) {
     settings = newSettings;
     batches.setSettingsVersion(newSettings.version(), link);
-    services.releases().activateRelease(newSettings.activeRelease());
+    releases.activateRelease(newSettings.activeRelease());
   }
 }

@@ -32,8 +32,7 @@ final class TimerWheel {
             ? nowMillis + delayMillis
             : (nowMillis + MAX_DELAY_MILLIS) / COARSE_MILLIS * COARSE_MILLIS;
     timeMillis = Math.clamp(timeMillis, currentMillis + 1, currentMillis + SLOT_COUNT - 1);
-    if (timeMillis < activation.wakeUptimeMillis) {
-      activation.wakeUptimeMillis = timeMillis;
+    if (activation.planWakeUp(timeMillis)) {
       int index = (int) (timeMillis % SLOT_COUNT);
       if (!occupiedSlots.get(index)) {
         occupiedSlots.set(index);
@@ -59,8 +58,7 @@ final class TimerWheel {
       int index = (int) (time % SLOT_COUNT);
       occupiedSlots.clear(index);
       for (Activation activation : slots.remove(index)) {
-        if (activation.wakeUptimeMillis == time) {
-          activation.wakeUptimeMillis = NEVER;
+        if (activation.consumeWakeUp(time)) {
           onDue.accept(activation);
         }
       }

@@ -8,7 +8,6 @@ import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.shard.CallKey;
-import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.protocol.shard.TurnRecord;
 import java.util.ArrayDeque;
@@ -61,7 +60,7 @@ final class Turn {
 
   void consumeInput(TurnInput consumed) {
     input = consumed;
-    getActivation().isFreshImport = false;
+    getActivation().markInputConsumed();
   }
 
   /** Adds the turn's running time to {@code method}, unless another function runs after it. */
@@ -190,25 +189,20 @@ final class Turn {
     ObjectLog log = target.getLog();
     int flags;
     long wakeTimeMillis;
-    if (target.isLogUnusable) {
-      flags = target.storedStatusFlags;
-      wakeTimeMillis = target.storedWakeTimeMillis;
+    if (target.isLogUnusable()) {
+      flags = target.getStoredStatusFlags();
+      wakeTimeMillis = target.getStoredWakeTimeMillis();
     } else {
       flags = log.writeRecordData(data, scratch, continuesSnapshot) | target.getStatusFlags();
       wakeTimeMillis = log.getWakeTimeMillis();
     }
-    if (target.quarantine != null) {
-      target.storedStatusFlags = flags & ObjectFlags.STATUS_MASK;
-      target.storedWakeTimeMillis = wakeTimeMillis;
-    }
-    target.isFreshImport &= !log.hasOpenWork();
-    target.recordVersion++;
+    long recordVersion = target.advanceRecordVersion(flags, wakeTimeMillis);
     target.registration.appendRecord(
         new TurnRecord(
             target.objectId,
             target.epoch,
-            target.recordVersion,
-            target.isFreshImport ? 0 : target.release,
+            recordVersion,
+            target.getRecordReleaseNumber(),
             input,
             flags | actionFlags,
             wakeTimeMillis,

@@ -12,23 +12,23 @@ import org.jspecify.annotations.Nullable;
 /** One object type of a loaded release, indexed for look-up in each turn. */
 final class TypeBinding {
   final LoadedRelease scripts;
-  final int release;
+  final int releaseNumber;
   final TypeManifest manifest;
   final MethodBinding init;
   final MethodBinding migration;
   final MethodBinding tick;
-  final int ancestryHash;
-  final MultiplicationLimit multiplication;
+  final int typeHash;
+  final CreationRateLimit creationLimit;
   private final Map<String, MethodBinding> methodsAndQueries = new HashMap<>();
   private final Map<String, MethodBinding> hooks = new HashMap<>();
 
   TypeBinding(LoadedRelease scripts, TypeManifest manifest) {
     this.scripts = scripts;
     this.manifest = manifest;
-    release = scripts.getRelease().number();
+    releaseNumber = scripts.getRelease().number();
     String typeName = manifest.name();
-    ancestryHash = Ancestry.hashType(typeName);
-    multiplication = new MultiplicationLimit(manifest);
+    typeHash = CreatorTypes.hashType(typeName);
+    creationLimit = new CreationRateLimit(manifest);
     init = new MethodBinding(typeName, "init", HandlerKind.INIT);
     migration = new MethodBinding(typeName, "migrations", HandlerKind.MIGRATION);
     tick = new MethodBinding(typeName, "tick", HandlerKind.TICK);

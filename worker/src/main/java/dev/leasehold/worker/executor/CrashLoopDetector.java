@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
  * probe, after a pause or partition, reports that, which resets the count and lifts a quarantine
  * that rested on it.
  */
-final class Isolation {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Isolation.class);
+final class CrashLoopDetector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CrashLoopDetector.class);
   private static final int MAX_FAILED_PROBE_COUNT = 3;
   private static final long MIN_DELAY_NANOS = 5_000_000_000L;
   private static final long MAX_DELAY_NANOS = 7_000_000_000L;
@@ -61,9 +61,9 @@ final class Isolation {
   private final Scheduler scheduler;
 
   /** The first element is in its isolated probe, and the others wait. */
-  private final ArrayDeque<Activation> suspects = new ArrayDeque<>();
+  private final ArrayDeque<Activation> probeQueue = new ArrayDeque<>();
 
-  Isolation(ExecutorContext context, Scheduler scheduler) {
+  CrashLoopDetector(ExecutorContext context, Scheduler scheduler) {
     this.context = context;
     this.scheduler = scheduler;
   }
@@ -98,10 +98,10 @@ final class Isolation {
     }
     if (probe.stage == Stage.UNMARKED && failedProbeCount > 0) {
       probe.stage = Stage.QUEUED;
-      suspects.addLast(activation);
+      probeQueue.addLast(activation);
     }
     if (probe.stage == Stage.UNMARKED
-        || (probe.stage == Stage.QUEUED && activation.equals(suspects.peekFirst()))) {
+        || (probe.stage == Stage.QUEUED && activation.equals(probeQueue.peekFirst()))) {
       probe.stage = Stage.COMMITTING_MARK;
       probe.isMarked = true;
       activation.getSchedule().setProbeCount(failedProbeCount + 1);
@@ -117,20 +117,21 @@ final class Isolation {
 
   /** Ends a running probe if the activation has run everything that was pending. */
   void finishProbeIfDone(Activation activation, Probe probe, Turn turn) {
-    boolean hasWork = activation.isInInputQueue || activation.isInWakeQueue;
-    if (!hasWork || ++probe.visitCount >= MAX_PROBE_VISIT_COUNT) {
-      activation.probe = null;
-      activation.getSchedule().setProbeCount(0);
+    if (!activation.isQueued() || ++probe.visitCount >= MAX_PROBE_VISIT_COUNT) {
+      activation.endProbe();
       turn.writeRecord(activation, 0);
-      if (activation.equals(suspects.peekFirst())) {
-        activation.registration.awaitCommit(() -> removeSuspect(activation));
+      if (activation.equals(probeQueue.peekFirst())) {
+        activation.registration.awaitCommit(() -> dequeueProbe(activation));
       }
     }
   }
 
-  /** Takes back this owner's mark before a release, which the next owner would count as a death. */
+  /**
+   * Takes back this owner's mark before a deactivation, which the next owner would count as a
+   * death.
+   */
   static void withdrawProbe(Activation activation) {
-    Probe probe = activation.probe;
+    Probe probe = activation.getProbe();
     if (probe != null && (probe.stage == Stage.COMMITTING_MARK || probe.stage == Stage.RUNNING)) {
       int failedProbeCount = activation.getSchedule().getProbeCount() - 1;
       activation.getSchedule().setProbeCount(failedProbeCount);
@@ -139,8 +140,8 @@ final class Isolation {
   }
 
   void abandonProbe(Activation activation) {
-    if (activation.probe != null) {
-      removeSuspect(activation);
+    if (activation.getProbe() != null) {
+      dequeueProbe(activation);
     }
   }
 
@@ -172,12 +173,12 @@ final class Isolation {
             });
   }
 
-  private void removeSuspect(Activation activation) {
-    if (activation.isDiscarded && activation.equals(suspects.peekFirst())) {
+  private void dequeueProbe(Activation activation) {
+    if (activation.isDiscarded() && activation.equals(probeQueue.peekFirst())) {
       sendRequest(activation, new ShardRequest.ReportSurvivedProbe(activation.objectId));
     }
-    if (suspects.remove(activation) && !suspects.isEmpty()) {
-      scheduler.wakeNow(suspects.getFirst());
+    if (probeQueue.remove(activation) && !probeQueue.isEmpty()) {
+      scheduler.wakeNow(probeQueue.getFirst());
     }
   }
 }

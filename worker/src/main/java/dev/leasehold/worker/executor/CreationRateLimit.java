@@ -9,10 +9,10 @@ import dev.leasehold.script.ScriptFailure;
  * executor.
  *
  * <p>It is a leaky bucket over creations minus destructions, so a stable population never fills it,
- * whatever its turnover. While it is open, the type's objects that have an {@link Ancestry} run no
+ * whatever its turnover. While it is open, the type's objects that have {@link CreatorTypes} run no
  * tick or timer, and no more are created.
  */
-final class MultiplicationLimit {
+final class CreationRateLimit {
   private static final long MINUTE_NANOS = 60_000_000_000L;
   private static final long LEAK_NANOS = 10 * MINUTE_NANOS;
   private static final long INITIAL_OPEN_NANOS = 10 * MINUTE_NANOS;
@@ -31,15 +31,15 @@ final class MultiplicationLimit {
   private int openCount;
   private long openUntilNanos;
 
-  MultiplicationLimit(TypeManifest type) {
+  CreationRateLimit(TypeManifest type) {
     this.type = type;
-    typeHash = Ancestry.hashType(type.name());
+    typeHash = CreatorTypes.hashType(type.name());
   }
 
   /** Counts a new object, and returns whether that opened the limit. */
-  boolean countCreation(long ancestry, int maxGrowth, long nowNanos) {
-    boolean isRecursive = Ancestry.containsType(ancestry, typeHash);
-    if (!isRecursive && (ancestry == Ancestry.NONE || type.tickIntervalMillis() == 0)) {
+  boolean countCreation(long creatorTypes, int maxGrowth, long nowNanos) {
+    boolean isRecursive = CreatorTypes.containsType(creatorTypes, typeHash);
+    if (!isRecursive && (creatorTypes == CreatorTypes.NONE || type.tickIntervalMillis() == 0)) {
       return false;
     }
     double leaked =
@@ -58,11 +58,11 @@ final class MultiplicationLimit {
   }
 
   /**
-   * Returns whether an object with {@code ancestry} may neither be created nor run ticks and
+   * Returns whether an object with {@code creatorTypes} may neither be created nor run ticks and
    * timers.
    */
-  boolean isOpen(long ancestry, long nowNanos) {
-    return openCount > 0 && ancestry != Ancestry.NONE && nowNanos - openUntilNanos < 0;
+  boolean isOpen(long creatorTypes, long nowNanos) {
+    return openCount > 0 && creatorTypes != CreatorTypes.NONE && nowNanos - openUntilNanos < 0;
   }
 
   ScriptFailure createFailure(long nowNanos) {

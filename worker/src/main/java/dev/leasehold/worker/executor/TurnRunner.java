@@ -1,0 +1,423 @@
+package dev.leasehold.worker.executor;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.object.exchange.ExchangeAgent;
+import dev.leasehold.object.schedule.ObjectTimer;
+import dev.leasehold.object.schedule.Schedule;
+import dev.leasehold.protocol.object.DeadLetterContent;
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.Quarantine;
+import dev.leasehold.protocol.shard.TurnInput;
+import dev.leasehold.script.HandlerKind;
+import dev.leasehold.script.ScriptFailure;
+import dev.leasehold.script.StepResult;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Runs an activation's next turn: an input, an exchange step, a tick, a timer or a migration. */
+final class TurnRunner {
+  private final WorkerMetrics metrics;
+  private final TurnClock clock;
+  private final Turn turn;
+  private final ReleaseCache releases;
+  private final AdmissionControl admission;
+  private final ChainBudget chainBudget;
+  private final RetainedLogLimit logLimit;
+  private final HandlerRunner handlers;
+  private final ExchangeBridge exchangeHost;
+  private final OperatorRequests operatorRequests;
+
+  TurnRunner(
+      ExecutorContext context,
+      TurnClock clock,
+      Turn turn,
+      ReleaseCache releases,
+      AdmissionControl admission,
+      ChainBudget chainBudget,
+      RetainedLogLimit logLimit,
+      HandlerRunner handlers) {
+    this.clock = clock;
+    this.turn = turn;
+    this.releases = releases;
+    this.admission = admission;
+    this.chainBudget = chainBudget;
+    this.logLimit = logLimit;
+    this.handlers = handlers;
+    metrics = context.metrics();
+    exchangeHost = handlers.getExchangeHost();
+    operatorRequests = new OperatorRequests(context.workerName(), handlers);
+  }
+
+  /** Returns false if there was nothing to run. */
+  boolean runTurn(Activation activation, boolean isForInputs) {
+    if (logLimit.checkExceeded(activation)) {
+      turn.begin(activation);
+      handlers.expireOldestHandler();
+      turn.finish();
+      return true;
+    }
+    Quarantine quarantine = activation.quarantine;
+    if (quarantine != null
+        && activation.getScript().getAttachment(quarantine.handlerId()) != null) {
+      turn.begin(activation);
+      activation.mailbox.restoreHeld();
+      handlers.cancelHandler(
+          quarantine.handlerId(), requireNonNull(activation.getBlockingFailure()));
+      turn.finish();
+      return true;
+    }
+    return isForInputs
+        ? runInput(activation)
+        : (!activation.isAwaitingShard() && runDueWork(activation));
+  }
+
+  private boolean runInput(Activation activation) {
+    if (tryBeginExchangeTurn(activation)) {
+      activation.getLog().getExchanges().runPendingTurn(exchangeHost);
+      turn.finish();
+      return true;
+    }
+    return runNextInput(activation);
+  }
+
+  /** Returns whether the exchange agent has a pending turn, which has then begun. */
+  boolean tryBeginExchangeTurn(Activation activation) {
+    ExchangeAgent agent = activation.getLog().getExchanges();
+    if (!agent.hasOpenWork()) {
+      return false;
+    }
+    turn.begin(activation);
+    return agent.hasPendingTurn(exchangeHost);
+  }
+
+  /** Runs, rejects or holds back the next input. Returns false if there is none. */
+  private boolean runNextInput(Activation activation) {
+    Input input = activation.mailbox.poll();
+    if (input == null) {
+      return false;
+    }
+    if (mustHoldBack(activation, input)) {
+      activation.mailbox.hold(input);
+      return true;
+    }
+    if (activation.isAwaitingMigration()
+        && input instanceof Input.FromObject admitted
+        && admitted.message() instanceof ObjectMessage.Request) {
+      input = activation.mailbox.takeEarliestOfSender(admitted);
+    }
+    admission.countRemoved(input);
+    if (input instanceof Input.FromClient call && admission.rejectIfLate(activation, call)) {
+      return true;
+    }
+    turn.begin(activation);
+    try {
+      switch (input) {
+        case Input.FromObject message -> runMessage(activation, message);
+        case Input.FromClient call -> runClientRequest(activation, call);
+      }
+      turn.finish();
+    } catch (RuntimeException error) {
+      // A quarantined activation keeps its lease, so the shard does not deliver the input again.
+      if (activation.quarantine != null && admission.admitInput(activation, input)) {
+        activation.mailbox.hold(input);
+      }
+      throw error;
+    }
+    activation.markUsed(clock.getNanoTime());
+    return true;
+  }
+
+  /**
+   * Starts a method or query in the current turn, creating the object first if that is allowed, or
+   * sends the reason why it cannot run to {@code replyAddress}.
+   */
+  private void invokeMethod(
+      String name,
+      byte[] arguments,
+      @Nullable String caller,
+      boolean queryOnly,
+      Chain chain,
+      ReplyAddress replyAddress) {
+    Activation activation = turn.getActivation();
+    MethodBinding method =
+        activation.getType() == null ? null : activation.getType().findMethodOrQuery(name);
+    ScriptFailure failure = checkInvocation(activation, name, method, queryOnly);
+    if (failure == null) {
+      failure = chainBudget.checkLimits(chain);
+    }
+    if (failure == null && !activation.exists()) {
+      failure = handlers.initObject(HandlerRunner.NO_ARGUMENTS, caller, chain);
+    }
+    if (failure == null) {
+      handlers.startHandler(requireNonNull(method), arguments, caller, chain, replyAddress);
+    } else {
+      handlers.sendFailure(replyAddress, name, chain.callId(), failure);
+    }
+  }
+
+  private static @Nullable ScriptFailure checkInvocation(
+      Activation activation, String name, @Nullable MethodBinding method, boolean queryOnly) {
+    TypeBinding type = activation.getType();
+    if (activation.getBlockingFailure() != null) {
+      return activation.getBlockingFailure();
+    }
+    if (type == null) {
+      return RequestFailures.createUnknownType(activation);
+    }
+    if (method == null) {
+      return RequestFailures.createNotFound(
+          "Type " + type.manifest.name() + " has no method or query " + name);
+    }
+    boolean isQuery = method.kind == HandlerKind.QUERY;
+    if (!activation.exists()
+        && (isQuery || activation.isDestroyed() || !type.manifest.autoCreate())) {
+      return RequestFailures.createMissingObject(activation);
+    }
+    if (queryOnly && !isQuery) {
+      return ScriptFailure.createScriptError(
+          "A query can call only queries, but " + method.qualifiedName + " is a method");
+    }
+    if (activation.registration.getSettings().disabledMethods().contains(method.qualifiedName)) {
+      return RequestFailures.createRefusal(
+          "method_disabled", method.qualifiedName + " is disabled by an operator");
+    }
+    return null;
+  }
+
+  private static boolean runsScript(ObjectRequest request) {
+    return request instanceof ObjectRequest.Invoke
+        || request instanceof ObjectRequest.RetryDeadLetter;
+  }
+
+  private boolean mustHoldBack(Activation activation, Input input) {
+    if (activation.isAwaitingShard()) {
+      return !(input instanceof Input.FromClient call) || runsScript(call.request());
+    }
+    if (!activation.isAwaitingMigration() && activation.getBlockingFailure() == null) {
+      return false;
+    }
+    return switch (input) {
+      case Input.FromClient call -> activation.isAwaitingMigration() && runsScript(call.request());
+      case Input.FromObject message ->
+          switch (message.message()) {
+            case ObjectMessage.Request request ->
+                activation.isAwaitingMigration() && !isAwaitedByOldHandler(request);
+            case ObjectMessage.Result _, ObjectMessage.Rejection _ ->
+                activation.isLogUnusable()
+                    || (activation.getBlockingFailure() != null
+                        && activation.hasSuspendedHandlers());
+            case ObjectMessage.ExchangeMessage step ->
+                activation.isLogUnusable() && !ExchangeAgent.isRefusable(step.step());
+          };
+    };
+  }
+
+  /** Holding back such a call could deadlock, because a migration may wait for its caller. */
+  private boolean isAwaitedByOldHandler(ObjectMessage.Request request) {
+    return request.operation() != null
+        && request.chain().oldestReleaseNumber() < releases.getActiveNumber();
+  }
+
+  private void runMessage(Activation activation, Input.FromObject input) {
+    turn.consumeInput(input.id());
+    String sender = input.sender();
+    switch (input.message()) {
+      case ObjectMessage.Request request -> {
+        metrics.objectMessages.increment();
+        ReplyAddress replyAddress =
+            request.operation() == null
+                ? new ReplyAddress.OneWay(sender, request.arguments())
+                : new ReplyAddress.ObjectCall(sender, request.operation());
+        invokeMethod(
+            request.method(),
+            request.arguments(),
+            sender,
+            request.queryOnly(),
+            request.chain(),
+            replyAddress);
+      }
+      case ObjectMessage.Result response ->
+          handlers.resolveOperation(response.operation(), response.result());
+      case ObjectMessage.Rejection response ->
+          handlers.rejectOperation(response.operation(), response.failure());
+      case ObjectMessage.ExchangeMessage step when activation.isLogUnusable() ->
+          ExchangeAgent.refuseStep(handlers.getExchangeHost(), activation.objectId, step.step());
+      case ObjectMessage.ExchangeMessage step ->
+          activation
+              .getLog()
+              .getExchanges()
+              .receiveStep(handlers.getExchangeHost(), sender, step.step());
+    }
+  }
+
+  private void runClientRequest(Activation activation, Input.FromClient input) {
+    TurnInput.Call call = input.call();
+    ReplyAddress replyAddress;
+    if (call == null) {
+      replyAddress =
+          new ReplyAddress.ClientRead(
+              activation.epoch, activation.registration.getLinkNumber(), input.deliveryId());
+    } else {
+      turn.consumeInput(call);
+      replyAddress = new ReplyAddress.ClientCall(input.key());
+    }
+    String callId = input.key().callId();
+    switch (input.request()) {
+      case ObjectRequest.Invoke invoke ->
+          invokeMethod(
+              invoke.method(),
+              invoke.arguments(),
+              invoke.subject(),
+              call == null,
+              handlers.createChain(callId),
+              replyAddress);
+      case ObjectRequest.RetryDeadLetter(DeadLetterContent letter) ->
+          invokeMethod(
+              letter.method(),
+              letter.arguments(),
+              letter.sender(),
+              call == null,
+              handlers.createChain(letter.callId()),
+              replyAddress);
+      default -> operatorRequests.runRequest(activation, input.request(), replyAddress);
+    }
+  }
+
+  /** Returns the time until a tick or timer may run, or {@link TimerWheel#NEVER}. */
+  long getScheduleDelayMillis(Activation activation) {
+    return Math.min(getTickDelayMillis(activation), getTimerDelayMillis(activation));
+  }
+
+  /** Runs the tick or timer that has been due longest. Returns false if none is due. */
+  private boolean runDueWork(Activation activation) {
+    long tickDelayMillis = getTickDelayMillis(activation);
+    long timerDelayMillis = getTimerDelayMillis(activation);
+    if (Math.min(tickDelayMillis, timerDelayMillis) > 0) {
+      return false;
+    }
+    if (timerDelayMillis < tickDelayMillis) {
+      runTimer(activation, requireNonNull(activation.getSchedule().getEarliestTimer()));
+    } else if (activation.registration.getSettings().ticksPaused()) {
+      activation.getSchedule().skipDueTicks(activation.objectId, clock.getWallTimeMillis());
+    } else {
+      runTick(activation);
+    }
+    return true;
+  }
+
+  private long getTickDelayMillis(Activation activation) {
+    TypeBinding type = activation.getType();
+    if (!activation.isTicking()
+        || type == null
+        || !type.hasTick()
+        || !mayRunSchedule(activation)
+        || activation.hasSuspendedTick()) {
+      return TimerWheel.NEVER;
+    }
+    long delayMillis =
+        activation
+            .getSchedule()
+            .planNextTick(
+                activation.objectId, type.manifest.tickIntervalMillis(), clock.getWallTimeMillis());
+    long nowNanos = clock.getNanoTime();
+    long pauseNanos =
+        Math.max(
+            activation.getTickNotBeforeNanos() - nowNanos,
+            type.tick.breaker.getOpenNanos(activation.objectId, nowNanos));
+    return applyPause(delayMillis, pauseNanos);
+  }
+
+  private static long applyPause(long delayMillis, long pauseNanos) {
+    return pauseNanos > 0
+        ? Math.max(delayMillis, Math.ceilDiv(pauseNanos, TurnClock.NANOS_PER_MILLI))
+        : delayMillis;
+  }
+
+  private long getTimerDelayMillis(Activation activation) {
+    ObjectTimer timer = activation.getSchedule().getEarliestTimer();
+    // A world that is imported while ticks are paused stays as the file describes it.
+    boolean isPaused =
+        activation.isFreshImport() && activation.registration.getSettings().ticksPaused();
+    if (timer == null
+        || isPaused
+        || activation.isAwaitingMigration()
+        || !mayRunSchedule(activation)) {
+      return TimerWheel.NEVER;
+    }
+    return applyPause(
+        timer.dueTimeMillis() - clock.getWallTimeMillis(),
+        activation.getTickNotBeforeNanos() - clock.getNanoTime());
+  }
+
+  private boolean mayRunSchedule(Activation activation) {
+    return activation.acceptsTick()
+        && !requireNonNull(activation.getType())
+            .creationLimit
+            .isOpen(activation.getSchedule().getCreatorTypes(), clock.getNanoTime());
+  }
+
+  private void runTick(Activation activation) {
+    Schedule schedule = activation.getSchedule();
+    long nowMillis = clock.getWallTimeMillis();
+    long latenessMillis = nowMillis - schedule.getNextTickMillis();
+    turn.begin(activation);
+    StepResult result =
+        handlers.startRootHandler(
+            requireNonNull(activation.getType()).tick,
+            HandlerRunner.NO_ARGUMENTS,
+            ReplyAddress.TICK);
+    if (result.failure() == null) {
+      turn.consumeInput(new TurnInput.Tick(activation.advanceTickNumber()));
+      schedule.completeTick(nowMillis);
+      metrics.ticks.increment();
+      metrics.tickLateness.record(latenessMillis, TimeUnit.MILLISECONDS);
+    } else {
+      schedule.skipDueTicks(activation.objectId, nowMillis);
+    }
+    turn.finish();
+  }
+
+  private void runTimer(Activation activation, ObjectTimer timer) {
+    turn.begin(activation);
+    activation.markInputConsumed();
+    activation.getSchedule().removeTimer(timer.name());
+    invokeMethod(
+        timer.method(),
+        timer.arguments(),
+        null,
+        false,
+        handlers.createOwnChain(),
+        new ReplyAddress.OneWay(null, timer.arguments()));
+    turn.finish();
+    activation.markUsed(clock.getNanoTime());
+  }
+
+  /** Migrates the state of a newly bound activation, or blocks its scripts if that fails. */
+  void migrateState(Activation activation, TypeBinding type) {
+    int stateVersion = activation.getScript().getStateVersion();
+    turn.begin(activation);
+    ScriptFailure failure =
+        stateVersion > type.manifest.stateVersion()
+            ? ScriptFailure.createScriptError("The stored stateVersion is the higher one")
+            : handlers
+                .startRootHandler(type.migration, HandlerRunner.NO_ARGUMENTS, ReplyAddress.NONE)
+                .failure();
+    if (failure == null) {
+      activation.adoptRelease();
+    }
+    turn.finish();
+    if (failure != null) {
+      activation.blockScripts(
+          ScriptFailure.createScriptError(
+              "%s cannot be migrated from stateVersion %d to %d, and keeps its state until a corrected release is deployed: %s"
+                  .formatted(
+                      activation.objectId,
+                      stateVersion,
+                      type.manifest.stateVersion(),
+                      failure.message())));
+      // Publishes the status flag. A record outside a turn leaves the object's version unchanged.
+      turn.writeRecord(activation, 0);
+    }
+  }
+}
