@@ -13,7 +13,7 @@ import dev.leasehold.store.node.NodeResources;
 import dev.leasehold.store.peer.PeerMessage;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.shard.Shard;
-import dev.leasehold.store.shard.ShardContext;
+import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;

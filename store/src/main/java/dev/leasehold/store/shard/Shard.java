@@ -6,6 +6,12 @@ import dev.leasehold.store.group.Leader;
 import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.store.group.StateMachine;
 import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.shard.leader.ShardContext;
+import dev.leasehold.store.shard.leader.ShardLeader;
+import dev.leasehold.store.shard.state.Command;
+import dev.leasehold.store.shard.state.CommandApplier;
+import dev.leasehold.store.shard.state.ShardObserver;
+import dev.leasehold.store.shard.state.ShardState;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a shard: it stores objects, grants their leases and routes their messages. */

@@ -19,7 +19,7 @@ import dev.leasehold.protocol.shard.WorldSettings;
 import dev.leasehold.store.group.GroupHost;
 import dev.leasehold.store.group.StoreServer;
 import dev.leasehold.store.shard.Shard;
-import dev.leasehold.store.shard.ShardContext;
+import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import dev.leasehold.worker.executor.WorkerMetrics;

@@ -23,7 +23,7 @@ import dev.leasehold.store.control.ControlStateMachine;
 import dev.leasehold.store.group.GroupHost;
 import dev.leasehold.store.group.StoreServer;
 import dev.leasehold.store.shard.Shard;
-import dev.leasehold.store.shard.ShardContext;
+import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.control.ControlClient;
 import dev.leasehold.transport.control.NodeAgent;

@@ -40,7 +40,7 @@ class MutationTest {
   void detectsMissingDeduplication() throws Exception {
     assertDetected(
         Check.P2,
-        SHARD + "CallTable.java",
+        SHARD + "state/CallTable.java",
         Map.of(
             "Long digest = runningDigests.get(call);",
             "Long digest = runningDigests.get(call); if (digest == null) return null;"));
@@ -50,7 +50,7 @@ class MutationTest {
   void detectsRepliesThatSkipTheEpochCheck() throws Exception {
     assertDetected(
         Check.P1,
-        SHARD + "BatchApplier.java",
+        SHARD + "state/BatchApplier.java",
         Map.of(
             "if (object == null || !object.isLeasedTo(",
             """
@@ -69,7 +69,7 @@ class MutationTest {
     String method = "public void onMessage(Message message) {";
     assertDetected(
         Check.P2,
-        SHARD + "ShardLeader.java",
+        SHARD + "leader/ShardLeader.java",
         Map.of(
             method,
             method

@@ -22,7 +22,7 @@ import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.group.StoreServer;
 import dev.leasehold.store.shard.Shard;
-import dev.leasehold.store.shard.ShardContext;
+import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.EventLoop;

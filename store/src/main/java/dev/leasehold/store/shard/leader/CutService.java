@@ -1,0 +1,201 @@
+package dev.leasehold.store.shard.leader;
+
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.shard.ObjectImage;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.shard.state.ObjectLogs;
+import dev.leasehold.store.shard.state.RuntimeRecordReader;
+import dev.leasehold.store.shard.state.StorageKeys;
+import dev.leasehold.store.shard.state.StoredObject;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** One shard's part in a consistent cut across all shards, and the reads of that cut. */
+final class CutService {
+  private static final long HOLD_TIMEOUT_NANOS = 2_000_000_000L;
+  private static final long IDLE_TIMEOUT_NANOS = 300_000_000_000L;
+  private static final long SWEEP_INTERVAL_MILLIS = 10_000;
+  private static final int PAGE_BYTES = 1 << 20;
+  private static final ShardResponse DONE = new ShardResponse.Done();
+
+  private final LeaderTerm term;
+  private final ChannelReceiver receiver;
+  private final Map<Long, Cut> cuts = new HashMap<>();
+
+  private static final class Cut {
+    boolean isHolding = true;
+    boolean isCaptured;
+    long lastUseNanos;
+    final CompletableFuture<StorageView> view = new CompletableFuture<>();
+  }
+
+  CutService(LeaderTerm term, ChannelReceiver receiver) {
+    this.term = term;
+    this.receiver = receiver;
+    term.scheduleRepeating(
+        SWEEP_INTERVAL_MILLIS,
+        () ->
+            new HashMap<>(cuts)
+                .forEach(
+                    (cutId, cut) -> {
+                      if (term.loop.getNanoTime() - cut.lastUseNanos > IDLE_TIMEOUT_NANOS) {
+                        releaseCut(cutId);
+                      }
+                    }));
+  }
+
+  ShardResponse holdChannels(long cutId) {
+    Cut cut = cuts.computeIfAbsent(cutId, _ -> new Cut());
+    cut.lastUseNanos = term.loop.getNanoTime();
+    updateHold();
+    term.schedule(
+        HOLD_TIMEOUT_NANOS,
+        () -> {
+          if (cut.isHolding) {
+            releaseCut(cutId);
+          }
+        });
+    return DONE;
+  }
+
+  ShardResponse captureCut(long cutId) {
+    Cut cut = cuts.get(cutId);
+    if (cut == null) {
+      return createFailure(cutId);
+    }
+    if (!cut.isCaptured) {
+      cut.isCaptured = true;
+      term.log.forceCheckpoint(cut.view::complete);
+    }
+    return DONE;
+  }
+
+  ShardResponse resumeChannels(long cutId) {
+    Cut cut = cuts.get(cutId);
+    if (cut == null || !cut.isCaptured) {
+      releaseCut(cutId);
+      return createFailure(cutId);
+    }
+    cut.isHolding = false;
+    updateHold();
+    return DONE;
+  }
+
+  ShardResponse releaseCut(long cutId) {
+    Cut cut = cuts.remove(cutId);
+    if (cut != null) {
+      cut.view.thenAccept(StorageView::close);
+    }
+    updateHold();
+    return DONE;
+  }
+
+  void close() {
+    cuts.values().forEach(cut -> cut.view.thenAccept(StorageView::close));
+    cuts.clear();
+  }
+
+  void readEntries(ShardRequest.ReadCutEntries request, Consumer<ShardResponse> callback) {
+    byte[] fromKey =
+        request.afterKey().length == 0
+            ? new byte[] {1}
+            : StorageKeys.getSuccessor(request.afterKey());
+    readCut(
+        request.cutId(),
+        callback,
+        view -> {
+          List<ShardResponse.StorageEntry> entries = new ArrayList<>();
+          long[] byteCount = {0};
+          view.scan(
+              fromKey,
+              new byte[] {(byte) 0xFF},
+              (key, value) -> {
+                entries.add(new ShardResponse.StorageEntry(key, value));
+                byteCount[0] += key.length + value.length;
+                return byteCount[0] < PAGE_BYTES;
+              });
+          return new ShardResponse.EntryPage(entries);
+        });
+  }
+
+  void readObjects(ShardRequest.ReadCutObjects request, Consumer<ShardResponse> callback) {
+    byte[] fromKey =
+        StorageKeys.getSuccessor(
+            StorageKeys.encodeObjectKey(StorageKeys.HEADER, request.afterObjectId()));
+    readCut(
+        request.cutId(),
+        callback,
+        view -> {
+          List<ObjectImage> images = new ArrayList<>();
+          long[] byteCount = {0};
+          view.scan(
+              fromKey,
+              StorageKeys.getEndKey(StorageKeys.HEADER),
+              (_, value) -> {
+                StoredObject.Row row = StoredObject.Row.CODEC.decode(value);
+                if (row.header().flags() != 0) {
+                  images.add(
+                      new ObjectLogs.PartialImage(
+                              row.header(), row.firstSegment(), row.logLength(), List.of())
+                          .readImage(view));
+                  byteCount[0] += value.length + row.logLength();
+                }
+                return byteCount[0] < PAGE_BYTES;
+              });
+          return new ShardResponse.ImagePage(images);
+        });
+  }
+
+  void readRuntimeRecords(
+      ShardRequest.ReadCutRuntimeRecords request, Consumer<ShardResponse> callback) {
+    readCut(
+        request.cutId(),
+        callback,
+        view ->
+            RuntimeRecordReader.readPage(
+                view, term.context.shardCount(), request.afterKey(), PAGE_BYTES));
+  }
+
+  private void readCut(
+      long cutId, Consumer<ShardResponse> callback, Function<StorageView, ShardResponse> reader) {
+    Cut cut = cuts.get(cutId);
+    if (cut == null || cut.isHolding) {
+      callback.accept(createFailure(cutId));
+      return;
+    }
+    cut.lastUseNanos = term.loop.getNanoTime();
+    cut.view.thenAccept(
+        view -> {
+          if (cuts.containsKey(cutId)) {
+            term.readInBackground(view, reader, callback);
+          } else {
+            callback.accept(createFailure(cutId));
+          }
+        });
+  }
+
+  private void updateHold() {
+    if (cuts.values().stream().anyMatch(cut -> cut.isHolding)) {
+      receiver.holdChannels();
+    } else {
+      receiver.resumeChannels();
+    }
+  }
+
+  private ShardResponse createFailure(long cutId) {
+    return new ShardResponse.Failure(
+        ErrorCode.UNAVAILABLE,
+        "Shard "
+            + term.context.shardId()
+            + " has no cut "
+            + cutId
+            + ": it timed out, or the leader changed");
+  }
+}

@@ -1,0 +1,58 @@
+package dev.leasehold.store.shard.leader;
+
+import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.store.shard.state.ShardState;
+import dev.leasehold.store.shard.state.StoredObject;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Sends committed events to the gateways that subscribed to their object. */
+final class EventPublisher {
+  private final ShardState state;
+  private final Map<String, List<ClientLink>> subscribers = new HashMap<>();
+
+  EventPublisher(ShardState state) {
+    this.state = state;
+  }
+
+  void subscribe(ClientLink link, GatewayMessage.Subscribe request) {
+    if (link.subscribedObjectIds.add(request.objectId())) {
+      subscribers.computeIfAbsent(request.objectId(), _ -> new ArrayList<>(2)).add(link);
+    }
+    StoredObject object = state.objects.load(request.objectId());
+    link.send(
+        new GatewayMessage.Subscribed(
+            request.requestId(),
+            object.id,
+            object.getEventCount(),
+            state.readEvents(object, request.afterNumber())));
+    state.objects.evictIfUnused(object);
+  }
+
+  void unsubscribe(ClientLink link, String objectId) {
+    link.subscribedObjectIds.remove(objectId);
+    subscribers.computeIfPresent(
+        objectId,
+        (_, links) -> {
+          links.remove(link);
+          return links.isEmpty() ? null : links;
+        });
+  }
+
+  void closeLink(ClientLink link) {
+    List.copyOf(link.subscribedObjectIds).forEach(objectId -> unsubscribe(link, objectId));
+  }
+
+  void publishEvent(StoredObject object, byte[] payload) {
+    List<ClientLink> links = subscribers.get(object.id);
+    if (links != null) {
+      GatewayMessage.Event event =
+          new GatewayMessage.Event(object.id, object.getEventCount(), payload);
+      for (ClientLink link : links) {
+        link.sendEvent(event);
+      }
+    }
+  }
+}

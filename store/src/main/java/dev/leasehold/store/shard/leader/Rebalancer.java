@@ -1,0 +1,98 @@
+package dev.leasehold.store.shard.leader;
+
+import dev.leasehold.protocol.shard.WorkerMessage;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Asks executors to release objects when they have far more than their peers, or are far busier.
+ */
+final class Rebalancer {
+  private static final long INTERVAL_MILLIS = 500;
+  private static final int MAX_OBJECTS_PER_ROUND = 250;
+  private static final double COUNT_TOLERANCE = 0.15;
+
+  /** A new executor gets its share over 50 s, because a cold JVM runs turns many times slower. */
+  private static final double SHARE_PER_ROUND = 0.01;
+
+  private static final int MIN_OBJECTS_PER_RECEIVER = 20;
+  // A busy executor gets no objects and an overloaded one sheds them. The gap prevents oscillation.
+  private static final int BUSY_EXCESS_PERMILLE = 100;
+  private static final int OVERLOADED_EXCESS_PERMILLE = 180;
+
+  /** Below this load, queueing delay is too small to justify moving objects. */
+  private static final int MIN_REFERENCE_PERMILLE = 300;
+
+  private final LeaderTerm term;
+  private final Placement placement;
+
+  Rebalancer(LeaderTerm term, Placement placement) {
+    this.term = term;
+    this.placement = placement;
+  }
+
+  void start() {
+    term.scheduleRepeating(INTERVAL_MILLIS, this::rebalance);
+  }
+
+  private void rebalance() {
+    List<WorkerSession> available =
+        placement.getSessions().stream().filter(WorkerSession::isAvailable).toList();
+    balanceLoads(available);
+    term.requestFlush(placement);
+    if (placement.getUnownedCount() < MAX_OBJECTS_PER_ROUND) {
+      balanceCounts(available.stream().filter(session -> !session.isBusy).toList());
+    }
+  }
+
+  static void balanceLoads(List<WorkerSession> available) {
+    double meanLoad =
+        available.stream().mapToInt(session -> session.loadPermille).average().orElse(0);
+    for (WorkerSession session : available) {
+      double excessPermille = session.loadPermille - Math.max(MIN_REFERENCE_PERMILLE, meanLoad);
+      session.isBusy = excessPermille > BUSY_EXCESS_PERMILLE;
+      if (excessPermille > OVERLOADED_EXCESS_PERMILLE) {
+        shedObjects(session, session.getObjectCount() / 10);
+      }
+    }
+  }
+
+  private static void balanceCounts(List<WorkerSession> sessions) {
+    double mean = sessions.stream().mapToInt(WorkerSession::getObjectCount).average().orElse(0);
+    double tolerance = mean * COUNT_TOLERANCE + 2;
+    // An executor without credit cannot take objects, so shedding for its benefit would never end.
+    int minimum =
+        sessions.stream()
+            .filter(session -> session.objectCredit > 0)
+            .mapToInt(WorkerSession::getObjectCount)
+            .min()
+            .orElse(Integer.MAX_VALUE);
+    long receiverCount =
+        sessions.stream().filter(session -> session.getObjectCount() < mean - tolerance).count();
+    int remainingCount =
+        (int)
+            (Math.max(1, receiverCount)
+                * Math.max(MIN_OBJECTS_PER_RECEIVER, mean * SHARE_PER_ROUND));
+    for (WorkerSession session :
+        sessions.stream()
+            .sorted(Comparator.comparingInt(WorkerSession::getObjectCount).reversed())
+            .toList()) {
+      if (minimum < mean - tolerance
+          || (minimum < mean && session.getObjectCount() > mean + tolerance)) {
+        int objectCount =
+            Math.clamp(
+                (int) (session.getObjectCount() - mean),
+                0,
+                Math.min(remainingCount, MAX_OBJECTS_PER_ROUND));
+        shedObjects(session, objectCount);
+        remainingCount -= objectCount;
+      }
+    }
+  }
+
+  private static void shedObjects(WorkerSession session, int objectCount) {
+    if (objectCount > 0) {
+      session.send(new WorkerMessage.Shed(List.of(), Math.min(objectCount, MAX_OBJECTS_PER_ROUND)));
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package dev.leasehold.store.shard.leader;
+
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.RuntimeRecord;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.protocol.shard.WorkerMessage;
+import dev.leasehold.store.shard.state.Command;
+import dev.leasehold.store.shard.state.Registration;
+import dev.leasehold.store.shard.state.ShardState;
+import dev.leasehold.store.shard.state.StoredObject;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Answers administrative requests. */
+final class RequestHandler {
+  private static final long MOVE_POLL_NANOS = 20_000_000L;
+  private static final int MOVE_POLL_COUNT = 400;
+
+  private final LeaderTerm term;
+  private final ShardState state;
+  private final Placement placement;
+  private final WorkerSessions sessions;
+  private final CallDispatcher calls;
+  private final CutService cuts;
+
+  RequestHandler(
+      LeaderTerm term,
+      Placement placement,
+      WorkerSessions sessions,
+      CallDispatcher calls,
+      CutService cuts) {
+    this.calls = calls;
+    this.term = term;
+    this.state = term.state;
+    this.placement = placement;
+    this.sessions = sessions;
+    this.cuts = cuts;
+  }
+
+  void handleRequest(ShardRequest request, Consumer<ShardResponse> callback) {
+    switch (request) {
+      case ShardRequest.GetStatus _ -> readState(this::getStatus, callback);
+      case ShardRequest.ListObjects list ->
+          term.proposer.confirmLeadership(() -> ObjectLister.listObjects(term, list, callback));
+      case ShardRequest.FindObjects find ->
+          readState(() -> ObjectLister.findObjects(state.objects, find.objectIds()), callback);
+      case ShardRequest.ListDeadLetters list ->
+          readState(
+              () -> new ShardResponse.DeadLetterPage(state.deadLetters.listPage(list)), callback);
+      case ShardRequest.SetSettings set ->
+          term.proposer.propose(new Command.SetSettings(set.settings()), callback);
+      case ShardRequest.SetQuarantine set ->
+          term.proposer.propose(
+              new Command.SetQuarantine(set.objectId(), set.quarantine()), callback);
+      case ShardRequest.ReportSurvivedProbe report ->
+          term.proposer.propose(new Command.ResetProbes(report.objectId()), callback);
+      case ShardRequest.DeleteDeadLetter delete ->
+          term.proposer.propose(
+              new Command.DeleteDeadLetter(delete.objectId(), delete.version()), callback);
+      case ShardRequest.ImportObjects imported ->
+          proposeForObjects(
+              imported.objects().stream().map(ShardRequest.ImportedObject::objectId).toList(),
+              new Command.Import(imported.objects()),
+              callback);
+      case ShardRequest.ImportRuntimeRecords imported ->
+          proposeForObjects(
+              imported.records().stream().map(RuntimeRecord::objectId).toList(),
+              new Command.ImportRuntimeRecords(imported.records()),
+              callback);
+      case ShardRequest.SetImportPhase set ->
+          placement.getImportGate().setPhase(set.importId(), set.phase(), callback);
+      case ShardRequest.ReserveIds reserve ->
+          proposeForObjects(
+              reserve.objectIds(),
+              new Command.ReserveIds(reserve.objectIds(), reserve.isReserved()),
+              callback);
+      case ShardRequest.MoveObject move -> moveObject(move, MOVE_POLL_COUNT, callback);
+      case ShardRequest.DelayNewWork delay -> callback.accept(delayNewWork(delay.delayMillis()));
+      case ShardRequest.HoldChannels hold -> callback.accept(cuts.holdChannels(hold.cutId()));
+      case ShardRequest.CaptureCut capture -> callback.accept(cuts.captureCut(capture.cutId()));
+      case ShardRequest.ResumeChannels resume -> {
+        ShardResponse response = cuts.resumeChannels(resume.cutId());
+        readState(() -> response, callback);
+      }
+      case ShardRequest.ReadCutEntries read -> cuts.readEntries(read, callback);
+      case ShardRequest.ReadCutObjects read -> cuts.readObjects(read, callback);
+      case ShardRequest.ReadCutRuntimeRecords read -> cuts.readRuntimeRecords(read, callback);
+      case ShardRequest.ReleaseCut release -> callback.accept(cuts.releaseCut(release.cutId()));
+    }
+  }
+
+  /** Answers only if this node still leads, so that a deposed leader reports nothing stale. */
+  private void readState(Supplier<ShardResponse> reader, Consumer<ShardResponse> callback) {
+    term.proposer.confirmLeadership(() -> callback.accept(reader.get()));
+  }
+
+  private ShardResponse getStatus() {
+    List<ShardResponse.RegistrationStatus> registrations = new ArrayList<>();
+    for (Registration registration : state.registrations.values()) {
+      WorkerSession session = sessions.getSession(registration);
+      registrations.add(
+          new ShardResponse.RegistrationStatus(
+              registration.id,
+              registration.workerName,
+              registration.objects.size(),
+              session == null ? 0 : session.loadPermille,
+              session != null && session.isAttached()));
+    }
+    return new ShardResponse.Status(
+        state.getSettings(),
+        registrations,
+        state.getObjectCount(),
+        placement.getUnownedCount(),
+        state.getOpenWorkCount(),
+        placement.getInputCount(),
+        state.getOutboxSize(),
+        state.getSentMessageCount(),
+        state.getRejectedRecordCount(),
+        state.getExpiredRegistrationCount());
+  }
+
+  private ShardResponse delayNewWork(int delayMillis) {
+    calls.delayNewCalls(delayMillis);
+    for (WorkerSession session : placement.getSessions()) {
+      List<String> tickingIds =
+          session.registration.objects.stream()
+              .filter(object -> object.hasAnyFlag(ObjectFlags.TICKING))
+              .map(object -> object.id)
+              .toList();
+      session.send(new WorkerMessage.Throttle(tickingIds, delayMillis));
+    }
+    return new ShardResponse.Done();
+  }
+
+  private void proposeForObjects(
+      List<String> objectIds, Command command, Consumer<ShardResponse> callback) {
+    for (String objectId : objectIds) {
+      if (!ObjectIds.isValid(objectId)
+          || ObjectIds.getShardId(objectId, term.context.shardCount()) != term.context.shardId()) {
+        callback.accept(
+            new ShardResponse.Failure(
+                ErrorCode.INVALID_REQUEST,
+                objectId + " is not an object ID of shard " + term.context.shardId()));
+        return;
+      }
+    }
+    term.proposer.propose(command, callback);
+  }
+
+  private void moveObject(
+      ShardRequest.MoveObject move, int remainingPolls, Consumer<ShardResponse> callback) {
+    StoredObject object = state.objects.load(move.objectId());
+    WorkerSession session = term.queues.findSession(object);
+    ShardResponse response;
+    if (!object.hasAnyFlag(ObjectFlags.EXISTS)) {
+      response =
+          new ShardResponse.Failure(ErrorCode.NOT_FOUND, "Object " + object.id + " does not exist");
+    } else if (session != null && session.registration.workerName.equals(move.workerName())) {
+      response = new ShardResponse.Done();
+    } else if (placement.findAvailableSession(move.workerName()) == null) {
+      response =
+          new ShardResponse.Failure(
+              ErrorCode.UNAVAILABLE,
+              "Worker " + move.workerName() + " is unknown, down or draining");
+    } else if (remainingPolls == 0) {
+      response =
+          new ShardResponse.Failure(
+              ErrorCode.UNAVAILABLE, "The owner of " + object.id + " did not release it in time");
+    } else {
+      placement.setRequestedWorker(object.id, move.workerName());
+      placement.requestOwner(object);
+      if (session != null) {
+        session.send(new WorkerMessage.Shed(List.of(object.id), 0));
+      }
+      term.schedule(MOVE_POLL_NANOS, () -> moveObject(move, remainingPolls - 1, callback));
+      return;
+    }
+    placement.setRequestedWorker(object.id, null);
+    state.objects.evictIfUnused(object);
+    callback.accept(response);
+  }
+}

@@ -1,0 +1,22 @@
+package dev.leasehold.store.shard.leader;
+
+import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.EventLoop;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * What a shard replica needs from its process.
+ *
+ * @param backgroundExecutor runs bulk reads of storage
+ * @param routerFactory creates an unstarted router on {@code loop}; each leader term uses one for
+ *     its channels
+ */
+public record ShardContext(
+    int shardId,
+    int shardCount,
+    EventLoop loop,
+    Executor backgroundExecutor,
+    Supplier<ClusterRouter> routerFactory,
+    MeterRegistry meterRegistry) {}

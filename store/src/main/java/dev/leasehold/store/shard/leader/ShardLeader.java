@@ -1,0 +1,262 @@
+package dev.leasehold.store.shard.leader;
+
+import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.protocol.shard.ChannelMessage;
+import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.protocol.shard.LinkMessage;
+import dev.leasehold.protocol.shard.Message;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.protocol.shard.TurnInput;
+import dev.leasehold.protocol.shard.WorkerMessage;
+import dev.leasehold.store.group.Leader;
+import dev.leasehold.store.group.ReplicatedLog;
+import dev.leasehold.store.shard.state.CallIdentity;
+import dev.leasehold.store.shard.state.Command;
+import dev.leasehold.store.shard.state.CommandApplier;
+import dev.leasehold.store.shard.state.Registration;
+import dev.leasehold.store.shard.state.ShardObserver;
+import dev.leasehold.store.shard.state.ShardState;
+import dev.leasehold.store.shard.state.StoredObject;
+import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.Link;
+import java.util.List;
+
+/**
+ * Connects the components that serve a shard during one term: it passes them the messages of client
+ * links and the effects of committed entries.
+ *
+ * <p>None of their state is replicated. The next leader rebuilds it from what gateways, executors
+ * and other shards send again.
+ */
+public final class ShardLeader implements Leader, ShardObserver {
+  private static final int OUTAGE_REPORT_INTERVAL_MILLIS = 1_000;
+
+  private final LeaderTerm term;
+  private final Placement placement;
+  private final WorkerSessions sessions;
+  private final LeaseMonitor leases;
+  private final TimerScanner timers;
+  private final PendingCalls pendingCalls;
+  private final CallDispatcher calls;
+  private final ChannelSender sender;
+  private final ChannelReceiver receiver;
+  private final EventPublisher events;
+  private final CutService cuts;
+  private final RequestHandler requests;
+  private final LeaderMetrics metrics;
+  private final ClusterRouter router;
+  private final Runnable stopCallback;
+
+  public ShardLeader(
+      ShardContext context, ShardState state, ReplicatedLog log, Runnable stopCallback) {
+    this.stopCallback = stopCallback;
+    term = new LeaderTerm(context, state, log);
+    SenderThrottle throttle = new SenderThrottle(term);
+    placement = new Placement(term);
+    sessions = new WorkerSessions(term, placement);
+    leases = new LeaseMonitor(term, sessions);
+    timers = new TimerScanner(term, placement);
+    pendingCalls = new PendingCalls(term, placement);
+    calls = new CallDispatcher(term, placement, throttle, pendingCalls);
+    sender = new ChannelSender(term, throttle);
+    receiver = new ChannelReceiver(term, placement);
+    events = new EventPublisher(state);
+    cuts = new CutService(term, receiver);
+    requests = new RequestHandler(term, placement, sessions, calls, cuts);
+    metrics = new LeaderMetrics(term, placement);
+    new Rebalancer(term, placement).start();
+    router = context.routerFactory().get();
+    router.start(_ -> sender);
+    term.scheduleRepeating(OUTAGE_REPORT_INTERVAL_MILLIS, this::reportChannelOutage);
+
+    // The channel from this shard to itself needs no connection.
+    Link toSender = message -> sender.onMessage(context.shardId(), message);
+    sender.setLink(
+        context.shardId(),
+        message -> receiver.receiveTransfer(toSender, (ChannelMessage.Transfer) message));
+
+    for (StoredObject object : state.objects.getCachedObjects()) {
+      if (object.hasPendingWork()) {
+        placement.requestOwner(object);
+      }
+    }
+  }
+
+  private void reportChannelOutage() {
+    if (!sender.hasAllLinks()) {
+      var outage = new WorkerMessage.ChannelOutage(3 * OUTAGE_REPORT_INTERVAL_MILLIS);
+      placement.getSessions().forEach(session -> session.send(outage));
+    }
+  }
+
+  public void applyProposal(byte[] entry, CommandApplier applier) {
+    term.proposer.applyProposal(entry, applier);
+    pendingCalls.sendReadyAnswers();
+  }
+
+  @Override
+  public LinkHandler acceptLink(Link link) {
+    return new ClientHandler(new ClientLink(term, link));
+  }
+
+  @Override
+  public void stop() {
+    term.stop();
+    router.close();
+    cuts.close();
+    metrics.close();
+    for (StoredObject object : List.copyOf(term.state.objects.getCachedObjects())) {
+      object.setAttachmentIndex(0);
+      term.state.objects.evictIfUnused(object);
+    }
+    stopCallback.run();
+  }
+
+  @Override
+  public void onBatchApplied(Registration registration) {
+    sessions.acknowledgeBatches(registration);
+  }
+
+  @Override
+  public void onExpired(Registration registration) {
+    sessions.notifyExpiry(registration);
+    leases.removeTimer(registration);
+  }
+
+  @Override
+  public void onRevoked(Registration registration, StoredObject object) {
+    sessions.notifyRevocation(registration, object);
+  }
+
+  @Override
+  public void onUnowned(StoredObject object) {
+    pendingCalls.withdrawExpiredCalls(object);
+    placement.updateUnowned(object);
+    timers.addUnowned(object);
+  }
+
+  @Override
+  public void onCallConsumed(CallIdentity call, long digest) {
+    pendingCalls.markConsumed(call, digest);
+  }
+
+  @Override
+  public void onCallFinished(CallIdentity call, byte[] reply) {
+    pendingCalls.sendReply(call, reply);
+  }
+
+  @Override
+  public void onMessageConsumed(TurnInput.MessageId message) {
+    receiver.markConsumed(message);
+  }
+
+  @Override
+  public void onMessageSent(int targetShardId, ChannelMessage.Envelope envelope) {
+    sender.sendEnvelope(targetShardId, envelope);
+  }
+
+  @Override
+  public void onEvent(StoredObject object, byte[] payload) {
+    events.publishEvent(object, payload);
+  }
+
+  @Override
+  public void onSettingsChanged() {
+    placement
+        .getSessions()
+        .forEach(
+            session -> session.send(new WorkerMessage.SettingsChanged(term.state.getSettings())));
+    calls.admitDeferredRequests();
+  }
+
+  private final class ClientHandler implements LinkHandler {
+    private final ClientLink link;
+
+    /** The registration under which this link's batches are proposed, live or not. */
+    private long registrationId;
+
+    private long lastResentBatchNumber;
+
+    ClientHandler(ClientLink link) {
+      this.link = link;
+    }
+
+    @Override
+    public void onMessage(Message message) {
+      switch (message) {
+        case WorkerMessage.Batch batch -> proposeBatch(batch);
+        case GatewayMessage.Calls batch -> calls.admitRequests(link, batch.requests());
+        case ChannelMessage.Transfer transfer -> receiver.receiveTransfer(link, transfer);
+        case WorkerMessage.Renew renewal -> leases.renewLease(link, renewal);
+        case WorkerMessage.Attach attach -> attachExecutor(attach);
+        case GatewayMessage.Subscribe subscribe -> events.subscribe(link, subscribe);
+        case GatewayMessage.Unsubscribe unsubscribe ->
+            events.unsubscribe(link, unsubscribe.objectId());
+        case LinkMessage.Request request ->
+            requests.handleRequest(
+                ShardRequest.CODEC.decode(request.body()),
+                response ->
+                    link.send(
+                        new LinkMessage.Response(
+                            request.requestId(), ShardResponse.CODEC.encode(response))));
+        default -> {
+          WorkerSession session = sessions.getSession(link);
+          if (session != null && session.isAttached()) {
+            handleSessionMessage(session, message);
+          }
+        }
+      }
+    }
+
+    @Override
+    public void onClosed() {
+      link.close();
+      sessions.closeLink(link);
+      receiver.closeLink(link);
+      events.closeLink(link);
+    }
+
+    private void handleSessionMessage(WorkerSession session, Message message) {
+      switch (message) {
+        case WorkerMessage.ReadResponses answers ->
+            pendingCalls.acceptAnswers(session, answers.answers());
+        case WorkerMessage.Credit credit -> {
+          session.objectCredit += credit.objectCount();
+          session.byteCredit += credit.byteCount();
+          term.requestFlush(placement);
+        }
+        case WorkerMessage.Drain drain -> session.isDraining = drain.isDraining();
+        default ->
+            throw new DecodingException(
+                "A shard does not accept " + message.getClass().getSimpleName());
+      }
+    }
+
+    private void proposeBatch(WorkerMessage.Batch batch) {
+      Command.Batch command =
+          new Command.Batch(registrationId, batch.batchNumber(), batch.records());
+      term.proposer.propose(
+          batch.batchNumber() > lastResentBatchNumber
+              ? command
+              : new Command.ResentBatch(command, batch.settingsVersion()));
+    }
+
+    private void attachExecutor(WorkerMessage.Attach attach) {
+      lastResentBatchNumber = attach.lastBatchNumber();
+      sessions.closeLink(link);
+      registrationId = attach.registrationId();
+      boolean isNew = registrationId == 0;
+      term.proposer.propose(
+          isNew ? new Command.Register(attach.workerName()) : new Command.Barrier(),
+          _ -> {
+            if (isNew) {
+              registrationId = term.state.getLastRegistrationId();
+            }
+            if (!link.isClosed()) {
+              sessions.openSession(link, isNew ? registrationId : attach.registrationId(), attach);
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package dev.leasehold.store.shard.leader;
+
+import dev.leasehold.store.shard.state.StorageKeys;
+import dev.leasehold.store.shard.state.StoredObject;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+
+/**
+ * Finds an owner for each unowned object shortly before its earliest timer is due. Only timers
+ * within a short horizon are held in memory.
+ */
+final class TimerScanner {
+  private static final long SCAN_INTERVAL_MILLIS = 2_000;
+  private static final long HORIZON_MILLIS = 5_000;
+  private static final long CHECK_INTERVAL_MILLIS = 100;
+  private static final int MAX_TIMERS_PER_SCAN = 50_000;
+
+  private final LeaderTerm term;
+  private final Placement placement;
+  private final TreeSet<DueTimer> timers =
+      new TreeSet<>(
+          Comparator.comparingLong(DueTimer::timeMillis).thenComparing(DueTimer::objectId));
+
+  /**
+   * The time at the latest check. A slow local clock must not delay timers; a fast one only
+   * activates objects early.
+   */
+  private long nowMillis;
+
+  private record DueTimer(long timeMillis, String objectId) {}
+
+  TimerScanner(LeaderTerm term, Placement placement) {
+    this.term = term;
+    this.placement = placement;
+    activateDueObjects();
+    scanTimers();
+    term.scheduleRepeating(SCAN_INTERVAL_MILLIS, this::scanTimers);
+    term.scheduleRepeating(CHECK_INTERVAL_MILLIS, this::activateDueObjects);
+  }
+
+  void addUnowned(StoredObject object) {
+    if (object.getWakeTimeMillis() != 0
+        && object.getWakeTimeMillis() < nowMillis + HORIZON_MILLIS) {
+      timers.add(new DueTimer(object.getWakeTimeMillis(), object.id));
+    }
+  }
+
+  private void scanTimers() {
+    term.state.objects.getUnownedWithTimers().forEach(this::addUnowned);
+    byte[] endKey =
+        StorageKeys.encodeTimedKey(
+            StorageKeys.TIMER, nowMillis + HORIZON_MILLIS, StorageKeys.EMPTY);
+    term.readInBackground(
+        term.state.objects.getView(),
+        view -> {
+          List<DueTimer> found = new ArrayList<>();
+          view.scan(
+              StorageKeys.getFirstKey(StorageKeys.TIMER),
+              endKey,
+              (key, _) -> {
+                found.add(
+                    new DueTimer(
+                        StorageKeys.decodeTimedKeyTime(key), StorageKeys.decodeTimedKeyId(key)));
+                return found.size() < MAX_TIMERS_PER_SCAN;
+              });
+          return found;
+        },
+        timers::addAll);
+  }
+
+  private void activateDueObjects() {
+    nowMillis = Math.max(term.loop.getTimeMillis(), term.log.getMajorityTimeMillis());
+    long dueMillis = nowMillis + CHECK_INTERVAL_MILLIS;
+    while (!timers.isEmpty() && timers.getFirst().timeMillis() <= dueMillis) {
+      DueTimer timer = timers.removeFirst();
+      StoredObject object = term.state.objects.load(timer.objectId());
+      if (object.getWakeTimeMillis() == timer.timeMillis()) {
+        placement.requestOwner(object);
+      }
+      term.state.objects.evictIfUnused(object);
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package dev.leasehold.store.shard.state;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * An append-only buffer of fragments, each of which points to an earlier one.
+ *
+ * <p>It holds the data that lives from one checkpoint to the next. As heap objects, that data would
+ * be copied by every young collection; the arena's pages are recycled and contain no references.
+ */
+final class Arena {
+  /** A position that no fragment has. */
+  static final long NO_POSITION = 0;
+
+  private static final int PAGE_BYTES = 1 << 16;
+  private static final int HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
+
+  private static final int CACHE_LINE_BYTES = 64;
+
+  private final List<byte[]> pages = new ArrayList<>();
+  private final ArrayDeque<byte[]> freePages = new ArrayDeque<>();
+  private final byte[] headerBytes = new byte[HEADER_BYTES];
+  private final ByteBuffer header = ByteBuffer.wrap(headerBytes);
+  private long start = 1;
+  private long end = 1;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the JIT from removing prefetching reads.
+  private long sink;
+
+  record Fragment(long previous, long tag, byte[] data) {}
+
+  long getEnd() {
+    return end;
+  }
+
+  boolean contains(long position) {
+    return position >= start;
+  }
+
+  /** Returns the position of the new fragment. */
+  long append(long previous, long tag, byte[] data) {
+    long position = end;
+    header.putLong(0, previous).putLong(Long.BYTES, tag).putInt(2 * Long.BYTES, data.length);
+    appendBytes(headerBytes);
+    appendBytes(data);
+    return position;
+  }
+
+  Fragment read(long position) {
+    readBytes(position, headerBytes);
+    byte[] data = new byte[header.getInt(2 * Long.BYTES)];
+    readBytes(position + HEADER_BYTES, data);
+    return new Fragment(header.getLong(0), header.getLong(Long.BYTES), data);
+  }
+
+  /**
+   * Returns the retained fragments with {@code tag >= minimumTag} of the chain that ends at {@code
+   * position}, oldest first. Tags must not decrease along a chain.
+   */
+  List<Fragment> readChain(long position, long minimumTag) {
+    return readChain(position, minimumTag, Long.MAX_VALUE);
+  }
+
+  /**
+   * Brings the chains that end at {@code positions} into the processor's cache, by following them
+   * in step so that their cache misses overlap. Overwrites {@code positions}.
+   */
+  void prefetchChains(long[] positions) {
+    boolean hasMore = true;
+    while (hasMore) {
+      hasMore = false;
+      for (int index = 0; index < positions.length; index++) {
+        long position = positions[index];
+        int offset = (int) (position % PAGE_BYTES);
+        if (contains(position) && offset <= PAGE_BYTES - 2 * CACHE_LINE_BYTES) {
+          byte[] page = pages.get(getPageIndex(position));
+          positions[index] = ByteBuffer.wrap(page).getLong(offset);
+          // A typical fragment extends into the next two cache lines.
+          sink += page[offset + CACHE_LINE_BYTES] + page[offset + 2 * CACHE_LINE_BYTES - 1];
+          hasMore = true;
+        }
+      }
+    }
+  }
+
+  /** Stops at the fragment with which the chain reaches {@code maxBytes}. */
+  List<Fragment> readChain(long position, long minimumTag, long maxBytes) {
+    List<Fragment> chain = new ArrayList<>();
+    while (contains(position) && maxBytes > 0) {
+      Fragment fragment = read(position);
+      if (fragment.tag() < minimumTag) {
+        break;
+      }
+      chain.add(fragment);
+      maxBytes -= HEADER_BYTES + fragment.data().length;
+      position = fragment.previous();
+    }
+    return chain.reversed();
+  }
+
+  /**
+   * Returns the fragments from {@code position} on, for another thread to read until they are
+   * discarded here.
+   */
+  Arena createView(long position) {
+    Arena view = new Arena();
+    view.pages.addAll(pages.subList(getPageIndex(position), pages.size()));
+    view.start = position;
+    view.end = end;
+    return view;
+  }
+
+  void discardBefore(long position) {
+    if (position <= start) {
+      return;
+    }
+    int pageCount = getPageIndex(position);
+    if (pageCount > 0) {
+      List<byte[]> discarded = pages.subList(0, pageCount);
+      // Pages that stayed free since the previous discard are left to the garbage collector.
+      freePages.clear();
+      freePages.addAll(discarded);
+      discarded.clear();
+    }
+    start = position;
+  }
+
+  private int getPageIndex(long position) {
+    return (int) (position / PAGE_BYTES - start / PAGE_BYTES);
+  }
+
+  private void appendBytes(byte[] source) {
+    int copied = 0;
+    while (copied < source.length) {
+      if (getPageIndex(end) == pages.size()) {
+        pages.add(freePages.isEmpty() ? new byte[PAGE_BYTES] : freePages.remove());
+      }
+      int offset = (int) (end % PAGE_BYTES);
+      int length = Math.min(source.length - copied, PAGE_BYTES - offset);
+      System.arraycopy(source, copied, pages.getLast(), offset, length);
+      copied += length;
+      end += length;
+    }
+  }
+
+  private void readBytes(long position, byte[] target) {
+    int copied = 0;
+    while (copied < target.length) {
+      int offset = (int) ((position + copied) % PAGE_BYTES);
+      int length = Math.min(target.length - copied, PAGE_BYTES - offset);
+      System.arraycopy(pages.get(getPageIndex(position + copied)), offset, target, copied, length);
+      copied += length;
+    }
+  }
+}

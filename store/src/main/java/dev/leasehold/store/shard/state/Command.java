@@ -1,0 +1,88 @@
+package dev.leasehold.store.shard.state;
+
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.codec.Tag;
+import dev.leasehold.protocol.shard.ChannelMessage;
+import dev.leasehold.protocol.shard.ImportPhase;
+import dev.leasehold.protocol.shard.Quarantine;
+import dev.leasehold.protocol.shard.RuntimeRecord;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.WorldSettings;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A change to a shard's replicated state. */
+public sealed interface Command {
+  /** One entry of the replicated log. */
+  record Entry(int formatVersion, List<Command> commands) {
+    public static final int FORMAT_VERSION = 1;
+    public static final Codec<Entry> CODEC = Codec.of(Entry.class);
+  }
+
+  /** Changes nothing; its callback runs after all earlier proposals. */
+  @Tag(0)
+  record Barrier() implements Command {}
+
+  @Tag(1)
+  record Register(String workerName) implements Command {}
+
+  @Tag(2)
+  record Expire(long registrationId) implements Command {}
+
+  /** Raises the epoch and sets the owner of each unowned object. */
+  @Tag(3)
+  record Acquire(long registrationId, List<String> objectIds) implements Command {}
+
+  @Tag(4)
+  record Revoke(String objectId, long epoch) implements Command {}
+
+  @Tag(5)
+  record Batch(long registrationId, long batchNumber, byte[] records) implements Command {}
+
+  /**
+   * A batch whose inputs an earlier link delivered. If the settings have changed since its turns
+   * ran, its clients' calls are rejected, because of this interleaving:
+   *
+   * <ol>
+   *   <li>A new leader commits new settings, and {@code deploy} returns.
+   *   <li>A client then sends a call, which the deposed leader delivers under the old settings.
+   *   <li>The executor runs it on the old release, and resends the record to the new leader.
+   * </ol>
+   */
+  @Tag(20)
+  record ResentBatch(Batch batch, long settingsVersion) implements Command {}
+
+  @Tag(6)
+  record TrimOutbox(int targetShardId, ChannelMessage.SequenceSet consumed) implements Command {}
+
+  @Tag(7)
+  record AdvanceWatermark(long timeMillis) implements Command {}
+
+  @Tag(8)
+  record SetSettings(WorldSettings settings) implements Command {}
+
+  @Tag(9)
+  record SetQuarantine(String objectId, @Nullable Quarantine quarantine) implements Command {}
+
+  @Tag(35)
+  record ResetProbes(String objectId) implements Command {}
+
+  @Tag(10)
+  record DeleteDeadLetter(String objectId, long version) implements Command {}
+
+  @Tag(11)
+  record Import(List<ShardRequest.ImportedObject> objects) implements Command {}
+
+  @Tag(30)
+  record SetImportPhase(long importId, ImportPhase phase) implements Command {}
+
+  @Tag(31)
+  record ReserveIds(List<String> objectIds, boolean isReserved) implements Command {}
+
+  @Tag(32)
+  record ImportRuntimeRecords(List<RuntimeRecord> records) implements Command {
+    public int estimateBytes() {
+      return ShardRequest.CODEC.encode(new ShardRequest.ImportRuntimeRecords(records)).length;
+    }
+  }
+}

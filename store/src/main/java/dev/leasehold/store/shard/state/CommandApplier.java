@@ -1,0 +1,117 @@
+package dev.leasehold.store.shard.state;
+
+import dev.leasehold.protocol.shard.ImportPhase;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.Quarantine;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.protocol.shard.WorldSettings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deterministic state machine of a shard. It reads no clock, so every replica computes the same
+ * state. {@link BatchApplier} and {@link LeaseApplier} apply the commands of the call and failover
+ * paths, and this class the administrative ones.
+ */
+public final class CommandApplier {
+  private static final ShardResponse DONE = new ShardResponse.Done();
+
+  private final ShardState state;
+  private final ShardObserver observer;
+  private final LeaseApplier leases;
+  private final BatchApplier batches;
+  private final ImportApplier imports;
+
+  public CommandApplier(ShardState state, ShardObserver observer) {
+    this.state = state;
+    this.observer = observer;
+    leases = new LeaseApplier(state, observer);
+    batches = new BatchApplier(state, leases, observer);
+    imports = new ImportApplier(state, leases, observer);
+  }
+
+  public ShardResponse applyCommand(Command command) {
+    switch (command) {
+      case Command.Batch batch -> batches.applyBatch(batch, true);
+      case Command.ResentBatch resent ->
+          batches.applyBatch(resent.batch(), resent.settingsVersion() == state.settings.version());
+      case Command.Barrier _ -> {}
+      case Command.Register register -> {
+        long id = ++state.lastRegistrationId;
+        state.registrations.put(
+            id, new Registration(new Registration.Row(id, register.workerName(), 0)));
+      }
+      case Command.Expire expire -> leases.expireRegistration(expire.registrationId());
+      case Command.Acquire acquire -> leases.acquireLeases(acquire);
+      case Command.Revoke revoke -> {
+        StoredObject object = state.objects.getCached(revoke.objectId());
+        if (object != null && object.owner != null && object.epoch == revoke.epoch()) {
+          leases.revokeLease(object);
+        }
+      }
+      case Command.TrimOutbox trim ->
+          state.outboxes[trim.targetShardId()].trim(new ConsumedSet(trim.consumed()));
+      case Command.AdvanceWatermark advance -> state.calls.advanceWatermark(advance.timeMillis());
+      case Command.SetSettings set -> setSettings(set.settings());
+      case Command.SetQuarantine set ->
+          setQuarantine(state.objects.load(set.objectId()), set.quarantine());
+      case Command.ResetProbes reset -> resetProbes(state.objects.load(reset.objectId()));
+      case Command.DeleteDeadLetter delete ->
+          state.deadLetters.delete(delete.objectId(), delete.version());
+      case Command.SetImportPhase(long importId, ImportPhase phase) ->
+          state.importPhases.compute(importId, (_, _) -> phase == ImportPhase.ENDED ? null : phase);
+      case Command.ImportRuntimeRecords imported ->
+          imports.importRuntimeRecords(imported.records());
+      case Command.ReserveIds reserve -> {
+        return imports.reserveIds(reserve);
+      }
+      case Command.Import imported -> {
+        return imports.importObjects(imported.objects());
+      }
+    }
+    return DONE;
+  }
+
+  private void setSettings(WorldSettings settings) {
+    if (settings.version() <= state.settings.version()) {
+      return;
+    }
+    if (settings.activeRelease() > state.settings.activeRelease()) {
+      clearMigrationFailures();
+    }
+    state.settings = settings;
+    observer.onSettingsChanged();
+    state.objects.getCachedObjects().stream()
+        .filter(object -> isObsolete(object.quarantine))
+        .toList()
+        .forEach(object -> setQuarantine(object, null));
+  }
+
+  private void clearMigrationFailures() {
+    for (StoredObject object : state.objects.getCachedObjects()) {
+      if (object.hasAnyFlag(ObjectFlags.MIGRATION_FAILED)) {
+        object.flags &= ~ObjectFlags.MIGRATION_FAILED;
+        state.objects.markModified(object);
+      }
+    }
+  }
+
+  private boolean isObsolete(@Nullable Quarantine quarantine) {
+    return quarantine != null && quarantine.release() < state.settings.activeRelease();
+  }
+
+  private void resetProbes(StoredObject object) {
+    Quarantine quarantine = object.quarantine;
+    if (quarantine == null ? object.hasAnyFlag(ObjectFlags.PROBING) : quarantine.isInferred()) {
+      setQuarantine(object, null);
+    } else {
+      state.objects.evictIfUnused(object);
+    }
+  }
+
+  private void setQuarantine(StoredObject object, @Nullable Quarantine quarantine) {
+    object.quarantine = isObsolete(quarantine) ? null : quarantine;
+    object.failureCount = 0;
+    object.flags &= ~ObjectFlags.PROBING;
+    leases.revokeLease(object);
+  }
+}

@@ -1,0 +1,72 @@
+package dev.leasehold.store.shard.state;
+
+import dev.leasehold.protocol.shard.ChannelMessage;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The consumed sequence numbers of one channel. Its size follows the number of unconsumed messages
+ * below the highest consumed one.
+ */
+public final class ConsumedSet {
+  /** Over twice the messages at which an outbox throttles. It bounds what one record allocates. */
+  private static final long MAX_GAP = 1L << 22;
+
+  private final Long2LongOpenHashMap missingWords = new Long2LongOpenHashMap();
+  private long end;
+
+  ConsumedSet(ChannelMessage.SequenceSet set) {
+    end = set.end();
+    set.missing().forEach(word -> missingWords.put(word.index(), word.bits()));
+  }
+
+  /** Returns the number above the highest consumed one. */
+  long getEnd() {
+    return end;
+  }
+
+  public boolean contains(long sequence) {
+    return sequence < end && (missingWords.get(sequence >>> 6) & (1L << sequence)) == 0;
+  }
+
+  boolean canAdd(long sequence) {
+    return !contains(sequence) && sequence - end < MAX_GAP;
+  }
+
+  boolean containsRange(long firstSequence, int count) {
+    for (long sequence = firstSequence + count - 1; sequence >= firstSequence; sequence--) {
+      if (!contains(sequence)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Adds a sequence number for which {@link #canAdd} is true. */
+  void add(long sequence) {
+    if (sequence < end) {
+      long bit = 1L << sequence;
+      if (missingWords.addTo(sequence >>> 6, -bit) == bit) {
+        missingWords.remove(sequence >>> 6);
+      }
+      return;
+    }
+    while (end < sequence) {
+      long count = Math.min(sequence - end, Long.SIZE - (end & 63));
+      missingWords.addTo(end >>> 6, (-1L >>> (Long.SIZE - count)) << end);
+      end += count;
+    }
+    end++;
+  }
+
+  public ChannelMessage.SequenceSet toSequenceSet() {
+    List<ChannelMessage.BitmapWord> words = new ArrayList<>(missingWords.size());
+    missingWords
+        .long2LongEntrySet()
+        .fastForEach(
+            word ->
+                words.add(new ChannelMessage.BitmapWord(word.getLongKey(), word.getLongValue())));
+    return new ChannelMessage.SequenceSet(end, words);
+  }
+}

@@ -1,0 +1,108 @@
+package dev.leasehold.store.shard.state;
+
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.RuntimeRecord;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Applies the commands of an import. None changes an object that exists or was destroyed, so each
+ * can be repeated.
+ */
+final class ImportApplier {
+  private final ShardState state;
+  private final LeaseApplier leases;
+  private final ShardObserver observer;
+
+  ImportApplier(ShardState state, LeaseApplier leases, ShardObserver observer) {
+    this.state = state;
+    this.leases = leases;
+    this.observer = observer;
+  }
+
+  ShardResponse reserveIds(Command.ReserveIds command) {
+    List<String> existingObjectIds = new ArrayList<>();
+    for (String objectId : command.objectIds()) {
+      StoredObject object = state.objects.load(objectId);
+      if (!object.isAbsent()) {
+        existingObjectIds.add(objectId);
+      } else if (object.hasAnyFlag(ObjectFlags.IMPORT_RESERVED) != command.isReserved()) {
+        object.flags ^= ObjectFlags.IMPORT_RESERVED;
+        leases.revokeLease(object);
+      }
+      state.objects.evictIfUnused(object);
+    }
+    return new ShardResponse.Imported(existingObjectIds);
+  }
+
+  ShardResponse importObjects(List<ShardRequest.ImportedObject> objects) {
+    List<String> existingObjectIds = new ArrayList<>();
+    for (ShardRequest.ImportedObject imported : objects) {
+      StoredObject object = state.objects.load(imported.objectId());
+      if (!object.isAbsent()) {
+        existingObjectIds.add(object.id);
+        state.objects.evictIfUnused(object);
+        continue;
+      }
+      // The version changes without a turn, which invalidates reads under the old epoch.
+      leases.raiseEpoch(object);
+      object.version++;
+      object.release = 0;
+      object.tickNumber = imported.tickNumber();
+      object.wakeTimeMillis = imported.wakeTimeMillis();
+      state.setStatusFlags(object, imported.flags());
+      state.objects.appendLog(
+          object, imported.data(), ObjectFlags.BEGIN_SNAPSHOT | ObjectFlags.END_SNAPSHOT);
+      leases.revokeLease(object);
+    }
+    return new ShardResponse.Imported(existingObjectIds);
+  }
+
+  void importRuntimeRecords(List<RuntimeRecord> records) {
+    for (RuntimeRecord record : records) {
+      StoredObject object = state.objects.load(record.objectId());
+      if (object.isAbsent()) {
+        importRuntimeRecord(object, record);
+      }
+      state.objects.evictIfUnused(object);
+    }
+  }
+
+  private void importRuntimeRecord(StoredObject object, RuntimeRecord record) {
+    switch (record) {
+      case RuntimeRecord.UsedCallId call -> importCall(call);
+      case RuntimeRecord.DeadLetter letter -> {
+        long version =
+            state.deadLetters.importLetter(object.id, letter.version(), letter.payload());
+        // The version is a letter's key, so later letters need higher ones.
+        leases.raiseEpoch(object);
+        object.version = Math.max(object.version, version);
+        leases.revokeLease(object);
+      }
+      case RuntimeRecord.EventCount events -> {
+        object.eventCount = Math.max(object.eventCount, events.eventCount());
+        state.objects.markModified(object);
+      }
+      case RuntimeRecord.DestroyedId _ -> {
+        // A reserved ID has a line that was added to the file after the export.
+        if (!object.hasAnyFlag(ObjectFlags.IMPORT_RESERVED)) {
+          state.setStatusFlags(object, ObjectFlags.DESTROYED);
+          leases.revokeLease(object);
+        }
+      }
+    }
+  }
+
+  private void importCall(RuntimeRecord.UsedCallId call) {
+    CallIdentity identity = new CallIdentity(call.objectId(), call.key());
+    if (state.calls.canConsume(identity)) {
+      state.calls.startCall(identity, call.digest());
+      state.calls.finishCall(identity, call.reply());
+      // A retry may already be waiting for the reserved object.
+      observer.onCallConsumed(identity, call.digest());
+      observer.onCallFinished(identity, call.reply());
+    }
+  }
+}

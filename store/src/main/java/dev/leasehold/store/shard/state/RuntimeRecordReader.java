@@ -1,0 +1,81 @@
+package dev.leasehold.store.shard.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.ObjectHeader;
+import dev.leasehold.protocol.shard.RuntimeRecord;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.store.group.StorageView;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads one page of the {@link RuntimeRecord}s of a checkpoint. */
+public final class RuntimeRecordReader {
+  private static final byte[] OMITTED_HANDLER_REPLY =
+      ObjectReply.CODEC.encode(
+          new ObjectReply.Failure(
+              ErrorCode.SCRIPT_ERROR,
+              "The handler was suspended during an export with --omit-open-work, and did not finish"));
+
+  private final List<RuntimeRecord> records = new ArrayList<>();
+  private byte[] lastKey = StorageKeys.EMPTY;
+  private long scannedBytes;
+
+  private RuntimeRecordReader() {}
+
+  public static ShardResponse.RuntimeRecordPage readPage(
+      StorageView view, int shardCount, byte[] afterKey, int pageBytes) {
+    RuntimeRecordReader reader = new RuntimeRecordReader();
+    if (afterKey.length == 0) {
+      ShardMetadata.readFrom(view, shardCount)
+          .calls()
+          .runningDigests()
+          .forEach((call, digest) -> reader.addCall(call, digest, OMITTED_HANDLER_REPLY));
+    }
+    view.scan(
+        afterKey.length == 0
+            ? StorageKeys.getFirstKey(StorageKeys.CALL)
+            : StorageKeys.getSuccessor(afterKey),
+        StorageKeys.getEndKey(StorageKeys.HEADER),
+        (key, value) -> {
+          reader.addEntry(key, value);
+          return reader.scannedBytes < pageBytes;
+        });
+    return new ShardResponse.RuntimeRecordPage(reader.records, reader.lastKey);
+  }
+
+  private void addEntry(byte[] key, byte[] value) {
+    lastKey = key;
+    scannedBytes += key.length + value.length;
+    switch (key[0]) {
+      case StorageKeys.CALL -> {
+        CallTable.SavedCall saved = CallTable.SavedCall.CODEC.decode(value);
+        addCall(CallIdentity.fromStorageKey(key), saved.digest(), requireNonNull(saved.reply()));
+      }
+      case StorageKeys.DEAD_LETTER ->
+          records.add(
+              new RuntimeRecord.DeadLetter(
+                  StorageKeys.decodeNumberedKeyId(key),
+                  StorageKeys.decodeNumberedKeyNumber(key),
+                  value));
+      case StorageKeys.HEADER -> addHeader(StoredObject.Row.CODEC.decode(value).header());
+      default -> throw new IllegalStateException("Unknown storage key prefix " + key[0]);
+    }
+  }
+
+  private void addCall(CallIdentity call, long digest, byte[] reply) {
+    records.add(new RuntimeRecord.UsedCallId(call.objectId(), call.key(), digest, reply));
+  }
+
+  private void addHeader(ObjectHeader header) {
+    if (header.eventCount() > 0) {
+      records.add(new RuntimeRecord.EventCount(header.objectId(), header.eventCount()));
+    }
+    if ((header.flags() & ObjectFlags.DESTROYED) != 0) {
+      records.add(new RuntimeRecord.DestroyedId(header.objectId()));
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package dev.leasehold.store.shard.state;
+
+import dev.leasehold.protocol.codec.ByteReader;
+import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.shard.ChannelMessage;
+import dev.leasehold.protocol.shard.ImportPhase;
+import dev.leasehold.protocol.shard.WorldSettings;
+import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.group.StorageWriter;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The part of a shard's state that every checkpoint writes whole. The lists are indexed by the
+ * other shard's ID.
+ */
+record ShardMetadata(
+    WorldSettings settings,
+    long lastRegistrationId,
+    List<Registration.Row> registrations,
+    long objectCount,
+    long rejectedRecordCount,
+    long maxDeletedEpoch,
+    long maxDeletedVersion,
+    Map<Long, ImportPhase> importPhases,
+    CallTable.Row calls,
+    List<Outbox.Row> outboxes,
+    List<ChannelMessage.SequenceSet> consumedSets) {
+  /** Covers all of the shard's keys and values. */
+  private static final int FORMAT_VERSION = 1;
+
+  private static final Codec<ShardMetadata> CODEC = Codec.of(ShardMetadata.class);
+
+  static ShardMetadata readFrom(StorageView view, int shardCount) {
+    byte[] value = view.get(StorageKeys.getFirstKey(StorageKeys.METADATA));
+    if (value == null) {
+      return new ShardMetadata(
+          WorldSettings.INITIAL,
+          0,
+          List.of(),
+          0,
+          0,
+          0,
+          0,
+          Map.of(),
+          new CallTable.Row(0, 0, Map.of()),
+          Collections.nCopies(shardCount, new Outbox.Row(0, List.of())),
+          Collections.nCopies(shardCount, new ChannelMessage.SequenceSet(0, List.of())));
+    }
+    ByteReader input = new ByteReader(value);
+    int formatVersion = input.readInt();
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "The shard's data has format version "
+              + formatVersion
+              + "; this program reads version "
+              + FORMAT_VERSION);
+    }
+    ShardMetadata metadata = CODEC.read(input);
+    if (metadata.outboxes().size() != shardCount) {
+      throw new IllegalStateException(
+          "The shard's data has shardCount "
+              + metadata.outboxes().size()
+              + "; expected "
+              + shardCount);
+    }
+    return metadata;
+  }
+
+  void writeTo(StorageWriter writer) {
+    ByteWriter output = new ByteWriter();
+    output.writeInt(FORMAT_VERSION);
+    CODEC.write(output, this);
+    writer.put(StorageKeys.getFirstKey(StorageKeys.METADATA), output.toByteArray());
+  }
+}

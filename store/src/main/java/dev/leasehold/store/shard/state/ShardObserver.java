@@ -1,0 +1,31 @@
+package dev.leasehold.store.shard.state;
+
+import dev.leasehold.protocol.shard.ChannelMessage;
+import dev.leasehold.protocol.shard.TurnInput;
+
+/** Receives the committed effects of log entries. A follower uses {@link #NONE}. */
+public interface ShardObserver {
+  ShardObserver NONE = new ShardObserver() {};
+
+  default void onBatchApplied(Registration registration) {}
+
+  default void onExpired(Registration registration) {}
+
+  default void onRevoked(Registration registration, StoredObject object) {}
+
+  /** The object's lease has ended, or it has changed while it had no owner. */
+  default void onUnowned(StoredObject object) {}
+
+  default void onCallConsumed(CallIdentity call, long digest) {}
+
+  default void onCallFinished(CallIdentity call, byte[] reply) {}
+
+  default void onMessageConsumed(TurnInput.MessageId message) {}
+
+  default void onMessageSent(int targetShardId, ChannelMessage.Envelope envelope) {}
+
+  /** The event's number is {@code object.eventCount}. */
+  default void onEvent(StoredObject object, byte[] payload) {}
+
+  default void onSettingsChanged() {}
+}

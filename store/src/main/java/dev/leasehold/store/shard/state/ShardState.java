@@ -1,0 +1,166 @@
+package dev.leasehold.store.shard.state;
+
+import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.protocol.shard.ImportPhase;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.WorldSettings;
+import dev.leasehold.store.group.Checkpoint;
+import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.group.StorageWriter;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A shard's replicated data, and its checkpoints. All changes go through {@link CommandApplier}.
+ */
+public final class ShardState {
+  private static final long RETAINED_EVENT_BYTES = 16 << 20;
+  private static final long MAX_REPLAYED_EVENT_BYTES = 512 << 10;
+
+  public final Map<Long, Registration> registrations = new LinkedHashMap<>();
+  public final ObjectTable objects;
+  public final CallTable calls;
+  public final DeadLetterTable deadLetters;
+
+  /** Indexed by target shard. */
+  public final Outbox[] outboxes;
+
+  /** Indexed by source shard. */
+  public final ConsumedSet[] consumedSets;
+
+  /** The running imports by ID. */
+  public final Map<Long, ImportPhase> importPhases = new LinkedHashMap<>();
+
+  WorldSettings settings;
+  long lastRegistrationId;
+  long objectCount;
+  long openWorkCount;
+  long rejectedRecordCount;
+
+  // A new header counts on from these, so that no epoch or dead letter key of an ID is used twice.
+  long maxDeletedEpoch;
+  long maxDeletedVersion;
+
+  /**
+   * Recent events, tagged with their numbers. They are not checkpointed: a subscriber that misses
+   * them is told of the gap.
+   */
+  private final Arena events = new Arena();
+
+  public ShardState(StorageView view, int shardCount) {
+    ShardMetadata metadata = ShardMetadata.readFrom(view, shardCount);
+    metadata.registrations().forEach(row -> registrations.put(row.id(), new Registration(row)));
+    objects = new ObjectTable(view, registrations);
+    calls = new CallTable(view, metadata.calls());
+    deadLetters = new DeadLetterTable(view);
+    outboxes = metadata.outboxes().stream().map(Outbox::new).toArray(Outbox[]::new);
+    consumedSets =
+        metadata.consumedSets().stream().map(ConsumedSet::new).toArray(ConsumedSet[]::new);
+    settings = metadata.settings();
+    lastRegistrationId = metadata.lastRegistrationId();
+    objectCount = metadata.objectCount();
+    rejectedRecordCount = metadata.rejectedRecordCount();
+    maxDeletedEpoch = metadata.maxDeletedEpoch();
+    maxDeletedVersion = metadata.maxDeletedVersion();
+    importPhases.putAll(metadata.importPhases());
+    openWorkCount =
+        objects.getCachedObjects().stream()
+            .filter(object -> object.hasAnyFlag(ObjectFlags.OPEN_WORK))
+            .count();
+  }
+
+  public long getExpiredRegistrationCount() {
+    return lastRegistrationId - registrations.size();
+  }
+
+  public long getOutboxSize() {
+    return Arrays.stream(outboxes).mapToLong(outbox -> outbox.getEnvelopes().size()).sum();
+  }
+
+  public long getSentMessageCount() {
+    return Arrays.stream(outboxes).mapToLong(Outbox::getSentCount).sum();
+  }
+
+  /** Sets the status bits of {@code object} to those in {@code flags}, and updates the counts. */
+  void setStatusFlags(StoredObject object, int flags) {
+    objectCount +=
+        Integer.signum(flags & ObjectFlags.EXISTS)
+            - Integer.signum(object.flags & ObjectFlags.EXISTS);
+    openWorkCount +=
+        Integer.signum(flags & ObjectFlags.OPEN_WORK)
+            - Integer.signum(object.flags & ObjectFlags.OPEN_WORK);
+    object.flags = flags & ObjectFlags.STATUS_MASK;
+  }
+
+  void appendEvent(StoredObject object, byte[] payload) {
+    object.lastEvent = events.append(object.lastEvent, ++object.eventCount, payload);
+    events.discardBefore(events.getEnd() - RETAINED_EVENT_BYTES);
+  }
+
+  public List<GatewayMessage.Event> readEvents(StoredObject object, long afterNumber) {
+    if (afterNumber >= object.eventCount) {
+      return List.of();
+    }
+    return events.readChain(object.lastEvent, afterNumber + 1, MAX_REPLAYED_EVENT_BYTES).stream()
+        .map(event -> new GatewayMessage.Event(object.id, event.tag(), event.data()))
+        .toList();
+  }
+
+  public Checkpoint captureCheckpoint(long localTimeMillis) {
+    // The call table's row describes its latest capture, so the tables come first.
+    List<Checkpoint> tables =
+        List.of(
+            objects.captureCheckpoint(),
+            calls.captureCheckpoint(localTimeMillis),
+            deadLetters.captureCheckpoint());
+    ShardMetadata metadata =
+        new ShardMetadata(
+            settings,
+            lastRegistrationId,
+            registrations.values().stream().map(Registration::toRow).toList(),
+            objectCount,
+            rejectedRecordCount,
+            maxDeletedEpoch,
+            maxDeletedVersion,
+            new LinkedHashMap<>(importPhases),
+            calls.toRow(),
+            Arrays.stream(outboxes).map(Outbox::toRow).toList(),
+            Arrays.stream(consumedSets).map(ConsumedSet::toSequenceSet).toList());
+    return new Checkpoint() {
+      @Override
+      public void writeTo(StorageWriter writer) {
+        tables.forEach(table -> table.writeTo(writer));
+        metadata.writeTo(writer);
+      }
+
+      @Override
+      public void complete(StorageView view) {
+        // The tables share one reference to the view.
+        objects.getView().close();
+        tables.forEach(table -> table.complete(view));
+      }
+    };
+  }
+
+  public long getLastRegistrationId() {
+    return lastRegistrationId;
+  }
+
+  public long getObjectCount() {
+    return objectCount;
+  }
+
+  public long getOpenWorkCount() {
+    return openWorkCount;
+  }
+
+  public long getRejectedRecordCount() {
+    return rejectedRecordCount;
+  }
+
+  public WorldSettings getSettings() {
+    return settings;
+  }
+}

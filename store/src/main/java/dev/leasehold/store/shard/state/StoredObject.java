@@ -1,0 +1,239 @@
+package dev.leasehold.store.shard.state;
+
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.ObjectHeader;
+import dev.leasehold.protocol.shard.Quarantine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An object's header and the position of its log, while the object is in a replica's memory.
+ *
+ * <p>The log is a sequence of numbered segments. A checkpoint ends the current segment, so each
+ * segment is either wholly in storage or wholly in the arena.
+ */
+public final class StoredObject {
+  private static final int MAX_SEGMENT_BYTES = 1 << 20;
+
+  public final String id;
+  @Nullable Registration owner;
+  int ownerIndex;
+  long epoch;
+  long version;
+  int release;
+  long tickNumber;
+  int flags;
+  long wakeTimeMillis;
+  long eventCount;
+  int failureCount;
+  @Nullable Quarantine quarantine;
+
+  long firstSegment;
+  long logLength;
+  long lastFragment = Arena.NO_POSITION;
+  long lastEvent = Arena.NO_POSITION;
+  private long currentSegment;
+  private int currentSegmentLength;
+  private long snapshotSegment;
+  private long lengthBeforeSnapshot;
+
+  /** The number of the checkpoint that contains, or will contain, the latest change. */
+  int modifiedGeneration;
+
+  /**
+   * Not replicated: the leader's index for its own state of the object, or 0. Prevents eviction.
+   */
+  private int attachmentIndex;
+
+  // The keys that the latest capture put into storage.
+  private long capturedFirstSegment;
+  private long capturedEndSegment;
+  private long capturedTimerMillis;
+  private boolean wasResident;
+
+  /**
+   * The stored form of the header. The log consists of segments {@code firstSegment <= n <
+   * endSegment}.
+   */
+  public record Row(
+      ObjectHeader header,
+      long registrationId,
+      long firstSegment,
+      long endSegment,
+      long snapshotSegment,
+      long logLength,
+      long lengthBeforeSnapshot) {
+    public static final Codec<Row> CODEC = Codec.of(Row.class);
+  }
+
+  StoredObject(String id) {
+    this.id = id;
+  }
+
+  public StoredObject(Row row, @Nullable Registration owner) {
+    ObjectHeader header = row.header();
+    id = header.objectId();
+    epoch = header.epoch();
+    version = header.version();
+    release = header.release();
+    tickNumber = header.tickNumber();
+    flags = header.flags();
+    wakeTimeMillis = header.wakeTimeMillis();
+    eventCount = header.eventCount();
+    failureCount = header.failureCount();
+    quarantine = header.quarantine();
+    firstSegment = row.firstSegment();
+    currentSegment = row.endSegment();
+    snapshotSegment = row.snapshotSegment();
+    logLength = row.logLength();
+    lengthBeforeSnapshot = row.lengthBeforeSnapshot();
+    if (owner != null) {
+      owner.addObject(this);
+    }
+    recordCapturedKeys();
+  }
+
+  public boolean hasAnyFlag(int mask) {
+    return (flags & mask) != 0;
+  }
+
+  /** Returns whether nothing has used the ID, so that a call or an import may create the object. */
+  public boolean isAbsent() {
+    return !hasAnyFlag(ObjectFlags.EXISTS | ObjectFlags.DESTROYED | ObjectFlags.OPEN_WORK);
+  }
+
+  /** Returns whether a quarantine or a failed migration keeps the object from running script. */
+  public boolean isBlocked() {
+    return quarantine != null || hasAnyFlag(ObjectFlags.MIGRATION_FAILED);
+  }
+
+  public boolean hasPendingWork() {
+    return hasAnyFlag(ObjectFlags.TICKING | ObjectFlags.OPEN_WORK);
+  }
+
+  /** Returns whether {@code registration} holds the object's lease under {@code expectedEpoch}. */
+  public boolean isLeasedTo(@Nullable Registration registration, long expectedEpoch) {
+    return owner != null && owner.equals(registration) && epoch == expectedEpoch;
+  }
+
+  public int getAttachmentIndex() {
+    return attachmentIndex;
+  }
+
+  public void setAttachmentIndex(int index) {
+    attachmentIndex = index;
+  }
+
+  /** Returns whether every replica keeps the object in memory. */
+  boolean isResident() {
+    return owner != null || hasPendingWork() || isBlocked();
+  }
+
+  public ObjectHeader toHeader() {
+    return new ObjectHeader(
+        id,
+        epoch,
+        version,
+        release,
+        tickNumber,
+        flags,
+        wakeTimeMillis,
+        eventCount,
+        failureCount,
+        quarantine);
+  }
+
+  /** Appends to the log and applies the snapshot bits of {@code recordFlags}. */
+  void appendLog(Arena arena, byte[] data, int recordFlags) {
+    if ((recordFlags & ObjectFlags.BEGIN_SNAPSHOT) != 0) {
+      endSegment();
+      snapshotSegment = currentSegment;
+      lengthBeforeSnapshot = logLength;
+    }
+    if (data.length > 0) {
+      lastFragment = arena.append(lastFragment, currentSegment, data);
+      logLength += data.length;
+      currentSegmentLength += data.length;
+      if (currentSegmentLength >= MAX_SEGMENT_BYTES) {
+        endSegment();
+      }
+    }
+    if ((recordFlags & ObjectFlags.END_SNAPSHOT) != 0) {
+      firstSegment = snapshotSegment;
+      logLength -= lengthBeforeSnapshot;
+      lengthBeforeSnapshot = 0;
+    }
+  }
+
+  ObjectChange captureChange() {
+    endSegment();
+    Row row =
+        new Row(
+            toHeader(),
+            owner == null ? 0 : owner.id,
+            firstSegment,
+            currentSegment,
+            snapshotSegment,
+            logLength,
+            lengthBeforeSnapshot);
+    ObjectChange change =
+        new ObjectChange(
+            id,
+            row,
+            lastFragment,
+            capturedFirstSegment,
+            Math.min(capturedEndSegment, firstSegment),
+            wasResident,
+            isResident(),
+            capturedTimerMillis,
+            getIndexedTimerMillis());
+    recordCapturedKeys();
+    return change;
+  }
+
+  private long getIndexedTimerMillis() {
+    return isResident() ? 0 : wakeTimeMillis;
+  }
+
+  private void recordCapturedKeys() {
+    capturedFirstSegment = firstSegment;
+    capturedEndSegment = currentSegment;
+    capturedTimerMillis = getIndexedTimerMillis();
+    wasResident = isResident();
+  }
+
+  private void endSegment() {
+    if (currentSegmentLength > 0) {
+      currentSegment++;
+      currentSegmentLength = 0;
+    }
+  }
+
+  public long getEpoch() {
+    return epoch;
+  }
+
+  public long getEventCount() {
+    return eventCount;
+  }
+
+  public long getLogLength() {
+    return logLength;
+  }
+
+  public @Nullable Registration getOwner() {
+    return owner;
+  }
+
+  public int getRelease() {
+    return release;
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  public long getWakeTimeMillis() {
+    return wakeTimeMillis;
+  }
+}

@@ -1,0 +1,90 @@
+package dev.leasehold.store.shard.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.protocol.CallIds;
+import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.store.group.Checkpoint;
+import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.storage.DatabaseOptions;
+import dev.leasehold.store.storage.GroupDatabase;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CallTableTest {
+  private static final long NOW_MILLIS = 1_800_000_000_000L;
+
+  @Test
+  void expiryRefusesOldCallsButSparesRunningAndPermanentOnes(@TempDir Path directory)
+      throws IOException {
+    try (DatabaseOptions options = new DatabaseOptions();
+        GroupDatabase database = GroupDatabase.open(directory, null, options);
+        StorageView emptyView = database.createView(_ -> {})) {
+      CallTable table = new CallTable(emptyView, new CallTable.Row(0, 0, Map.of()));
+      Random random = new Random(1);
+      CallIdentity finished = createIdentity(CallIds.createUuidV7(NOW_MILLIS, random));
+      CallIdentity running = createIdentity(CallIds.createUuidV7(NOW_MILLIS, random));
+      CallIdentity permanent = createIdentity("order-1");
+      List.of(finished, running, permanent).forEach(call -> table.startCall(call, 7));
+      List.of(finished, permanent).forEach(call -> table.finishCall(call, new byte[] {1}));
+
+      table.advanceWatermark(NOW_MILLIS + Duration.ofDays(365).toMillis());
+      database.writeChanges(table.captureCheckpoint(NOW_MILLIS)::writeTo);
+
+      try (StorageView view = database.createView(_ -> {})) {
+        CallTable restarted = new CallTable(view, table.toRow());
+        assertThat(restarted.findCall(finished)).as("deleted").isNull();
+        assertThat(List.of(finished, running, permanent)).noneMatch(restarted::canConsume);
+        assertThat(restarted.findCall(permanent).reply()).containsExactly(1);
+        assertThat(restarted.finishCall(running, new byte[0])).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void futureDatedIdIsFoundAndMakesNoOtherCallReadStorage(@TempDir Path directory)
+      throws IOException {
+    try (DatabaseOptions options = new DatabaseOptions();
+        GroupDatabase database = GroupDatabase.open(directory, null, options);
+        StorageView emptyView = database.createView(_ -> {})) {
+      CallTable table = new CallTable(emptyView, new CallTable.Row(0, 0, Map.of()));
+      Random random = new Random(1);
+      List<CallIdentity> stored =
+          Stream.of(NOW_MILLIS, NOW_MILLIS + 1, (1L << 48) - 1)
+              .map(time -> createIdentity(CallIds.createUuidV7(time, random)))
+              .toList();
+      for (CallIdentity call : stored) {
+        table.startCall(call, 7);
+        table.finishCall(call, new byte[] {1});
+      }
+      Checkpoint checkpoint = table.captureCheckpoint(NOW_MILLIS);
+      database.writeChanges(checkpoint::writeTo);
+      // The table does not know of this key, so only a read of storage can find it.
+      CallIdentity unrelated = createIdentity(CallIds.createUuidV7(NOW_MILLIS + 1, random));
+      database.writeChanges(
+          writer ->
+              writer.put(
+                  unrelated.toStorageKey(),
+                  CallTable.SavedCall.CODEC.encode(new CallTable.SavedCall(7, new byte[0]))));
+
+      try (StorageView view = database.createView(_ -> {})) {
+        checkpoint.complete(view);
+        assertThat(table.findCall(unrelated)).isNull();
+        assertThat(stored)
+            .noneMatch(table::canConsume)
+            .noneMatch(new CallTable(view, table.toRow())::canConsume);
+      }
+    }
+  }
+
+  private static CallIdentity createIdentity(String callId) {
+    return new CallIdentity("orc/1", new CallKey("player/1", callId));
+  }
+}
