@@ -1,6 +1,7 @@
 package dev.leasehold.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -13,22 +14,33 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Opens a committed data directory, so that a change of any stored format is noticed. {@code
- * generate.sh} wrote it.
+ * Opens data that released versions wrote. {@code generate.sh} and {@code generate.js} show the
+ * content of the archives, which are never regenerated.
  */
 final class StoredFormatClusterTest {
   private static final Path RESOURCES = Path.of("src/test/resources");
+  private static final Path WORLD = RESOURCES.resolve("stored-format/0.1.0");
+  private static final Path ARCHIVE = WORLD.resolve("fixtures.zip");
+
+  /** In the data directory, one phase is in the checkpoints and one only in the Raft logs. */
+  private static final List<String> PHASES = List.of("checkpoint", "tail");
+
+  private static final int GATE_COUNT = 24;
+
+  @TempDir Path directory;
 
   @Test
-  void opensFormatVersion1AndFinishesItsTrade(@TempDir Path directory) throws Exception {
+  void opensFormatVersion1AndFinishesItsTrade() throws Exception {
     LocalCluster.create(directory, new ClusterSize(1, 1, 2), 0);
-    extractArchive(RESOURCES.resolve("stored-format/version-1.zip"), directory);
+    extractDataDirectory(RESOURCES.resolve("stored-format/version-1.zip"));
     try (LocalCluster cluster = LocalCluster.open(directory)) {
       cluster.completeBootstrap();
       cluster.startMissingNodes();
@@ -50,16 +62,163 @@ final class StoredFormatClusterTest {
     }
   }
 
+  @Test
+  void opensDataDirectoryAndFinishesItsWork() throws Exception {
+    LocalCluster.create(directory, new ClusterSize(1, 1, 6), 0);
+    extractDataDirectory(ARCHIVE);
+    try (LocalCluster cluster = LocalCluster.open(directory)) {
+      cluster.completeBootstrap();
+      cluster.startMissingNodes();
+      cluster.waitUntilReady();
+      finishOpenWork(cluster);
+    }
+  }
+
+  @Test
+  void restoresBackupAndFinishesItsWork() throws Exception {
+    Path restored = directory.resolve("restored");
+    CommandResult.execute("restore", extractPath(ARCHIVE, "backup"), "--data-dir", restored)
+        .requireSuccess();
+    CommandResult startup =
+        CommandResult.execute(
+            "cluster", "up", "--data-dir", restored, "--workers=1", "--stores=1", "--port=0");
+    try (LocalCluster cluster = LocalCluster.open(restored)) {
+      startup.requireSuccess();
+      finishOpenWork(cluster);
+    }
+  }
+
+  @Test
+  void importsExportOfSixShardsIntoOne() throws Exception {
+    Path export = extractPath(ARCHIVE, "export.jsonl");
+    extractPath(ARCHIVE, "export.jsonl.runtime");
+    try (LocalCluster cluster =
+        LocalCluster.start(directory.resolve("imported"), new ClusterSize(1, 1, 1), WORLD)) {
+      runCommand(cluster, "import", export).requireSuccess();
+
+      assertThat(cluster.createAdminClient().inspect("account/checkpoint-holder").path("inventory"))
+          .map(JsonNode::asText)
+          .containsExactly("account/checkpoint-sword", "account/checkpoint-shield");
+      verifySettledState(cluster, List.of("checkpoint"));
+    }
+  }
+
+  private void finishOpenWork(LocalCluster cluster) throws Exception {
+    AdminClient client = cluster.createAdminClient();
+    assertThat(runCommand(cluster, "audit").requireJson().path("openExchangeCount").asInt())
+        .isGreaterThanOrEqualTo(PHASES.size());
+    JsonNode quarantined = runCommand(cluster, "quarantine", "list").requireJson();
+    assertThat(quarantined.findValuesAsText("id")).hasSameSizeAs(PHASES);
+
+    runCommand(cluster, "import", extractPath(ARCHIVE, "gates.jsonl")).requireSuccess();
+    runCommand(cluster, "import", "--cancel").requireSuccess();
+    for (String objectId : quarantined.findValuesAsText("id")) {
+      runCommand(cluster, "quarantine", "release", objectId).requireSuccess();
+    }
+    client.waitUntilIdle(Duration.ofSeconds(60));
+
+    assertThat(runCommand(cluster, "handlers", "list").requireJson().findValues("method"))
+        .isEmpty();
+    // There are gates on every shard, so the messages cover both kinds of channel.
+    for (int index = 0; index < GATE_COUNT; index++) {
+      JsonNode received = client.inspect("gate/" + index).at("/state/received");
+      for (String phase : PHASES) {
+        assertThat(received)
+            .map(JsonNode::asText)
+            .filteredOn(text -> text.startsWith(phase))
+            .containsExactly(phase + "-1", phase + "-2", phase + "-3");
+      }
+    }
+    for (String phase : PHASES) {
+      verifyFinishedHandlers(client, phase);
+    }
+    verifySettledState(cluster, PHASES);
+  }
+
+  private static void verifyFinishedHandlers(AdminClient client, String phase) throws Exception {
+    String calls = Files.readString(WORLD.resolve("suspended-calls.json")).replace("PHASE", phase);
+    for (JsonNode call : new ObjectMapper().readTree(calls)) {
+      String objectId = call.path("object").asText();
+      String method = call.path("method").asText();
+      assertCallFails(client, objectId, "increment", method, "call_id_conflict");
+      Callable<JsonNode> retry = () -> client.call(objectId, method, call.path("args"), method);
+      if (call.has("result")) {
+        assertThat(retry.call().path("result")).as(objectId).isEqualTo(call.path("result"));
+      } else {
+        assertThatThrownBy(retry::call).hasMessageContaining(call.path("reason").asText());
+      }
+    }
+    String prefix = "account/" + phase;
+    assertThat(client.inspect(prefix + "-store").at("/state/purse/gold").asInt()).isEqualTo(70);
+    assertThat(client.inspect(prefix + "-frozen").at("/state/purses/0/gold").asInt()).isEqualTo(40);
+    assertThat(client.inspect(prefix + "-cleanup").path("state"))
+        .hasToString("{\"count\":0,\"isBusy\":false}");
+    assertThat(client.inspect(prefix + "-trader").at("/balances/gold").asInt()).isEqualTo(40);
+    assertThat(client.inspect(prefix + "-sword").path("holder").asText()).isEqualTo("gate/7");
+  }
+
+  private static void verifySettledState(LocalCluster cluster, List<String> phases)
+      throws Exception {
+    AdminClient client = cluster.createAdminClient();
+    for (String phase : phases) {
+      String prefix = "account/" + phase;
+      assertThat(client.inspect(prefix + "-holder").at("/state/values"))
+          .hasToString(
+              """
+              [null,true,-1.5,"épée 🗡",{"$sortedMap":[["key",{"nested":[1]}]]},{"$bytes":"AQID"}]\
+              """);
+      client.call(prefix + "-counter", "increment", Map.of(), "increment");
+      assertThat(readCount(client, prefix + "-counter")).as("after a retry").isEqualTo(1);
+      assertCallFails(client, prefix + "-destroyed", "increment", "new", "not_found");
+
+      int timerCount = readCount(client, prefix + "-timer");
+      Polling.waitUntil("the timer fires", () -> readCount(client, prefix + "-timer") > timerCount);
+      JsonNode clock = client.inspect("clock/" + phase);
+      assertThat(clock.at("/state/tickCount")).isEqualTo(clock.path("tickNumber"));
+      Polling.waitUntil(
+          "a tick runs",
+          () -> !client.inspect("clock/" + phase).path("state").equals(clock.path("state")));
+
+      client.call(prefix + "-letters", "increment", Map.of(), "new");
+    }
+    for (String id :
+        runCommand(cluster, "dead-letters", "list").requireJson().findValuesAsText("id")) {
+      runCommand(cluster, "dead-letters", "retry", id).requireSuccess();
+    }
+    for (String phase : phases) {
+      assertThat(readCount(client, "account/" + phase + "-letters"))
+          .as("one call, and the dead letters of a send and a timer")
+          .isEqualTo(3);
+    }
+    assertThat(runCommand(cluster, "audit").requireJson().at("/balances/gold").asInt())
+        .isEqualTo(100 * phases.size());
+  }
+
+  private static void assertCallFails(
+      AdminClient client, String objectId, String method, String callId, String expectedCode) {
+    assertThatThrownBy(() -> client.call(objectId, method, Map.of(), callId))
+        .as(objectId)
+        .hasMessageContaining(expectedCode);
+  }
+
+  private static int readCount(AdminClient client, String objectId) throws Exception {
+    return client.inspect(objectId).at("/state/count").asInt();
+  }
+
+  private static CommandResult runCommand(LocalCluster cluster, Object... arguments) {
+    return CommandResult.execute(
+        Stream.concat(
+                Stream.of(arguments), Stream.of("--json", "--data-dir=" + cluster.getDirectory()))
+            .toArray());
+  }
+
   /**
    * Takes the store's files and the cluster ID from the archive, and keeps the free ports of the
    * new cluster.
    */
-  private static void extractArchive(Path archive, Path directory) throws IOException {
-    try (FileSystem zip = FileSystems.newFileSystem(archive);
-        Stream<Path> paths = Files.walk(zip.getPath("store-1"))) {
-      for (Path source : paths.toList()) {
-        Files.copy(source, directory.resolve(source.toString()));
-      }
+  private void extractDataDirectory(Path archive) throws IOException {
+    extractPath(archive, "store-1");
+    try (FileSystem zip = FileSystems.newFileSystem(archive)) {
       String clusterId =
           new ObjectMapper()
               .readTree(Files.readString(zip.getPath("cluster.json")))
@@ -70,5 +229,15 @@ final class StoredFormatClusterTest {
           layout,
           Files.readString(layout).replace(LocalCluster.open(directory).getClusterId(), clusterId));
     }
+  }
+
+  private Path extractPath(Path archive, String name) throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(archive);
+        Stream<Path> paths = Files.walk(zip.getPath(name))) {
+      for (Path source : paths.toList()) {
+        Files.copy(source, directory.resolve(source.toString()));
+      }
+    }
+    return directory.resolve(name);
   }
 }

@@ -1,0 +1,112 @@
+// Wrote fixtures.zip with Leasehold 0.1.0: `LEASEHOLD=PATH_OF_THAT_LAUNCHER node generate.js`.
+// It documents the archive's content. Never replace the archive; add a directory for a later release.
+/* global Buffer, fetch, process */
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+
+const world = import.meta.dirname;
+const output = mkdtempSync(join(tmpdir(), "stored-format-"));
+const gates = Array.from({ length: 24 }, (_, index) => `gate/${index}`);
+const groups = join(output, "store-1/groups");
+let url = "";
+
+/** @param {...string} args */
+function runCommand(...args) {
+  return execFileSync(String(process.env.LEASEHOLD), [...args, "--data-dir", output], { encoding: "utf8" });
+}
+
+/** @param {string} path @param {string | Buffer} [body] @param {Record<string, string>} [headers] */
+function sendRequest(path, body, headers) {
+  const authorization = `Bearer ${readFileSync(join(output, "admin.token"), "utf8").trim()}`;
+  return fetch(url + path, {
+    method: body ? "POST" : "GET",
+    body,
+    headers: { authorization, connection: "close", ...headers },
+  });
+}
+
+/** The call ID is the method's name. @param {string} object @param {string} method */
+async function callObject(object, method, args = {}, expectedStatuses = [200]) {
+  const response = await sendRequest(`/v1/objects/${object}/calls/${method}`, JSON.stringify(args), {
+    "Idempotency-Key": method,
+    "Leasehold-Timeout-Ms": expectedStatuses.includes(200) ? "10000" : "2000",
+  });
+  assert(expectedStatuses.includes(response.status), `${object}.${method}: ${await response.text()}`);
+}
+
+/** Sends the request with which an import reserves IDs. @param {string[]} ids @param {boolean} isReserved */
+async function reserveIds(ids, isReserved) {
+  const body = Buffer.from([ids.length, ...ids.flatMap((id) => [id.length, ...Buffer.from(id)]), Number(isReserved)]);
+  assert((await sendRequest("/v1/admin/data/1/reserve-ids", body)).ok);
+}
+
+/** @param {string} phase */
+async function writeSettledState(phase) {
+  const prefix = `account/${phase}`;
+  await callObject(`${prefix}-holder`, "provision", { items: [`${prefix}-sword`, `${prefix}-shield`] });
+  await callObject(`${prefix}-counter`, "increment");
+  await callObject(`${prefix}-destroyed`, "destroy");
+  await callObject(`${prefix}-letters`, "sendToSelf", { method: "incrementIfPositive" });
+  await callObject(`${prefix}-letters`, "setTimer", { method: "incrementIfPositive", delayMs: 0 });
+  await callObject(`${prefix}-timer`, "repeatTimer");
+  await callObject(`clock/${phase}`, "start");
+}
+
+/** @param {string} phase */
+async function writeOpenWork(phase) {
+  const prefix = `account/${phase}`;
+  await reserveIds([...gates, `gate/${phase}`, `${prefix}-created`], true);
+  await callObject(`${prefix}-sender`, "broadcast", { gates, phase });
+  /** @type {{object: string, method: string, args: object}[]} */
+  const calls = JSON.parse(readFileSync(join(world, "suspended-calls.json"), "utf8").replaceAll("PHASE", phase));
+  calls.push({ object: `${prefix}-counter`, method: "readGate", args: {} });
+  await Promise.all(calls.map((call) => callObject(call.object, call.method, call.args, [503, 504])));
+  if (phase === "checkpoint") runCommand("deploy", world);
+  // The gate's response then waits for its receiver.
+  runCommand("quarantine", "add", `${prefix}-quarantined`);
+  await reserveIds([`gate/${phase}`], false);
+  await callObject(`gate/${phase}`, "echo");
+}
+
+function startCluster(/** @type {string[]} */ ...options) {
+  url = String(/http:\/\/[\d.:]+/.exec(runCommand("cluster", "up", ...options))?.[0]);
+}
+
+function listSnapshots() {
+  return readdirSync(groups, { recursive: true }).filter((path) => /snapshot_\d+$/.test(String(path)));
+}
+
+try {
+  process.env.LEASEHOLD_CHECKPOINT_LOG_BYTES = "1";
+  startCluster("--world", world, "--workers=1", "--stores=1", "--shards=6", "--port=0");
+  await writeSettledState("checkpoint");
+  runCommand("export", join(output, "export.jsonl"));
+  await writeOpenWork("checkpoint");
+  await sleep(2000);
+  runCommand("cluster", "down");
+
+  const snapshots = listSnapshots();
+  delete process.env.LEASEHOLD_CHECKPOINT_LOG_BYTES;
+  startCluster();
+  await writeSettledState("tail");
+  await writeOpenWork("tail");
+  runCommand("backup", join(output, "backup"));
+  console.log(snapshots, runCommand("handlers", "list"), await (await sendRequest("/v1/admin/idle")).text());
+  runCommand("cluster", "down");
+  assert.deepEqual(listSnapshots(), snapshots, "the second phase must be only in the Raft logs");
+
+  // A node rebuilds these from its snapshots.
+  for (const group of readdirSync(groups).filter((name) => name !== "identity")) {
+    rmSync(join(groups, group, "working"), { recursive: true });
+  }
+  writeFileSync(join(output, "gates.jsonl"), gates.map((id) => `{"id":"${id}","state":{"received":[]}}\n`).join(""));
+  const paths = ["cluster.json", "store-1/groups", "backup", "export.jsonl", "export.jsonl.runtime", "gates.jsonl"];
+  execFileSync("jar", ["--create", "--no-manifest", "--file", join(world, "fixtures.zip"), ...paths], { cwd: output });
+} finally {
+  runCommand("cluster", "down");
+  rmSync(output, { recursive: true });
+}
