@@ -25,7 +25,7 @@ Damage to the very last batch still looks like a torn write. Telling them apart 
 `SyncOrderTest` reads the JDK's `jdk.FileForce` events, and expects one per log batch, and two per metadata file. It
 cannot show that the log's write precedes its sync: the positional writes produced no `jdk.FileWrite` event.
 
-`experiments/skipped-fsync` builds jars without the log's sync, as a control for the power-loss run. Removing the sync
+`tests/skipped-fsync` builds jars without the log's sync, as a control for the power-loss run. Removing the sync
 alone could leave gaps between segments, which replicas report as corruption before any checker runs. The mutant
 therefore still syncs each full segment.
 

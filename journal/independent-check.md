@@ -77,7 +77,7 @@ Two of five batches of 10,000 seeds each found one new defect, so one clean batc
 ## Second check: a black-box program
 
 The world, client and checkers above became `testkit`, which the product's authors have changed since. Another model that
-wrote no product code therefore wrote `experiments/independent-check`, in Node.js, against the command line and the
+wrote no product code therefore wrote `tests/independent-check`, in Node.js, against the command line and the
 public HTTP API. Each ledger object appends unique tokens, so its final list is the order of its writes, and
 linearizability needs no search.
 

@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
+import java.util.stream.Stream;
 
 /** Reads and writes one-line or small text files that only their owner can read. */
 public final class PrivateFiles {
@@ -37,5 +39,14 @@ public final class PrivateFiles {
   /** Returns the text of {@code file} without byte order mark or surrounding white space. */
   public static String read(Path file) throws IOException {
     return Files.readString(file).replace("\uFEFF", "").strip();
+  }
+
+  /** Deletes {@code directory} and its contents. */
+  public static void deleteDirectory(Path directory) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    }
   }
 }

@@ -1,7 +1,6 @@
 package dev.leasehold.benchmark;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.leasehold.admin.concurrent.Polling;
 import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.load.Parallel;
 import dev.leasehold.benchmark.measure.ClusterSampler;
@@ -9,6 +8,7 @@ import dev.leasehold.benchmark.measure.Quantity;
 import dev.leasehold.benchmark.measure.Sample;
 import dev.leasehold.benchmark.world.WorldLayout;
 import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package dev.leasehold.benchmark;
 
-import dev.leasehold.admin.concurrent.Polling;
 import dev.leasehold.benchmark.load.CommandStatistics;
 import dev.leasehold.benchmark.load.LoadGenerator;
 import dev.leasehold.benchmark.measure.ClusterSampler;
@@ -8,6 +7,7 @@ import dev.leasehold.benchmark.measure.ClusterUsage;
 import dev.leasehold.benchmark.measure.Sample;
 import dev.leasehold.benchmark.measure.TimelineRecorder;
 import dev.leasehold.benchmark.world.SimulatedPlayer;
+import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package dev.leasehold.benchmark;
 
-import dev.leasehold.admin.concurrent.Polling;
 import dev.leasehold.benchmark.access.ClusterApi;
 import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.load.LatencySummary;
@@ -16,6 +15,7 @@ import dev.leasehold.benchmark.world.WorldLayout;
 import dev.leasehold.benchmark.world.WorldModel;
 import dev.leasehold.benchmark.world.WorldSnapshot;
 import dev.leasehold.benchmark.world.WorldVerifier;
+import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -24,10 +24,12 @@ import dev.leasehold.cli.data.ExportCommand;
 import dev.leasehold.cli.data.HistoryCommand;
 import dev.leasehold.cli.data.ImportCommand;
 import dev.leasehold.cli.data.RestoreCommand;
+import dev.leasehold.cli.demo.DemoCommand;
 import dev.leasehold.cli.node.CertificatesCommand;
 import dev.leasehold.cli.node.DevCommand;
 import dev.leasehold.cli.node.StoreCommand;
 import dev.leasehold.cli.node.WorkerCommand;
+import java.security.Security;
 import java.util.ServiceLoader;
 import java.util.stream.Stream;
 import picocli.AutoComplete;
@@ -39,6 +41,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       InitCommand.class,
       DevCommand.class,
+      DemoCommand.class,
       ClusterCommand.class,
       StoreCommand.class,
       WorkerCommand.class,
@@ -68,9 +71,14 @@ import picocli.CommandLine.Command;
       HistoryCommand.class,
     })
 public final class Main extends RootCommand {
+  private static final String DNS_CACHE_SECONDS = "1";
+
   private Main() {}
 
   public static void main(String[] arguments) {
+    // A restarted node may have a new address. By default the JVM would use the old one for 30 s.
+    Security.setProperty("networkaddress.cache.ttl", DNS_CACHE_SECONDS);
+    Security.setProperty("networkaddress.cache.negative.ttl", DNS_CACHE_SECONDS);
     System.exit(selectCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments));
   }
 

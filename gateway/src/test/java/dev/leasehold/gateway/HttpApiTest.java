@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.gateway.http.RouteResponse;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.auth.Role;
+import dev.leasehold.transport.machine.Polling;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -139,7 +140,7 @@ class HttpApiTest {
     for (int index = 0; index < 450; index++) {
       gateway.connect().writeBytes(requests);
     }
-    TestGateway.waitUntil(() -> gateway.readMetric("evictions") > 0);
+    Polling.awaitCondition("a connection is evicted", () -> gateway.readMetric("evictions") > 0);
     assertThat(client.sendRequest(ECHO, token, "1").status()).isEqualTo(200);
   }
 
@@ -159,7 +160,7 @@ class HttpApiTest {
     gateway.store.emitEvent("gap", "{}");
     assertThat(client.readChunk()).isEqualTo("id: 4\nevent: %67ap\ndata: {}\n\n");
     client.close();
-    TestGateway.waitUntil(() -> gateway.readMetric("subscriptions") == 0);
+    Polling.awaitCondition("no subscription remains", () -> gateway.readMetric("subscriptions") == 0);
   }
 
   @Test

@@ -1,12 +1,11 @@
 package dev.leasehold.gateway;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.leasehold.gateway.auth.Tokens;
 import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.auth.TokenKey;
 import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.machine.Polling;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -19,7 +18,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /** A gateway on a free loopback port, in front of a {@link FakeStore}. */
 final class TestGateway implements AutoCloseable {
@@ -55,14 +53,7 @@ final class TestGateway implements AutoCloseable {
             registry);
     server.setTokenKeys(List.of(key));
     server.updateWorld(TestWorlds.createWorld(1));
-    waitUntil(server::isReady);
-  }
-
-  static void waitUntil(BooleanSupplier condition) throws InterruptedException {
-    for (int attempt = 0; !condition.getAsBoolean(); attempt++) {
-      assertThat(attempt).as("polls of the condition").isLessThan(2000);
-      Thread.sleep(10);
-    }
+    Polling.awaitCondition("the gateway is ready", server::isReady);
   }
 
   /** Returns a token for the subject {@code orc/me}. */

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.protocol.CallIds;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.auth.TokenKey;
+import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -162,7 +163,7 @@ class WebSocketApiTest {
         writeFailureCount++;
       }
     }
-    TestGateway.waitUntil(() -> gateway.readMetric("evictions") >= 40 - 18);
+    Polling.awaitCondition("the connections are evicted", () -> gateway.readMetric("evictions") >= 40 - 18);
     assertThat(gateway.readMetric("evictions")).isGreaterThanOrEqualTo(writeFailureCount);
     assertThat(service.exchangeMessage(ECHO + "}").has("result")).isTrue();
   }
@@ -172,8 +173,8 @@ class WebSocketApiTest {
     byte[] call =
         (ECHO.replace("echo", "hang") + ",'timeoutMs':1000}").replace('\'', '"').getBytes(UTF_8);
     service.writeBytes(RawClient.encodeFrame(0x81, call.length, call));
-    TestGateway.waitUntil(
-        () -> gateway.readMetric("pending.calls") + gateway.readMetric("calls") == 1);
+    Polling.awaitCondition(
+        "the metrics have their expected values", () -> gateway.readMetric("pending.calls") + gateway.readMetric("calls") == 1);
     gateway.server.close();
     assertThat(getErrorCode(service.readMessage())).isEqualTo("outcome_unknown");
     assertThat(service.readMessage().path("closeCode").asInt()).isEqualTo(1001);

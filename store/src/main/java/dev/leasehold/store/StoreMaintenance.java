@@ -5,6 +5,7 @@ import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.peer.StoreMember;
 import dev.leasehold.transport.Connection;
+import dev.leasehold.transport.machine.Polling;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import java.io.IOException;
@@ -31,10 +32,6 @@ public final class StoreMaintenance implements AutoCloseable {
   private final List<String> seedAddresses;
   private final Duration stepTimeout;
   private final Consumer<String> progressListener;
-
-  private interface Condition {
-    boolean isMet() throws IOException, InterruptedException;
-  }
 
   public StoreMaintenance(
       NettyNetwork network,
@@ -124,15 +121,11 @@ public final class StoreMaintenance implements AutoCloseable {
     throw failure;
   }
 
-  private void waitUntil(String description, Condition condition)
+  private void waitUntil(String description, Polling.Condition<IOException> condition)
       throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + stepTimeout.toNanos();
-    while (!condition.isMet()) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        throw new IOException(
-            "Timed out after " + stepTimeout.toSeconds() + " s waiting until " + description);
-      }
-      Thread.sleep(POLL_INTERVAL);
+    if (!Polling.waitUntil(stepTimeout, POLL_INTERVAL, condition)) {
+      throw new IOException(
+          "Timed out after " + stepTimeout.toSeconds() + " s waiting until " + description);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.storage.DurableFiles;
 import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.machine.Polling;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -110,14 +111,22 @@ final class StoreFixture implements AutoCloseable {
   }
 
   void waitUntil(Callable<Boolean> condition) throws Exception {
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    while (!condition.call()) {
-      if (!fatalErrors.isEmpty() || System.nanoTime() - deadlineNanos > 0) {
-        throw new AssertionError(
-            "Condition not met: " + nodes.values().stream().map(StoreNode::listReplicas).toList(),
-            fatalErrors.peek());
-      }
-      Thread.sleep(20);
+    boolean isMet =
+        Polling.waitUntil(
+            TIMEOUT,
+            Duration.ofMillis(20),
+            () -> {
+              if (condition.call()) {
+                return true;
+              }
+              if (!fatalErrors.isEmpty()) {
+                throw new AssertionError("A node reported a fatal error", fatalErrors.peek());
+              }
+              return false;
+            });
+    if (!isMet) {
+      throw new AssertionError(
+          "Condition not met: " + nodes.values().stream().map(StoreNode::listReplicas).toList());
     }
   }
 

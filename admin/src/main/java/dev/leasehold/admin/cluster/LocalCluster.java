@@ -10,6 +10,7 @@ import dev.leasehold.transport.netty.CredentialFiles;
 import dev.leasehold.transport.netty.NodeCredentials;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.channels.FileChannel;
@@ -352,6 +353,20 @@ public final class LocalCluster implements AutoCloseable {
   /** Sends SIGKILL to every node, and then waits until all have ended. */
   public void killAllNodes() throws IOException, InterruptedException {
     terminate(getNodes(), /* force= */ true);
+  }
+
+  /** Makes the JVM kill the nodes when it exits, also on a signal. */
+  public void killNodesOnExit() {
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  try {
+                    close();
+                  } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                  }
+                }));
   }
 
   @Override

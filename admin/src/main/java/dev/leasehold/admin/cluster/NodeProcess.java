@@ -1,6 +1,7 @@
 package dev.leasehold.admin.cluster;
 
 import dev.leasehold.admin.PrivateFiles;
+import dev.leasehold.transport.machine.Polling;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -11,7 +12,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * The operating system process of one local node. It is found through a PID file, so it can be
@@ -73,10 +73,8 @@ final class NodeProcess {
     Process process = builder.start();
     PrivateFiles.write(pidFile, Long.toString(process.pid()));
     // start() can return during exec, while the command line is empty and find() reports an exit.
-    long deadlineNanos = System.nanoTime() + EXEC_TIMEOUT.toNanos();
-    while (process.isAlive() && find().isEmpty() && System.nanoTime() - deadlineNanos < 0) {
-      LockSupport.parkNanos(1_000_000);
-    }
+    Polling.waitUntil(
+        EXEC_TIMEOUT, Duration.ofMillis(1), () -> !process.isAlive() || find().isPresent());
   }
 
   /** Returns the process if it is running or paused. */
@@ -101,16 +99,11 @@ final class NodeProcess {
    * Returns whether {@code process} ended in time. The kernel clears the command line before it
    * closes sockets and file locks, and an unreaped process counts as alive, so the port decides.
    */
-  boolean waitForExit(ProcessHandle process, Duration timeout)
-      throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (process.isAlive() && (find().isPresent() || !Ports.isFree(node.port()))) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        return false;
-      }
-      Thread.sleep(10);
-    }
-    return true;
+  boolean waitForExit(ProcessHandle process, Duration timeout) throws IOException {
+    return Polling.waitUntil(
+        timeout,
+        Duration.ofMillis(10),
+        () -> !process.isAlive() || (find().isEmpty() && Ports.isFree(node.port())));
   }
 
   /** Returns the end of the log, for an error message. */

@@ -25,6 +25,12 @@ public final class TaskGroup implements AutoCloseable {
   private final Map<Thread, Object> runningSubjects = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
 
+  /** A blocking operation on one element of a collection. */
+  @FunctionalInterface
+  public interface ElementTask<T> {
+    void run(T element) throws Exception;
+  }
+
   /** Uses platform threads, for tasks that also compute, and waits without a timeout. */
   public TaskGroup(int concurrency) {
     this(Executors.newCachedThreadPool(), concurrency, null);
@@ -60,6 +66,15 @@ public final class TaskGroup implements AutoCloseable {
     if (permits.tryAcquire()) {
       startTask(subject, task);
     }
+  }
+
+  /** Runs {@code task} on each of {@code elements}, and then calls {@link #awaitTasks}. */
+  public <T> void runForEach(Iterable<T> elements, ElementTask<T> task)
+      throws IOException, InterruptedException {
+    for (T element : elements) {
+      submitTask(element, () -> task.run(element));
+    }
+    awaitTasks();
   }
 
   /** Waits until all tasks have succeeded, or one has failed. */

@@ -3,6 +3,7 @@ package dev.leasehold.admin.data;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.client.AdminException;
+import dev.leasehold.admin.client.RetryPolicy;
 import dev.leasehold.admin.concurrent.TaskGroup;
 import dev.leasehold.protocol.ErrorCode;
 import java.io.IOException;
@@ -26,10 +27,9 @@ public final class DataClient {
    */
   public static final String PATH_PREFIX = "/v1/admin/data/1/";
 
-  private static final int MAX_ATTEMPT_COUNT = 3;
   private static final int ID_BATCH_SIZE = 2_000;
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(90);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+  private static final RetryPolicy RETRY_POLICY = new RetryPolicy(3, Duration.ofMillis(500));
 
   private interface Request<R> {
     R sendTo(AdminClient client) throws IOException, InterruptedException;
@@ -104,20 +104,9 @@ public final class DataClient {
   }
 
   private <R> R sendWithRetries(Request<R> request) throws IOException, InterruptedException {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        return request.sendTo(
-            clients.get(Math.floorMod(requestCount.getAndIncrement(), clients.size())));
-      } catch (IOException error) {
-        boolean isFinal =
-            error instanceof AdminException response
-                && response.getStatus() < 500
-                && response.getStatus() != ErrorCode.OVERLOADED.getHttpStatus();
-        if (isFinal || attempt == MAX_ATTEMPT_COUNT) {
-          throw error;
-        }
-        Thread.sleep(RETRY_DELAY);
-      }
-    }
+    return RETRY_POLICY.sendWithRetries(
+        () ->
+            request.sendTo(
+                clients.get(Math.floorMod(requestCount.getAndIncrement(), clients.size()))));
   }
 }

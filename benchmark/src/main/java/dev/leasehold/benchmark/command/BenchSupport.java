@@ -1,6 +1,7 @@
 package dev.leasehold.benchmark.command;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.leasehold.admin.PrivateFiles;
 import dev.leasehold.admin.cluster.ClusterSize;
 import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.benchmark.access.TargetCluster;
@@ -10,10 +11,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** What the benchmark commands share. */
 final class BenchSupport {
@@ -38,17 +37,9 @@ final class BenchSupport {
     Path directory = Files.createTempDirectory("leasehold-bench-");
     int exitCode = runOnLocalCluster(directory, size, usesTls, progress, task);
     if (exitCode == 0) {
-      deleteDirectory(directory);
+      PrivateFiles.deleteDirectory(directory);
     }
     return exitCode;
-  }
-
-  static void deleteDirectory(Path directory) throws IOException {
-    try (Stream<Path> files = Files.walk(directory)) {
-      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(file);
-      }
-    }
   }
 
   /**

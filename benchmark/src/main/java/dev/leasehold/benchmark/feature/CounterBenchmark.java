@@ -1,7 +1,6 @@
 package dev.leasehold.benchmark.feature;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.leasehold.admin.concurrent.Polling;
 import dev.leasehold.benchmark.access.ClusterApi;
 import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.load.LatencySummary;
@@ -11,6 +10,7 @@ import dev.leasehold.benchmark.load.ZipfDistribution;
 import dev.leasehold.benchmark.measure.ClusterSampler;
 import dev.leasehold.benchmark.measure.ClusterUsage;
 import dev.leasehold.benchmark.measure.Sample;
+import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

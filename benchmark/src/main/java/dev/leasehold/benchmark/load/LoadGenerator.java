@@ -1,7 +1,7 @@
 package dev.leasehold.benchmark.load;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import dev.leasehold.admin.concurrent.Polling;
+import dev.leasehold.transport.machine.Polling;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +104,8 @@ public final class LoadGenerator implements AutoCloseable {
   /** Stops the load and waits for the final reply of every command that was sent. */
   public void drainCommands() {
     setLoad(0, new CommandStatistics(Set.of()));
-    BooleanSupplier isDrained = () -> countConnections(ClientConnection::isIdle) == clients.size();
+    Polling.Condition<RuntimeException> isDrained =
+        () -> countConnections(ClientConnection::isIdle) == clients.size();
     if (!Polling.waitUntil(QUEUE_DRAIN_TIMEOUT, isDrained)) {
       groups.forEach(ConnectionGroup::discardArrivals);
       Polling.requireWithin(REPLY_TIMEOUT, "the replies to the last commands", isDrained);

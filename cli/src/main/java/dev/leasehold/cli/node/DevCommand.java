@@ -15,6 +15,7 @@ import dev.leasehold.cli.Table;
 import dev.leasehold.cli.cluster.DirectoryLock;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.server.WorkerProcess;
+import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
@@ -138,15 +139,11 @@ public final class DevCommand implements Callable<Integer> {
 
   private static void waitUntilReady(WorkerProcess worker)
       throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
-    while (!worker.isReady()) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        throw new IOException(
-            "the worker is not ready after "
-                + READY_TIMEOUT.toSeconds()
-                + " s; set LEASEHOLD_LOG_LEVEL=info for details");
-      }
-      Thread.sleep(20);
+    if (!Polling.waitUntil(READY_TIMEOUT, worker::isReady)) {
+      throw new IOException(
+          "the worker is not ready after "
+              + READY_TIMEOUT.toSeconds()
+              + " s; set LEASEHOLD_LOG_LEVEL=info for details");
     }
   }
 

@@ -14,9 +14,12 @@ final class EnvironmentDefaults implements IDefaultValueProvider {
   @Override
   public @Nullable String defaultValue(ArgSpec argument) {
     if (argument instanceof OptionSpec option && !option.usageHelp() && !option.versionHelp()) {
-      return System.getenv(
-          "LEASEHOLD_"
-              + option.longestName().substring(2).replace('-', '_').toUpperCase(Locale.ROOT));
+      String value =
+          System.getenv(
+              "LEASEHOLD_"
+                  + option.longestName().substring(2).replace('-', '_').toUpperCase(Locale.ROOT));
+      // For each service NAME, Kubernetes sets NAME_PORT=tcp://HOST:PORT in every container.
+      return value != null && value.startsWith("tcp://") ? null : value;
     }
     return null;
   }

@@ -1,5 +1,6 @@
 package dev.leasehold.gateway.api;
 
+import dev.leasehold.gateway.http.RouteRequest;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.auth.Authenticator;
 import dev.leasehold.gateway.auth.Principal;
@@ -154,11 +155,6 @@ public final class ApiEndpoint implements Endpoint {
 
   private static long parseLongHeader(HttpHeaders headers, String name, long defaultValue) {
     String value = headers.get(name);
-    try {
-      return value == null || value.isEmpty() ? defaultValue : Long.parseLong(value);
-    } catch (NumberFormatException error) {
-      throw new ApiException(
-          ErrorCode.INVALID_REQUEST, name + " (" + value + ") must be an integer", error);
-    }
+return value == null || value.isEmpty() ? defaultValue : RouteRequest.parseLong(name, value);
   }
 }

@@ -33,8 +33,13 @@ public record RouteRequest(
   /** Returns an integer query parameter; a malformed one is an {@code invalid_request}. */
   public long getLongQueryParameter(String name, long defaultValue) {
     String value = getQueryParameter(name);
+    return value == null ? defaultValue : parseLong(name, value);
+  }
+
+  /** Parses the parameter or header {@code name}, or throws an {@code invalid_request}. */
+  public static long parseLong(String name, String value) {
     try {
-      return value == null ? defaultValue : Long.parseLong(value);
+      return Long.parseLong(value);
     } catch (NumberFormatException error) {
       throw new ApiException(
           ErrorCode.INVALID_REQUEST, "%s (%s) must be an integer".formatted(name, value), error);

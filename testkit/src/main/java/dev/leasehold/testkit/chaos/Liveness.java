@@ -1,6 +1,7 @@
 package dev.leasehold.testkit.chaos;
 
 import dev.leasehold.admin.concurrent.TaskGroup;
+import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -12,12 +13,7 @@ final class Liveness {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private static final int CONCURRENCY = 64;
-
-  /** A blocking operation on one element of a collection. */
-  @FunctionalInterface
-  interface ElementTask<T> {
-    void run(T element) throws Exception;
-  }
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   private Liveness() {}
 
@@ -26,25 +22,18 @@ final class Liveness {
   }
 
   /** Runs {@code task} on all elements concurrently and waits for them. */
-  static <T> void runForEach(Collection<T> elements, ElementTask<T> task)
+  static <T> void runForEach(Collection<T> elements, TaskGroup.ElementTask<T> task)
       throws IOException, InterruptedException {
     try (TaskGroup group = createTaskGroup(CONCURRENCY)) {
-      for (T element : elements) {
-        group.submitTask(element, () -> task.run(element));
-      }
-      group.awaitTasks();
+      group.runForEach(elements, task);
     }
   }
 
   /** Polls {@code condition}, and fails with {@code description} after {@link #TIMEOUT}. */
   static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    while (!condition.call()) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        throw new AssertionError(
-            "timed out after %d s waiting until %s".formatted(TIMEOUT.toSeconds(), description));
-      }
-      Thread.sleep(200);
+    if (!Polling.waitUntil(TIMEOUT, POLL_INTERVAL, condition::call)) {
+      throw new AssertionError(
+          "timed out after %d s waiting until %s".formatted(TIMEOUT.toSeconds(), description));
     }
   }
 }

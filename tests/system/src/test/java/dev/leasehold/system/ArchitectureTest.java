@@ -1,17 +1,70 @@
 package dev.leasehold.system;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
-import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.library.Architectures.LayeredArchitecture;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
+  /** The modules that each module may use. None may use testkit or benchmark. */
+  private static final Map<String, List<String>> DEPENDENCIES_BY_MODULE =
+      Map.ofEntries(
+          Map.entry("protocol", List.of()),
+          Map.entry("client", List.of()),
+          Map.entry("transport", List.of("protocol")),
+          Map.entry("script", List.of("protocol")),
+          Map.entry("store", List.of("protocol", "transport")),
+          Map.entry("gateway", List.of("protocol", "transport")),
+          Map.entry("object", List.of("protocol", "script")),
+          Map.entry("worker", List.of("protocol", "transport", "script", "object")),
+          Map.entry("admin", List.of("protocol", "transport", "store", "script", "object")),
+          Map.entry(
+              "server",
+              List.of(
+                  "protocol",
+                  "transport",
+                  "store",
+                  "gateway",
+                  "script",
+                  "object",
+                  "worker",
+                  "admin")),
+          Map.entry(
+              "cli",
+              List.of(
+                  "protocol",
+                  "client",
+                  "transport",
+                  "store",
+                  "gateway",
+                  "script",
+                  "object",
+                  "admin",
+                  "server")),
+          Map.entry(
+              "testkit",
+              List.of(
+                  "protocol",
+                  "client",
+                  "transport",
+                  "store",
+                  "gateway",
+                  "script",
+                  "object",
+                  "worker",
+                  "admin",
+                  "cli")),
+          Map.entry("benchmark", List.of("protocol", "client", "transport", "admin", "cli")));
+
   /** The code that the simulator runs. */
   private static final String[] PROTOCOL_LOGIC = {
     "dev.leasehold.protocol..",
@@ -36,59 +89,35 @@ class ArchitectureTest {
 
   @Test
   void modulesDependOnlyOnLowerModules() {
-    LayeredArchitecture modules = layeredArchitecture().consideringOnlyDependenciesInLayers();
-    for (String module :
-        List.of(
-            "protocol",
-            "transport",
-            "store",
-            "script",
-            "worker",
-            "gateway",
-            "client",
-            "testkit",
-            "cli")) {
-      modules = modules.layer(module).definedBy("dev.leasehold." + module + "..");
-    }
-    modules
-        .whereLayer("protocol")
-        .mayNotAccessAnyLayer()
-        .whereLayer("client")
-        .mayNotAccessAnyLayer()
-        .whereLayer("transport")
-        .mayOnlyAccessLayers("protocol")
-        .whereLayer("script")
-        .mayOnlyAccessLayers("protocol")
-        .whereLayer("store")
-        .mayOnlyAccessLayers("protocol", "transport")
-        .whereLayer("gateway")
-        .mayOnlyAccessLayers("protocol", "transport")
-        .whereLayer("worker")
-        .mayOnlyAccessLayers("protocol", "transport", "script")
-        .whereLayer("cli")
-        .mayOnlyBeAccessedByLayers("testkit")
+    DEPENDENCIES_BY_MODULE.forEach(
+        (module, dependencies) ->
+            noClasses()
+                .that()
+                .resideInAnyPackage(toPackagePatterns(List.of(module)))
+                .should()
+                .dependOnClassesThat(
+                    resideInAPackage("dev.leasehold..")
+                        .and(resideOutsideOfPackages(toPackagePatterns(List.of(module))))
+                        .and(resideOutsideOfPackages(toPackagePatterns(dependencies))))
+                .check(CLASSES));
+  }
+
+  @Test
+  void everyClassBelongsToAModule() {
+    classes()
+        .should()
+        .resideInAnyPackage(toPackagePatterns(DEPENDENCIES_BY_MODULE.keySet()))
         .check(CLASSES);
   }
 
   @Test
-  void operatorCodeDoesNotDependOnTestCode() {
+  void cliServesNoHttpRoutes() {
     noClasses()
         .that()
-        .resideInAnyPackage(
-            "..testkit.cluster..",
-            "..testkit.concurrent..",
-            "..testkit.data..",
-            "..cli.admin..",
-            "..cli.cluster..",
-            "..cli.data..",
-            "..cli.node..")
+        .resideInAPackage("dev.leasehold.cli..")
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage(
-            "..testkit.bench..",
-            "..testkit.chaos..",
-            "..testkit.history..",
-            "..testkit.simulation..")
+        .resideInAnyPackage("dev.leasehold.gateway.http..", "io.netty..")
         .check(CLASSES);
   }
 
@@ -140,5 +169,9 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAnyPackage("org.graalvm..", "com.oracle..")
         .check(CLASSES);
+  }
+
+  private static String[] toPackagePatterns(Collection<String> modules) {
+    return modules.stream().map(module -> "dev.leasehold." + module + "..").toArray(String[]::new);
   }
 }

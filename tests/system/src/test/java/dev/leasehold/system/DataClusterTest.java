@@ -18,6 +18,7 @@ import dev.leasehold.testkit.chaos.CheckedLoad;
 import dev.leasehold.testkit.chaos.LoadOptions;
 import dev.leasehold.testkit.history.CheckReport;
 import dev.leasehold.testkit.history.TestWorld;
+import dev.leasehold.transport.machine.Polling;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -28,7 +29,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -86,7 +86,10 @@ final class DataClusterTest {
     assertThat(client.inspect("vault/bank").path("inventory"))
         .map(JsonNode::asText)
         .containsExactly("vault/sword", "vault/bag", "vault/axe");
-    waitUntil(() -> client.inspect("clock/running").at("/state/lastTick").asInt() > 100);
+    Polling.requireWithin(
+        TIMEOUT,
+        "the clock ticks",
+        () -> client.inspect("clock/running").at("/state/lastTick").asInt() > 100);
     assertThat(client.inspect("clock/stopped").path("tickNumber").asInt()).isEqualTo(7);
   }
 
@@ -143,7 +146,10 @@ final class DataClusterTest {
     CompletableFuture<CommandResult> earlyCall =
         CompletableFuture.supplyAsync(
             () -> runCommand("call", "vault/chest", "stop"), Thread.ofPlatform()::start);
-    waitUntil(() -> client.get("/v1/admin/idle").path("queuedInputCount").asInt() > 0);
+    Polling.requireWithin(
+        TIMEOUT,
+        "an input is queued",
+        () -> client.get("/v1/admin/idle").path("queuedInputCount").asInt() > 0);
 
     JsonNode result = runCommand("import", writeLines(lines.toArray(String[]::new))).requireJson();
 
@@ -340,13 +346,5 @@ final class DataClusterTest {
 
   private static String formatItem(String item, String holder) {
     return "{\"id\":\"%s\",\"state\":{},\"holder\":\"%s\"}".formatted(item, holder);
-  }
-
-  private static void waitUntil(Callable<Boolean> condition) throws Exception {
-    long startNanos = System.nanoTime();
-    while (!condition.call()) {
-      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(TIMEOUT);
-      Thread.sleep(50);
-    }
   }
 }

@@ -2,6 +2,7 @@ package dev.leasehold.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -46,7 +47,7 @@ record DevProcess(Process process, Path outputFile) implements AutoCloseable {
   }
 
   void waitForOutput(String text) throws Exception {
-    Polling.waitUntil(
+    Polling.awaitCondition(
         outputFile + " contains " + text,
         () -> {
           assertThat(process.isAlive()).as(readOutput()).isTrue();

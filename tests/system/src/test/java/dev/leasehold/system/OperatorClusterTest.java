@@ -14,6 +14,7 @@ import dev.leasehold.testkit.chaos.LoadOptions;
 import dev.leasehold.testkit.history.CheckReport;
 import dev.leasehold.testkit.history.TestWorld;
 import dev.leasehold.testkit.history.WorkloadOptions;
+import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -231,7 +232,7 @@ class OperatorClusterTest {
     runCommand("ticks", "resume").requireSuccess();
 
     assertThat(laterTickNumber).isEqualTo(tickNumber);
-    Polling.waitUntil("ticks resume", () -> readTickNumber() > tickNumber);
+    Polling.awaitCondition("ticks resume", () -> readTickNumber() > tickNumber);
   }
 
   @Test
@@ -239,7 +240,7 @@ class OperatorClusterTest {
     for (int index = 0; index < 2; index++) {
       runCommand("call", "probe/sender", "post", "{\"to\":\"probe/receiver\"}").requireSuccess();
     }
-    Polling.waitUntil(
+    Polling.awaitCondition(
         "two dead letters exist",
         () -> readJson("dead-letters", "list").path("deadLetters").size() == 2);
     List<String> ids = readJson("dead-letters", "list").findValuesAsText("id");
@@ -277,7 +278,7 @@ class OperatorClusterTest {
             () -> runCommand("call", "probe/poller", "poll", "{\"target\":\"probe/target\"}"),
             Thread.ofPlatform()::start);
     List<JsonNode> handlers = new ArrayList<>();
-    Polling.waitUntil(
+    Polling.awaitCondition(
         "the handler is listed",
         () ->
             handlers.addAll(
@@ -344,7 +345,7 @@ class OperatorClusterTest {
                 .mapToObj(index -> "counter/operator-" + index)
                 .sorted()
                 .toList());
-    Polling.waitUntil(
+    Polling.awaitCondition(
         "top lists the ticks",
         () -> readJson("top", "--limit", 100).findValuesAsText("name").contains("counter.tick"));
   }
@@ -404,7 +405,7 @@ class OperatorClusterTest {
 
     try (PrometheusProcess prometheus =
         PrometheusProcess.start(directory.resolve("prometheus"), cluster, rulesFile)) {
-      Polling.waitUntil(
+      Polling.awaitCondition(
           "every node is scraped",
           () -> prometheus.evaluateQuery("up == 1").size() == cluster.getNodes().size());
       assertThat(metrics)
@@ -421,7 +422,7 @@ class OperatorClusterTest {
 
   @Test
   void aggregatesRatesAndLatenciesOfAllWorkers() throws Exception {
-    Polling.waitUntil(
+    Polling.awaitCondition(
         "every statistic is positive",
         () -> {
           JsonNode statistics = cluster.createAdminClient().get("/v1/admin/statistics");

@@ -6,6 +6,7 @@ import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.admin.cluster.LocalNode;
 import dev.leasehold.admin.cluster.Ports;
+import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -40,7 +41,7 @@ record PrometheusProcess(Process process, URI url) implements AutoCloseable {
             .redirectOutput(logFile.toFile())
             .start();
     try {
-      Polling.waitUntil(
+      Polling.awaitCondition(
           logFile + " reports readiness",
           () -> Files.readString(logFile).contains("Server is ready"));
     } catch (Exception | AssertionError e) {

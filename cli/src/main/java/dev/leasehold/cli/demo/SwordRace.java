@@ -1,9 +1,9 @@
-package dev.leasehold.benchmark.command;
+package dev.leasehold.cli.demo;
 
-import dev.leasehold.admin.concurrent.Polling;
 import dev.leasehold.client.CallOptions;
 import dev.leasehold.client.LeaseholdClient;
 import dev.leasehold.client.RefusedException;
+import dev.leasehold.transport.machine.Polling;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

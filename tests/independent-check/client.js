@@ -1,4 +1,3 @@
-/* global fetch, AbortSignal, TextDecoderStream, performance */
 // A client of the public HTTP API that records every attempt.
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";

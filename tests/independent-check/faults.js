@@ -1,4 +1,3 @@
-/* global fetch */
 // The faults and operator actions of a run. Each ends with all six nodes running.
 import { rm, writeFile } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";

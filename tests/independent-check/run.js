@@ -1,4 +1,3 @@
-/* global AbortController */
 // Records a run under faults and checks it. See README.md.
 import { cp, mkdtemp, readFile, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
