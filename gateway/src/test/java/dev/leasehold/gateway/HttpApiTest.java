@@ -160,7 +160,8 @@ class HttpApiTest {
     gateway.store.emitEvent("gap", "{}");
     assertThat(client.readChunk()).isEqualTo("id: 4\nevent: %67ap\ndata: {}\n\n");
     client.close();
-    Polling.awaitCondition("no subscription remains", () -> gateway.readMetric("subscriptions") == 0);
+    Polling.awaitCondition(
+        "no subscription remains", () -> gateway.readMetric("subscriptions") == 0);
   }
 
   @Test

@@ -163,7 +163,8 @@ class WebSocketApiTest {
         writeFailureCount++;
       }
     }
-    Polling.awaitCondition("the connections are evicted", () -> gateway.readMetric("evictions") >= 40 - 18);
+    Polling.awaitCondition(
+        "the connections are evicted", () -> gateway.readMetric("evictions") >= 40 - 18);
     assertThat(gateway.readMetric("evictions")).isGreaterThanOrEqualTo(writeFailureCount);
     assertThat(service.exchangeMessage(ECHO + "}").has("result")).isTrue();
   }
@@ -174,7 +175,8 @@ class WebSocketApiTest {
         (ECHO.replace("echo", "hang") + ",'timeoutMs':1000}").replace('\'', '"').getBytes(UTF_8);
     service.writeBytes(RawClient.encodeFrame(0x81, call.length, call));
     Polling.awaitCondition(
-        "the metrics have their expected values", () -> gateway.readMetric("pending.calls") + gateway.readMetric("calls") == 1);
+        "the call has arrived",
+        () -> gateway.readMetric("pending.calls") + gateway.readMetric("calls") == 1);
     gateway.server.close();
     assertThat(getErrorCode(service.readMessage())).isEqualTo("outcome_unknown");
     assertThat(service.readMessage().path("closeCode").asInt()).isEqualTo(1001);

@@ -1,6 +1,5 @@
 package dev.leasehold.gateway.api;
 
-import dev.leasehold.gateway.http.RouteRequest;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.auth.Authenticator;
 import dev.leasehold.gateway.auth.Principal;
@@ -9,10 +8,10 @@ import dev.leasehold.gateway.forwarding.Subscription;
 import dev.leasehold.gateway.http.Endpoint;
 import dev.leasehold.gateway.http.HttpExchange;
 import dev.leasehold.gateway.http.RouteEndpoint;
+import dev.leasehold.gateway.http.RouteRequest;
 import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.gateway.http.WebSocketConnection;
 import dev.leasehold.gateway.json.Arguments;
-import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.GatewayMessage;
@@ -155,6 +154,6 @@ public final class ApiEndpoint implements Endpoint {
 
   private static long parseLongHeader(HttpHeaders headers, String name, long defaultValue) {
     String value = headers.get(name);
-return value == null || value.isEmpty() ? defaultValue : RouteRequest.parseLong(name, value);
+    return value == null || value.isEmpty() ? defaultValue : RouteRequest.parseLong(name, value);
   }
 }

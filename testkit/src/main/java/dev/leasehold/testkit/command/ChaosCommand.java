@@ -33,7 +33,7 @@ import picocli.CommandLine.Option;
       "Start a cluster, inject faults under load and check every promise.",
       "The last line begins with PASS or FAIL. A failed run keeps its logs and history."
     })
-final class ChaosCommand implements ExtensionCommand {
+public final class ChaosCommand implements ExtensionCommand {
   private enum PowerLossPhase {
     LOAD,
     RECOVER

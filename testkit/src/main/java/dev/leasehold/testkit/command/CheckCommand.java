@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "check",
     description = "Check a history that 'chaos' recorded against every promise.")
-final class CheckCommand implements ExtensionCommand {
+public final class CheckCommand implements ExtensionCommand {
   @Parameters(paramLabel = "HISTORY", description = "A history in JSON Lines.")
   private @Nullable Path historyFile;
 

@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "simulate",
     description = "Run the cluster's logic under simulated faults and check every promise.")
-final class SimulateCommand implements ExtensionCommand {
+public final class SimulateCommand implements ExtensionCommand {
   private static final int MAX_FAILURE_COUNT = 10;
   private static final int PROGRESS_INTERVAL = 500;
 

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.cluster.ClusterSize;
 import dev.leasehold.admin.cluster.LocalCluster;
+import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -172,10 +173,11 @@ final class StoredFormatClusterTest {
       assertCallFails(client, prefix + "-destroyed", "increment", "new", "not_found");
 
       int timerCount = readCount(client, prefix + "-timer");
-      Polling.waitUntil("the timer fires", () -> readCount(client, prefix + "-timer") > timerCount);
+      Polling.awaitCondition(
+          "the timer fires", () -> readCount(client, prefix + "-timer") > timerCount);
       JsonNode clock = client.inspect("clock/" + phase);
       assertThat(clock.at("/state/tickCount")).isEqualTo(clock.path("tickNumber"));
-      Polling.waitUntil(
+      Polling.awaitCondition(
           "a tick runs",
           () -> !client.inspect("clock/" + phase).path("state").equals(clock.path("state")));
 

@@ -15,7 +15,8 @@ class WorkerOptionsTest {
   @Test
   void namesOnlyExistingMethods() throws IOException, ClassNotFoundException {
     List<String> commands =
-        Files.readAllLines(Path.of("..", "bin", "worker.options")).stream()
+        Files.readAllLines(Path.of(System.getProperty("leasehold.home"), "bin", "worker.options"))
+            .stream()
             .filter(line -> line.startsWith(PREFIX))
             .toList();
 
