@@ -1,5 +1,7 @@
 package dev.leasehold.server;
 
+import dev.leasehold.transport.control.StoreProber;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -50,7 +52,8 @@ public final class WorkerProcess implements NodeAgent, AutoCloseable {
   private final NodeMetrics metrics = new NodeMetrics();
   private final ScriptLog scriptLog;
   private final ControlClient control;
-  private final WorkerNode worker;
+  private final StoreProber prober;
+ private final WorkerNode worker;
   private final GatewayServer gateway;
   private final Deployer deployer;
   private final NodeInfo info;
@@ -89,6 +92,8 @@ public final class WorkerProcess implements NodeAgent, AutoCloseable {
     ClusterRouter controlRouter = routers.apply("control");
     control = new ControlClient(controlRouter);
     control.start();
+    prober = new StoreProber(node.name, controlRouter, network);
+    prober.start();
     worker =
         WorkerNode.start(
             new WorkerConfig(node.name, storeAddresses, options.executorCount),
@@ -179,7 +184,8 @@ public final class WorkerProcess implements NodeAgent, AutoCloseable {
   public void close() {
     gateway.close();
     worker.close();
-    control.close();
+    prober.close();
+ control.close();
   }
 
   private void maintainAdminToken(@Nullable Path file) {

@@ -1,5 +1,7 @@
 package dev.leasehold.store;
 
+import dev.leasehold.transport.control.StoreProber;
+
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.control.ControlStateMachine;
 import dev.leasehold.store.group.GroupHost;
@@ -153,7 +155,8 @@ public final class StoreNode implements AutoCloseable {
           new NettyNetwork.Service(resources.getPeerLoop(), coordinator::createPeerListener);
       case MaintenanceRequest.SERVICE_ID ->
           new NettyNetwork.Service(resources.getPeerLoop(), coordinator::createMaintenanceListener);
-      default -> null;
+      case StoreProber.SERVICE_ID -> new NettyNetwork.Service(resources.getProbeLoop(), coordinator::createProbeListener);
+ default -> null;
     };
   }
 

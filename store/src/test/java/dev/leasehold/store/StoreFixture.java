@@ -1,5 +1,7 @@
 package dev.leasehold.store;
 
+import java.util.Optional;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.store.peer.ReplicaStatus;
@@ -128,6 +130,12 @@ final class StoreFixture implements AutoCloseable {
       throw new AssertionError(
           "Condition not met: " + nodes.values().stream().map(StoreNode::listReplicas).toList());
     }
+  }
+
+  Optional<String> findLeaderName(int groupId) {
+    return nodes.keySet().stream()
+        .filter(name -> nodes.get(name).listReplicas().stream().anyMatch(replica -> replica.groupId() == groupId && replica.isLeader()))
+        .findFirst();
   }
 
   long countLeaderships(String name) {

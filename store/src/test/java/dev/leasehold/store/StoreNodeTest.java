@@ -41,6 +41,10 @@ class StoreNodeTest {
     cluster.waitUntilReady();
   }
 
+  private void waitUntilShardsHaveDistinctLeaders() throws Exception {
+    cluster.waitUntil(() -> Stream.of(0, 1).flatMap(id -> cluster.findLeaderName(id).stream()).distinct().count() == 2);
+  }
+
   private void assertUnavailable() {
     assertThatThrownBy(() -> cluster.readShard(ELECTION_WINDOW))
         .hasCauseInstanceOf(TimeoutException.class);
@@ -65,21 +69,19 @@ class StoreNodeTest {
   @Test
   void keepsWritesAcrossFailoverDrainAndFullRestart() throws Exception {
     startCluster(2, "a", "b", "c");
-    cluster.waitUntil(
-        () -> Stream.of("a", "b", "c").allMatch(name -> cluster.countLeaderships(name) == 1));
-    cluster.appendElements(30);
-    cluster.stopNodes("a");
-    cluster.appendElements(30);
-    cluster.stopNodes("b", "c");
+    waitUntilShardsHaveDistinctLeaders();
+    cluster.appendElements(30); cluster.stopNodes(cluster.findLeaderName(0).orElseThrow()); cluster.appendElements(30);
+
+ cluster.stopNodes(cluster.nodes.keySet().toArray(String[]::new));
     long restartMillis = System.currentTimeMillis();
     cluster.startNodes("a", "b", "c");
     cluster.appendElements(1);
     assertThat(cluster.readShard(StoreFixture.TIMEOUT).getLong(4))
         .isBetween(restartMillis, System.currentTimeMillis());
-    cluster.waitUntil(
-        () -> Stream.of("a", "b", "c").allMatch(name -> cluster.countLeaderships(name) == 1));
-    cluster.nodes.get("a").drain().get();
-    cluster.waitUntil(() -> cluster.countLeaderships("a") == 0);
+    waitUntilShardsHaveDistinctLeaders();
+    String leaderName = cluster.findLeaderName(0).orElseThrow();
+    cluster.nodes.get(leaderName).drain().get();
+    cluster.waitUntil(() -> cluster.countLeaderships(leaderName) == 0);
     cluster.appendElements(1);
   }
 

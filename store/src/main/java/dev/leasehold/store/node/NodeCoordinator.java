@@ -1,5 +1,7 @@
 package dev.leasehold.store.node;
 
+import dev.leasehold.store.peer.Reachability;
+
 import com.alipay.sofa.jraft.error.RaftError;
 import com.google.protobuf.Message;
 import dev.leasehold.store.StoreNodeConfig;
@@ -32,8 +34,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeCoordinator implements PeerTransport.Handler {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeCoordinator.class);
-  private static final long STARTING_INTERVAL_NANOS = 100_000_000L;
-  static final long READY_INTERVAL_NANOS = 250_000_000L;
+  private static final long MAINTENANCE_INTERVAL_NANOS = 100_000_000L;
 
   private final StoreNodeConfig config;
   private final DataDirectory directory;
@@ -47,7 +48,9 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private final MembershipWriter membershipWriter;
   private final ReplicaReconciler reconciler;
   private final Map<Integer, ReplicaSupervisor> supervisors = new TreeMap<>();
-  private List<StoreMember> placedMembers = List.of();
+  private final WorkerProbes workerProbes = new WorkerProbes();
+ private Reachability reachability = Reachability.NONE;
+ private List<StoreMember> placedMembers = List.of();
   private List<String> announcedAddresses = List.of();
   private volatile boolean isStopped;
   private volatile boolean isReady;
@@ -95,6 +98,11 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   /** Starts joining the cluster and opening replicas. Thread-safe. */
   public void start() {
     loop.execute(this::runMaintenance);
+    loop.execute(this::checkElections);
+  }
+
+  public Connection.Listener createProbeListener() {
+    return workerProbes.createListener();
   }
 
   public Connection.Listener createPeerListener() {
@@ -140,7 +148,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         membershipWriter.hasJoined(),
         config.bootstrap(),
         reconciler.acceptsLeadership(),
-        loop.getTimeMillis(),
+        loop.getTimeMillis(), reachability,
         membership.listMembers(),
         listReplicas());
   }
@@ -166,20 +174,46 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     }
   }
 
+  private void checkElections() {
+    if (isStopped) {
+      return;
+    }
+    for (ReplicaSupervisor supervisor : supervisors.values()) {
+      Replica replica = supervisor.getReplica();
+      if (replica != null) {
+        replica.checkElection();
+      }
+    }
+    loop.schedule(Replica.CHECK_INTERVAL_NANOS, this::checkElections);
+  }
+
+  private Reachability measureReachability() {
+    List<NodeStatus> peers =
+        transport.listStatuses().stream().filter(peer -> transport.isReachable(peer.name())).toList();
+    long leaderCount =
+        Stream.concat(listReplicas().stream(), peers.stream().flatMap(peer -> peer.replicas().stream()))
+            .filter(ReplicaStatus::isLeader)
+            .map(ReplicaStatus::groupId)
+            .distinct()
+            .count();
+    return new Reachability(workerProbes.countWorkers(), peers.size(), (int) leaderCount);
+  }
+
   private void runMaintenance() {
     if (isStopped) {
       return;
     }
     Map<String, String> peerAddresses = membership.getPeerAddresses(transport::isConnected);
-    if (membershipWriter.updateDirectory(getLocalStatus(), isReady)) {
+    reachability = measureReachability();
+ NodeStatus status = getLocalStatus();
+ if (membershipWriter.updateDirectory(status, isReady)) {
       supervisors.values().forEach(ReplicaSupervisor::assignReplica);
     }
     if (membershipWriter.hasJoined()) {
       updatePlacement(peerAddresses);
       supervisors
           .values()
-          .forEach(supervisor -> reconciler.maintainReplica(supervisor, peerAddresses.keySet()));
-      NodeStatus status = getLocalStatus();
+          .forEach(supervisor -> reconciler.maintainReplica(supervisor, status, peerAddresses.keySet()));
       isReady =
           supervisors.values().stream()
               .allMatch(
@@ -187,10 +221,10 @@ public final class NodeCoordinator implements PeerTransport.Handler {
                       !supervisor.isAssigned()
                           || status.hasCurrentReplica(supervisor.getGroupId()));
     }
-    reconciler.updateDrainState(listReplicas());
+    reconciler.updateDrainState(status.replicas());
     transport.maintainConnections(peerAddresses);
     loop.schedule(
-        isReady && !reconciler.isDraining() ? READY_INTERVAL_NANOS : STARTING_INTERVAL_NANOS,
+        MAINTENANCE_INTERVAL_NANOS,
         this::runMaintenance);
   }
 

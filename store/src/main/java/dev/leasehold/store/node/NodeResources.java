@@ -28,6 +28,7 @@ public final class NodeResources implements AutoCloseable {
 
   private final DatabaseOptions databaseOptions = new DatabaseOptions();
   private final NettyEventLoop peerLoop;
+ private final NettyEventLoop probeLoop;
   private final List<NettyEventLoop> clientLoops;
   private final List<NettyEventLoop> groupLoops = new ArrayList<>();
   private final ThreadPoolExecutor blockingExecutor;
@@ -45,6 +46,7 @@ public final class NodeResources implements AutoCloseable {
           }
         };
     peerLoop = new NettyEventLoop("store-peers", fatalErrorHandler);
+ probeLoop = new NettyEventLoop("store-probes", fatalErrorHandler);
     for (int index = 0; index < Math.clamp(processorCount / 2, 1, shardCount); index++) {
       groupLoops.add(
           new NettyEventLoop("store-group-" + index, GROUP_WAKE_UP_INTERVAL, errorHandler));
@@ -98,6 +100,11 @@ public final class NodeResources implements AutoCloseable {
     return peerLoop;
   }
 
+  /** Returns the loop for workers' probes, so that a busy leader does not appear unreachable. */
+  public NettyEventLoop getProbeLoop() {
+    return probeLoop;
+  }
+
   public List<NettyEventLoop> getClientLoops() {
     return clientLoops;
   }
@@ -114,7 +121,8 @@ public final class NodeResources implements AutoCloseable {
   @Override
   public void close() {
     clientLoops.forEach(NettyEventLoop::close);
-    peerLoop.close();
+    probeLoop.close();
+ peerLoop.close();
     groupLoops.forEach(NettyEventLoop::close);
     readExecutor.close();
     blockingExecutor.shutdown();

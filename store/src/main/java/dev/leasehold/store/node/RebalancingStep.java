@@ -12,8 +12,8 @@ sealed interface RebalancingStep {
   /** Adds or removes one voter. */
   record ChangeVoters(List<String> voters) implements RebalancingStep {}
 
-  /** Hands leadership to {@code successorName}, or to any voter if that is null. */
-  record TransferLeadership(@Nullable String successorName) implements RebalancingStep {}
+  /** Hands over leadership, because the leader is the voter to remove. */
+  record TransferLeadership() implements RebalancingStep {}
 
   /**
    * Chooses the step. Voters are added first, and removed only while all target replicas are up to
@@ -41,13 +41,11 @@ sealed interface RebalancingStep {
       for (String name : voters) {
         if (!targetNames.contains(name)) {
           return name.equals(leaderName)
-              ? new TransferLeadership(null)
+              ? new TransferLeadership()
               : new ChangeVoters(voters.stream().filter(voter -> !voter.equals(name)).toList());
         }
       }
     }
-    return targetNames.getFirst().equals(leaderName)
-        ? new None()
-        : new TransferLeadership(targetNames.getFirst());
+    return new None();
   }
 }

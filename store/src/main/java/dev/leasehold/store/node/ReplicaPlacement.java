@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The nodes that should hold and lead each group. Every node computes the same placement from the
+ * The nodes that should hold each group. Every node computes the same placement from the
  * same members: distinct zones first, then even replica counts, then rendezvous hashing.
  */
 final class ReplicaPlacement {
@@ -23,7 +23,6 @@ final class ReplicaPlacement {
 
   ReplicaPlacement(List<Integer> groupIds, Collection<StoreMember> members) {
     Map<String, Integer> replicaCounts = new HashMap<>();
-    Map<String, Integer> leaderCounts = new HashMap<>();
     for (int groupId : groupIds) {
       List<StoreMember> candidates =
           new ArrayList<>(members.stream().filter(member -> !member.isRemoved()).toList());
@@ -46,17 +45,11 @@ final class ReplicaPlacement {
           zones.add(chosen.zone());
         }
       }
-      names.sort(
-          Comparator.<String>comparingInt(name -> leaderCounts.getOrDefault(name, 0))
-              .thenComparing(Comparator.naturalOrder()));
-      if (!names.isEmpty()) {
-        leaderCounts.merge(names.getFirst(), 1, Integer::sum);
-      }
       replicaNames.put(groupId, List.copyOf(names));
     }
   }
 
-  /** Returns the group's nodes, the preferred leader first. */
+  
   List<String> getReplicaNames(int groupId) {
     return requireNonNull(replicaNames.get(groupId));
   }

@@ -1,5 +1,9 @@
 package dev.leasehold.store.node;
 
+import java.util.stream.Stream;
+import java.util.concurrent.ThreadLocalRandom;
+import dev.leasehold.protocol.shard.Frame;
+
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.PeerTransport;
 import dev.leasehold.store.peer.ReplicaStatus;
@@ -16,8 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves this node's replicas and leaderships toward the {@link ReplicaPlacement}, and away from
- * this node while it drains or its disk is slow. Methods run on the transport's loop unless stated
+ * Moves this node's replicas toward the {@link ReplicaPlacement}. Moves its leaderships as the {@link LeaderPolicy} says, and away from it while it drains or its disk is slow. Methods run on the transport's loop unless stated
  * otherwise.
  */
 final class ReplicaReconciler {
@@ -32,17 +35,29 @@ final class ReplicaReconciler {
    * A peer may offer leadership until this node's status tells it of the drain, and its own status
    * may be one interval old. A handover therefore counts only once it has lasted this long.
    */
-  private static final long HANDOVER_CONFIRMATION_NANOS = 2 * NodeCoordinator.READY_INTERVAL_NANOS;
+  private static final long HANDOVER_CONFIRMATION_NANOS = 500_000_000L;
+
+  /** The reason for a transfer must last this many rounds, because statuses differ in age. */
+  private static final int SHARD_CONFIRMATION_ROUNDS = 6;
+
+  /** The control group moves first, which interrupts no turn and may spare the shards a move. */
+  private static final int CONTROL_CONFIRMATION_ROUNDS = 3;
 
   private final String nodeName;
   private final PeerTransport transport;
   private final NettyEventLoop loop;
-  private final Map<Integer, Long> nextTransferNanos = new HashMap<>();
+  private final Map<Integer, TransferAttempt> lastTransfers = new HashMap<>();
+  
+  /** For each group with a reason for a transfer, the rounds until that is confirmed. */
+  private final Map<Integer, Integer> remainingRounds = new HashMap<>();
+
   private long refuseLeadershipUntilNanos = System.nanoTime();
   private long handedOverSinceNanos = System.nanoTime();
   private ReplicaPlacement placement;
   private volatile boolean isDraining;
   private volatile boolean isDrained;
+
+  private record TransferAttempt(long term, long startNanos) {}
 
   ReplicaReconciler(String nodeName, PeerTransport transport, ReplicaPlacement placement) {
     this.nodeName = nodeName;
@@ -57,7 +72,6 @@ final class ReplicaReconciler {
 
   void setPlacement(ReplicaPlacement newPlacement) {
     placement = newPlacement;
-    nextTransferNanos.clear();
   }
 
   /** Thread-safe. */
@@ -65,9 +79,7 @@ final class ReplicaReconciler {
     isDraining = true;
   }
 
-  boolean isDraining() {
-    return isDraining;
-  }
+  
 
   /** Thread-safe. */
   boolean isDrained() {
@@ -78,7 +90,7 @@ final class ReplicaReconciler {
     return !isDraining && loop.getNanoTime() - refuseLeadershipUntilNanos >= 0;
   }
 
-  void maintainReplica(ReplicaSupervisor supervisor, Set<String> peerNames) {
+  void maintainReplica(ReplicaSupervisor supervisor, NodeStatus localNode, Set<String> peerNames) {
     int groupId = supervisor.getGroupId();
     boolean isTarget = placement.getReplicaNames(groupId).contains(nodeName);
     if (isTarget) {
@@ -86,20 +98,22 @@ final class ReplicaReconciler {
     }
     supervisor.runMaintenance(peerNames);
     Replica replica = supervisor.getReplica();
-    if (replica == null) {
+    ReplicaStatus status = localNode.findReplica(groupId);
+    if (replica == null || status == null) {
       return;
     }
-    ReplicaStatus status = replica.getStatus();
-    if (!status.isLeader()) {
-      // A new leader first waits for its predecessor's status, which tells whether it resigned.
-      nextTransferNanos.merge(
-          groupId,
-          loop.getNanoTime() + 3 * NodeCoordinator.READY_INTERVAL_NANOS,
-          (first, second) -> first - second > 0 ? first : second);
-    }
+    LeaderPolicy policy =
+        new LeaderPolicy(groupId,
+            Stream.concat(Stream.of(localNode), transport.listStatuses().stream())
+                .filter(node -> node.findReplica(groupId) != null)
+                .toList());
+    replica.getLeadership().setCandidateRanking(policy.rankNodes());
     if (!status.voters().isEmpty()) {
-      rebalanceGroup(replica.getLeadership(), status);
-    } else if (!isTarget && supervisor.getIdleNanos() > DELETION_DELAY_NANOS) {
+      rebalanceGroup(replica.getLeadership(), localNode, status, policy);
+      return;
+    }
+    remainingRounds.remove(groupId);
+    if (!isTarget && supervisor.getIdleNanos() > DELETION_DELAY_NANOS) {
       ReplicaStatus leader = transport.findLeader(groupId);
       if (leader != null
           && leader.term() >= status.term()
@@ -138,7 +152,7 @@ final class ReplicaReconciler {
             && remainingPeers.stream().allMatch(peer -> peer.hasCurrentReplica(groupId)));
   }
 
-  private void rebalanceGroup(ReplicaLeadership leader, ReplicaStatus status) {
+  private void rebalanceGroup(ReplicaLeadership leader, NodeStatus localNode, ReplicaStatus status, LeaderPolicy policy) {
     int groupId = status.groupId();
     long nowNanos = loop.getNanoTime();
     if (leader.isDiskSlow() && acceptsLeadership()) {
@@ -148,36 +162,55 @@ final class ReplicaReconciler {
       refuseLeadershipUntilNanos = nowNanos + SLOW_DISK_PENALTY_NANOS;
     }
     if (!acceptsLeadership()) {
-      leader.transferLeadership(findPreferredSuccessor(leader, groupId));
+      leader.transferLeadership(null);
+      return;
+    }
+    LeaderPolicy.Transfer transfer = policy.chooseTransfer(localNode, leader.findSuccessors());
+    if (transfer == null) {
+      remainingRounds.remove(groupId);
+    } else if (isTransferAllowed(status)) {
+      if (confirmTransfer(groupId)) {
+        LOGGER.info("Transferring the leadership of group {} to {}, because {}", groupId, transfer.successorName(), transfer.reason().description);
+        startTransfer(leader, status, transfer.successorName());
+        if (transfer.reason() == LeaderPolicy.Reason.BALANCE) {
+          // The other shards' decisions did not count this transfer.
+          remainingRounds.clear();
+        }
+      }
       return;
     }
     switch (RebalancingStep.chooseStep(
         nodeName,
         status.voters(),
         placement.getReplicaNames(groupId),
-        name -> transport.findStatus(name) != null,
+        transport::isReachable,
         name -> transport.hasCurrentReplica(name, groupId))) {
       case RebalancingStep.None _ -> {}
       case RebalancingStep.ChangeVoters change -> leader.changeVoters(change.voters());
-      case RebalancingStep.TransferLeadership transfer -> {
-        String successorName = findPreferredSuccessor(leader, groupId);
-        if (nowNanos - nextTransferNanos.getOrDefault(groupId, nowNanos) >= 0
-            && (transfer.successorName() == null || successorName != null)) {
-          nextTransferNanos.put(groupId, nowNanos + TRANSFER_RETRY_NANOS);
-          leader.transferLeadership(successorName);
+      case RebalancingStep.TransferLeadership _ -> {
+        if (isTransferAllowed(status) && !leader.findSuccessors().isEmpty()) {
+          startTransfer(leader, status, null);
         }
       }
     }
   }
 
-  /**
-   * Returns the group's preferred leader if it can take over now. Any other successor would
-   * transfer the leadership again, and each transfer interrupts the group.
-   */
-  private @Nullable String findPreferredSuccessor(ReplicaLeadership leader, int groupId) {
-    return placement.getReplicaNames(groupId).stream()
-        .findFirst()
-        .filter(name -> leader.findSuccessors().contains(name) && !leader.hasPeerResigned(name))
-        .orElse(null);
+  /** The random extra rounds keep two leaders from repeatedly moving at the same time. */
+  private boolean confirmTransfer(int groupId) {
+    int initialRounds =
+        groupId == Frame.CONTROL_GROUP_ID
+            ? CONTROL_CONFIRMATION_ROUNDS
+            : SHARD_CONFIRMATION_ROUNDS + ThreadLocalRandom.current().nextInt(3);
+    return remainingRounds.merge(groupId, initialRounds, (rounds, _) -> rounds - 1) <= 0;
+  }
+
+  private boolean isTransferAllowed(ReplicaStatus status) {
+    TransferAttempt last = lastTransfers.get(status.groupId());
+    return last == null || last.term() != status.term() || loop.getNanoTime() - last.startNanos() > TRANSFER_RETRY_NANOS;
+  }
+
+  private void startTransfer(ReplicaLeadership leader, ReplicaStatus status, @Nullable String successorName) {
+    lastTransfers.put(status.groupId(), new TransferAttempt(status.term(), loop.getNanoTime()));
+    leader.transferLeadership(successorName);
   }
 }

@@ -1,5 +1,8 @@
 package dev.leasehold.store.peer;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.PingRequest;
+import com.google.protobuf.BoolValue;
+
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
@@ -27,7 +30,7 @@ import java.util.List;
  * them.
  */
 final class PeerFrames {
-  /** Indexed by body type. {@link Empty} is a recovery query and {@link BytesValue} its report. */
+  /** Indexed by body type. {@link Empty} is a recovery query and {@link BytesValue} its report. {@link PingRequest} probes a leader, which answers with a {@link BoolValue}. */
   private static final List<Message> PROTOTYPES =
       List.of(
           AppendEntriesRequest.getDefaultInstance(),
@@ -42,7 +45,7 @@ final class PeerFrames {
           GetFileResponse.getDefaultInstance(),
           ErrorResponse.getDefaultInstance(),
           Empty.getDefaultInstance(),
-          BytesValue.getDefaultInstance());
+          BytesValue.getDefaultInstance(), PingRequest.getDefaultInstance(), BoolValue.getDefaultInstance());
 
   private PeerFrames() {}
 

@@ -31,7 +31,7 @@ public sealed interface PeerMessage {
       boolean hasJoined,
       boolean canBootstrap,
       boolean acceptsLeadership,
-      long timeMillis,
+      long timeMillis, Reachability reachability,
       List<StoreMember> members,
       List<ReplicaStatus> replicas)
       implements PeerMessage {
@@ -57,4 +57,8 @@ public sealed interface PeerMessage {
   /** The answer to a {@link Request}. Its body fills the rest of the frame. */
   @Tag(2)
   record Response(long requestId, int bodyType) implements PeerMessage {}
+
+  /** The answer to a {@link NodeStatus}, which shows that the link works in both directions. */
+  @Tag(3)
+  record StatusAcknowledgement() implements PeerMessage {}
 }

@@ -33,13 +33,15 @@ import org.slf4j.LoggerFactory;
 public final class PeerTransport {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerTransport.class);
   private static final long STATUS_LIFETIME_NANOS = 2_000_000_000L;
+  private static final long REACHABILITY_TIMEOUT_NANOS = 700_000_000L;
+  private static final byte[] STATUS_ACKNOWLEDGEMENT = PeerMessage.CODEC.encode(new PeerMessage.StatusAcknowledgement());
   private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long SNAPSHOT_TIMEOUT_NANOS = TimeUnit.HOURS.toNanos(1);
 
   private final NettyEventLoop loop;
   private final NettyNetwork network;
   private final Handler handler;
-  private final Map<String, PeerConnection> outboundConnections = new HashMap<>();
+  private final Map<String, PeerConnection> outboundConnections = new ConcurrentHashMap<>();
   private final Map<String, ReceivedStatus> statuses = new ConcurrentHashMap<>();
   private final AtomicLong lastRequestId = new AtomicLong();
 
@@ -115,6 +117,12 @@ public final class PeerTransport {
     return statuses.containsKey(peerName);
   }
 
+  /** Returns whether the peer has recently answered on the connection to it. Thread-safe. */
+  public boolean isReachable(String peerName) {
+    PeerConnection peer = outboundConnections.get(peerName);
+    return peer != null && loop.getNanoTime() - peer.lastFrameNanos < REACHABILITY_TIMEOUT_NANOS;
+  }
+
   /**
    * Connects to the peers in {@code addressesByName}, sends them the local status, and expires
    * requests.
@@ -170,6 +178,7 @@ public final class PeerTransport {
     private final Map<Long, PendingRequest> requests = new LinkedHashMap<>();
     private @Nullable Connection connection;
     private @Nullable String acceptedName;
+ private volatile long lastFrameNanos = loop.getNanoTime() - REACHABILITY_TIMEOUT_NANOS;
 
     PeerConnection(@Nullable String expectedName) {
       this.expectedName = expectedName;
@@ -184,10 +193,12 @@ public final class PeerTransport {
     @Override
     public void onFrame(byte[] frame) {
       Connection source = requireNonNull(connection);
+ lastFrameNanos = loop.getNanoTime();
       try {
         ByteReader input = new ByteReader(frame);
         switch (PeerMessage.CODEC.read(input)) {
           case NodeStatus status -> receiveStatus(status);
+ case PeerMessage.StatusAcknowledgement _ -> {}
           case PeerMessage.Request _ when acceptedName == null -> source.close();
           case PeerMessage.Request request ->
               handler.handleRequest(
@@ -223,6 +234,7 @@ public final class PeerTransport {
       acceptedName = status.name();
       if (expectedName == null) {
         statuses.put(status.name(), new ReceivedStatus(status, loop.getNanoTime(), this));
+ requireNonNull(connection).send(STATUS_ACKNOWLEDGEMENT);
       }
     }
 

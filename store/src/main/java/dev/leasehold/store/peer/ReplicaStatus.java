@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One replica's state as of a node's last status message.
  *
- * @param isCurrent whether it leads, or follows a leader and stores the entries that were committed
- *     about a second ago
+ * @param lagMillis it has stored and applied the entries that were committed this long ago
  * @param hasResigned whether it recently gave up leadership and should not be offered it
  * @param voters the names of the group's voters; only a leader with no configuration change in
  *     progress reports them
@@ -18,10 +17,16 @@ public record ReplicaStatus(
     int groupId,
     long term,
     boolean isLeader,
-    boolean isCurrent,
+    long lagMillis,
     boolean hasResigned,
     long lastIndex,
     List<String> voters) {
+  private static final long MAX_CURRENT_LAG_MILLIS = 1_500;
+
+  public boolean isCurrent() {
+    return lagMillis < MAX_CURRENT_LAG_MILLIS;
+  }
+
   /**
    * Returns the replica among {@code nodes} that leads the group in the highest term, if any does.
    */

@@ -23,7 +23,13 @@ final class LeaderLog implements ReplicatedLog {
 
   private static final long SLOW_DISK_NANOS = 2_000_000_000L;
 
-  private final Replica replica;
+  /** Exceeds the followers' timeout, so that they replace a leader that can send but not receive. */
+  private static final long CONFIRMATION_TIMEOUT_NANOS = 1_000_000_000L;
+
+  private final ReplicaLeadership leadership;
+  private final ReplicaExecutor executor;
+  private final ReplicaFiles files;
+  private final Checkpointer checkpointer;
   private final NodeImpl node;
   private final long term;
   private final Queue<Task> waitingProposals = new ArrayDeque<>();
@@ -31,7 +37,8 @@ final class LeaderLog implements ReplicatedLog {
   private long lastProposedIndex;
   private long confirmedCount;
   private boolean isConfirming;
-  private boolean isActive = true;
+  private volatile long confirmationRetryNanos = System.nanoTime();
+ private boolean isActive = true;
 
   /**
    * An index that was in the log at {@link #diskProbeNanos}, by which the disk's delay is measured.
@@ -40,8 +47,11 @@ final class LeaderLog implements ReplicatedLog {
 
   private long diskProbeNanos;
 
-  LeaderLog(Replica replica, NodeImpl node, long term) {
-    this.replica = replica;
+  LeaderLog(ReplicaLeadership leadership, ReplicaExecutor executor, ReplicaFiles files, Checkpointer checkpointer, NodeImpl node, long term) {
+    this.leadership = leadership;
+ this.executor = executor;
+ this.files = files;
+ this.checkpointer = checkpointer;
     this.node = node;
     this.term = term;
     this.lastProposedIndex = node.getLastLogIndex();
@@ -72,7 +82,7 @@ final class LeaderLog implements ReplicatedLog {
 
   private void submitProposals() {
     while (!waitingProposals.isEmpty()
-        && lastProposedIndex - replica.getSyncedIndex() < MAX_UNSYNCED_ENTRIES) {
+        && lastProposedIndex - files.log.getLastIndex() < MAX_UNSYNCED_ENTRIES) {
       lastProposedIndex++;
       node.apply(waitingProposals.remove());
     }
@@ -83,7 +93,7 @@ final class LeaderLog implements ReplicatedLog {
     confirmationCallbacks.add(callback);
     if (!isConfirming) {
       isConfirming = true;
-      replica.executeOnGroupLoop(this::startConfirmation);
+      executor.execute(this::startConfirmation);
     }
   }
 
@@ -96,7 +106,8 @@ final class LeaderLog implements ReplicatedLog {
     if (!isConfirming) {
       return;
     }
-    long coveredCount = confirmedCount + confirmationCallbacks.size();
+    confirmationRetryNanos = System.nanoTime() + CONFIRMATION_TIMEOUT_NANOS;
+ long coveredCount = confirmedCount + confirmationCallbacks.size();
     ReadIndexRequest request =
         ReadIndexRequest.newBuilder()
             .setGroupId(node.getGroupId())
@@ -108,9 +119,8 @@ final class LeaderLog implements ReplicatedLog {
           @Override
           public void run(Status status) {
             // JRaft confirms whichever term it leads now, which may be a later one.
-            if (status.isOk() && getResponse().getSuccess() && replica.getTerm() == term) {
-              replica.executeOnGroupLoop(() -> completeConfirmation(coveredCount));
-            }
+            if (status.isOk() && getResponse().getSuccess() && files.votes.getTerm() == term) {
+              executor.execute(() -> completeConfirmation(coveredCount)); } else { confirmationRetryNanos = System.nanoTime(); }
           }
         });
   }
@@ -127,8 +137,7 @@ final class LeaderLog implements ReplicatedLog {
   }
 
   void retryPendingWork() {
-    submitProposals();
-    startConfirmation();
+    submitProposals(); if (System.nanoTime() - confirmationRetryNanos >= 0) { startConfirmation(); }
   }
 
   /**
@@ -136,7 +145,7 @@ final class LeaderLog implements ReplicatedLog {
    * s.
    */
   boolean isDiskSlow(long nowNanos) {
-    if (replica.getSyncedIndex() >= diskProbeIndex) {
+    if (files.log.getLastIndex() >= diskProbeIndex) {
       diskProbeIndex = node.getLastCommittedIndex();
       diskProbeNanos = nowNanos;
     }
@@ -145,18 +154,18 @@ final class LeaderLog implements ReplicatedLog {
 
   @Override
   public long getMajorityTimeMillis() {
-    return replica.getLeadership().getMajorityTimeMillis();
+    return leadership.getMajorityTimeMillis();
   }
 
   @Override
   public void transferLeadership() {
     if (isActive) {
-      replica.getLeadership().resignLeadership();
+      leadership.resignLeadership();
     }
   }
 
   @Override
   public void forceCheckpoint(Consumer<StorageView> callback) {
-    replica.getCheckpointer().writeCheckpoint(callback, _ -> {});
+    checkpointer.writeCheckpoint(callback, _ -> {});
   }
 }

@@ -12,33 +12,25 @@ import com.alipay.sofa.jraft.util.concurrent.DefaultSingleThreadExecutor;
 import com.alipay.sofa.jraft.util.concurrent.SingleThreadExecutor;
 import java.util.List;
 
-/**
- * JRaft's settings. JRaft derives all its timeouts from one election timeout; this class separates
- * them, so that failure detection is quick while elections tolerate slow machines. See
- * journal/store-elections.md.
- */
+/** JRaft's settings. {@link Elections} replaces its election and vote timeouts. */
 final class RaftNodeOptions extends NodeOptions {
-  /** A candidate waits this long for votes, each of which needs several disk syncs. */
-  private static final int VOTE_TIMEOUT_MILLIS = 4_000;
+  /** The limit of a leadership transfer, from which JRaft also derives its other intervals. */
+  private static final int BASE_TIMEOUT_MILLIS = 1_000;
 
-  /** The heartbeat interval, and the minimum interval at which a follower checks for silence. */
-  private static final int POLL_INTERVAL_MILLIS = 125;
-
-  private static final int LEADER_SILENCE_MILLIS = 1_000;
+  private static final int HEARTBEAT_INTERVAL_MILLIS = 100;
 
   /** A leader steps down after this long without a majority. No read depends on it. */
   private static final int QUORUM_SILENCE_MILLIS = 3_000;
 
   private final RaftEndpoint endpoint;
-  private volatile int fixedTimeoutMillis = VOTE_TIMEOUT_MILLIS;
+  private final Elections elections;
 
   RaftNodeOptions(
       ReplicaContext context,
       ReplicaFiles files,
       RaftStateMachine stateMachine,
       RaftEndpoint endpoint,
-      List<String> voters) {
-    this.endpoint = endpoint;
+      Elections elections, List<String> voters) { this.endpoint = endpoint; this.elections = elections;
     setFsm(stateMachine);
     setInitialConf(PeerIds.toConfiguration(voters));
     setSnapshotUri(files.getSnapshotDirectory().toString());
@@ -56,8 +48,6 @@ final class RaftNodeOptions extends NodeOptions {
           }
         });
     setSharedTimerPool(true);
-    setSharedElectionTimer(true);
-    setSharedVoteTimer(true);
     setSharedStepDownTimer(true);
     setSharedSnapshotTimer(true);
     setAppendEntriesExecutors(
@@ -67,8 +57,7 @@ final class RaftNodeOptions extends NodeOptions {
             }));
     RaftOptions raft = getRaftOptions();
     raft.setSyncMeta(true);
-    raft.setElectionHeartbeatFactor(VOTE_TIMEOUT_MILLIS / POLL_INTERVAL_MILLIS);
-    raft.setMaxElectionDelayMs(POLL_INTERVAL_MILLIS);
+    raft.setElectionHeartbeatFactor(BASE_TIMEOUT_MILLIS / HEARTBEAT_INTERVAL_MILLIS);
     raft.setDisruptorBufferSize(1024);
     // Bounds the catch-up traffic ahead of other groups on the shared connection to about 4 MB.
     raft.setMaxReplicatorInflightMsgs(8);
@@ -78,32 +67,17 @@ final class RaftNodeOptions extends NodeOptions {
   /** Initializes {@code node} with these options. */
   boolean initializeNode(NodeImpl node) {
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
-    // The vote, step-down and heartbeat timers keep the intervals that init derives.
-    if (!node.init(this)) {
-      return false;
-    }
-    // Only the election timer takes the new one.
-
-    node.resetElectionTimeoutMs(POLL_INTERVAL_MILLIS);
-    fixedTimeoutMillis = 0;
-    return true;
+    return elections.bindTimers().call(() -> node.init(this));
   }
 
   RaftEndpoint getEndpoint() {
     return endpoint;
   }
 
-  /**
-   * After initialization, returns how long a follower trusts a silent leader: not at all once its
-   * connection has closed.
-   */
+  /** JRaft neither requests nor grants a pre-vote within this time of a message from its leader. */
   @Override
   public int getElectionTimeoutMs() {
-    int fixedMillis = fixedTimeoutMillis;
-    if (fixedMillis != 0) {
-      return fixedMillis;
-    }
-    return endpoint.isLeaderDisconnected() ? 1 : LEADER_SILENCE_MILLIS;
+    return elections.isLeaderless() ? 0 : BASE_TIMEOUT_MILLIS;
   }
 
   @Override

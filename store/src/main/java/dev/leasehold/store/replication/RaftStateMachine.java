@@ -27,15 +27,17 @@ final class RaftStateMachine extends StateMachineAdapter {
   private static final int MAX_BACKLOG_BYTES = 32 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 128;
 
-  private final Replica replica;
+  private final ReplicaExecutor executor;
+  private final ReplicaLeadership leadership;
   private final GroupHost host;
   private final ReplicaFiles files;
   private final Checkpointer checkpointer;
   private final Semaphore backlogCapacity = new Semaphore(MAX_BACKLOG_BYTES);
   private final AtomicLong appliedBytes = new AtomicLong();
 
-  RaftStateMachine(Replica replica, GroupHost host, ReplicaFiles files, Checkpointer checkpointer) {
-    this.replica = replica;
+  RaftStateMachine(ReplicaExecutor executor, ReplicaLeadership leadership, GroupHost host, ReplicaFiles files, Checkpointer checkpointer) {
+    this.executor = executor;
+    this.leadership = leadership;
     this.host = host;
     this.files = files;
     this.checkpointer = checkpointer;
@@ -57,8 +59,7 @@ final class RaftStateMachine extends StateMachineAdapter {
       Closure done = entries.done();
       byte[] stored = RaftLogStorage.toByteArray(entries.next());
       if (stored.length == 0) {
-        // The barrier of a leadership transfer, which has a closure on the replica that proposed
-        // it.
+        // The barrier of a leadership transfer; only its proposer has the closure.
         if (done != null) {
           done.run(Status.OK());
         }
@@ -75,7 +76,7 @@ final class RaftStateMachine extends StateMachineAdapter {
           .execute(
               () -> {
                 backlogCapacity.release(permitCount);
-                replica.runUnlessStopped(() -> host.apply(entry));
+                executor.runUnlessStopped(() -> host.apply(entry));
               });
     }
   }
@@ -85,7 +86,7 @@ final class RaftStateMachine extends StateMachineAdapter {
     SnapshotMeta metadata = writer.getCurrentMeta();
     AtomicReference<CompletableFuture<Boolean>> result =
         new AtomicReference<>(CompletableFuture.completedFuture(false));
-    replica.executeOnGroupLoop(
+    executor.execute(
         () ->
             result.set(
                 checkpointer.writeCheckpoint(
@@ -118,7 +119,7 @@ final class RaftStateMachine extends StateMachineAdapter {
         reader.close();
       }
       GroupDatabase reference = database.retain();
-      replica.executeOnGroupLoop(
+      executor.execute(
           () -> {
             checkpointer.restoreState(reference.retain());
             if (!isReceived) {
@@ -128,23 +129,23 @@ final class RaftStateMachine extends StateMachineAdapter {
       host.getLoop().execute(reference::close);
       return true;
     } catch (IOException error) {
-      replica.reportFailure(error);
+      executor.reportFailure(error);
       return false;
     }
   }
 
   @Override
   public void onLeaderStart(long term) {
-    replica.executeOnGroupLoop(() -> replica.getLeadership().startLeading(term));
+    executor.execute(() -> leadership.startLeading(term));
   }
 
   @Override
   public void onLeaderStop(Status status) {
-    replica.executeOnGroupLoop(replica.getLeadership()::stopLeading);
+    executor.execute(leadership::stopLeading);
   }
 
   @Override
   public void onError(RaftException error) {
-    replica.reportFailure(new IOException("Raft error: " + error.getStatus(), error));
+    executor.reportFailure(new IOException("Raft error: " + error.getStatus(), error));
   }
 }

@@ -30,6 +30,9 @@ import org.slf4j.LoggerFactory;
  * Public methods are thread-safe unless stated otherwise.
  */
 public final class Replica implements AutoCloseable {
+  /** The interval at which the node calls {@link #checkElection}. */
+  public static final long CHECK_INTERVAL_NANOS = 20_000_000L;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
   private final int groupId;
@@ -42,11 +45,13 @@ public final class Replica implements AutoCloseable {
   private final RaftStateMachine stateMachine;
   private final NodeImpl node;
   private final ReplicaLeadership leadership;
-  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
-  private volatile boolean isStopped;
+  private final ReplicaExecutor executor;
+  private final Elections elections;
+  private final AppendRegulator regulator;
+  private final RaftEndpoint endpoint;
 
   /** Set once the JRaft node runs. */
-  private volatile @Nullable RaftEndpoint endpoint;
+  private volatile boolean isStarted;
 
   private volatile boolean isWritingCheckpoint;
 
@@ -68,9 +73,9 @@ public final class Replica implements AutoCloseable {
     this.context = context;
     this.host = host;
     this.lostNames = lostNames;
-    files =
-        new ReplicaFiles(
-            directory, context.databaseOptions(), context.blockingExecutor(), this::reportFailure);
+    executor = new ReplicaExecutor(host.getLoop(), () -> getLeadership().stopLeading());
+ files = new ReplicaFiles(
+            directory, context.databaseOptions(), context.blockingExecutor(), executor::reportFailure);
     try {
       initialReport = files.createReport();
     } catch (IOException error) {
@@ -82,13 +87,17 @@ public final class Replica implements AutoCloseable {
             merged -> context.blockingExecutor().execute(() -> startUnlessStopped(merged)));
     checkpointer =
         new Checkpointer(
-            host, this::executeOnGroupLoop, context.blockingExecutor(), this::reportFailure);
+            host, executor, context.blockingExecutor(), executor::reportFailure);
     checkpointSchedule = new CheckpointSchedule(context.checkpointLogBytes(), System.nanoTime());
-    stateMachine = new RaftStateMachine(this, host, files, checkpointer);
     node =
         new NodeImpl(
             RaftTaskRouter.registerGroup(groupId, context), PeerIds.toPeerId(context.nodeName()));
-    leadership = new ReplicaLeadership(this, context, host, node);
+    leadership = new ReplicaLeadership(context, host, node, executor, files, checkpointer);
+    stateMachine = new RaftStateMachine(executor, leadership, host, files, checkpointer);
+    elections = new Elections(groupId, context, node, leadership::getCandidateRanking);
+    regulator = new AppendRegulator(node, files, stateMachine, executor);
+    endpoint = new RaftEndpoint(groupId, context, node, files, elections, regulator,
+        () -> executor.execute(() -> checkpointer.startVerification(_ -> files.verifySnapshot())));
   }
 
   public static boolean isRecoveryQuery(Message request) {
@@ -100,22 +109,34 @@ public final class Replica implements AutoCloseable {
     return ReplicaRecovery.encodeReport(RecoveryReport.EMPTY);
   }
 
+  /** Detects a failed leader and advances the election. Runs on the transport's loop. */
+  public void checkElection() {
+    if (isRunning()) {
+      elections.checkTimeouts();
+      if (leadership.isLeading()) {
+        regulator.resetLag();
+      }
+    }
+  }
+
+  private boolean isRunning() {
+    return isStarted && !executor.isStopped();
+  }
+
   /**
    * Does periodic work. Runs on the transport's loop. {@code peerNames} are all other store nodes.
    */
   public void runMaintenance(Collection<String> peerNames) {
-    RaftEndpoint current = endpoint;
-    if (current != null) {
-      executeOnGroupLoop(this::maintainGroup);
+    boolean wasStarted = isStarted; if (wasStarted) { executor.execute(this::maintainGroup);
       hasCaughtUp |= getStatus().isCurrent();
     }
     if (hasCaughtUp || (recovery.isComplete() && context.transport().findLeader(groupId) != null)) {
       return;
     }
-    if (current != null && recovery.isComplete()) {
+    if (wasStarted && recovery.isComplete()) {
       // The most complete log may have been lost since it was reported, and no candidate could then
       // match it. New reports are as valid as those that another restart would collect.
-      recovery = createRecovery(merged -> current.lowerMinCandidatePosition(merged.lastPosition()));
+      recovery = createRecovery(merged -> elections.lowerMinCandidatePosition(merged.lastPosition()));
     }
     recovery.queryPeers(peerNames);
   }
@@ -133,7 +154,7 @@ public final class Replica implements AutoCloseable {
     CpuAffinity.runOnShare(
         () -> {
           synchronized (this) {
-            runUnlessStopped(() -> startRaft(merged));
+            executor.runUnlessStopped(() -> startRaft(merged));
           }
         });
   }
@@ -149,26 +170,15 @@ public final class Replica implements AutoCloseable {
     boolean isBehind = initialReport.lastPosition().compareTo(merged.lastPosition()) < 0;
     if (isBehind
         && (initialReport.voters().equals(onlyThisNode) || merged.voters().equals(onlyThisNode))) {
-      // A sole voter elects itself without a message that RaftEndpoint could refuse.
-      reportFailure(
+      // A sole voter elects itself without a message that Elections could refuse.
+ executor.reportFailure(
           new CorruptDataException(
               "The replica is its group's only voter, but a peer has a more complete log"));
       return;
     }
-    RaftEndpoint newEndpoint =
-        new RaftEndpoint(
-            groupId,
-            context,
-            node,
-            files,
-            stateMachine,
-            merged.lastPosition(),
-            () ->
-                executeOnGroupLoop(
-                    () -> checkpointer.startVerification(_ -> files.verifySnapshot())));
-    if (!new RaftNodeOptions(context, files, stateMachine, newEndpoint, merged.voters())
-        .initializeNode(node)) {
-      reportFailure(new IOException("JRaft failed to start"));
+    elections.setMinCandidatePosition(merged.lastPosition());
+    if (!new RaftNodeOptions(context, files, stateMachine, endpoint, elections, merged.voters()).initializeNode(node)) {
+      executor.reportFailure(new IOException("JRaft failed to start"));
       return;
     }
     if (!survivors.isEmpty()
@@ -179,7 +189,7 @@ public final class Replica implements AutoCloseable {
           survivors);
       node.resetPeers(PeerIds.toConfiguration(survivors));
     }
-    endpoint = newEndpoint;
+    isStarted = true;
   }
 
   private boolean hasLostMajority(List<String> voters) {
@@ -189,16 +199,13 @@ public final class Replica implements AutoCloseable {
 
   /** Handles a peer's request. Runs on the transport's loop. */
   public void handleRequest(Message request, Consumer<Message> responder) {
-    RaftEndpoint current = endpoint;
-    if (!isStopped && isRecoveryQuery(request)) {
+    if (!executor.isStopped() && isRecoveryQuery(request)) {
       context
           .blockingExecutor()
           .execute(
               () ->
-                  runUnlessStopped(
-                      () -> responder.accept(ReplicaRecovery.encodeReport(createReport()))));
-    } else if (!isStopped && current != null) {
-      current.handleRequest(request, responder);
+                  executor.runUnlessStopped(() -> responder.accept(ReplicaRecovery.encodeReport(createReport()))));
+    } else if (isRunning()) { endpoint.handleRequest(request, responder);
     } else {
       responder.accept(PeerTransport.createError(RaftError.EAGAIN, "The replica is recovering"));
     }
@@ -228,14 +235,13 @@ public final class Replica implements AutoCloseable {
   }
 
   private void maintainGroup() {
-    RaftEndpoint current = endpoint;
     long nowNanos = System.nanoTime();
     leadership.runMaintenance(nowNanos);
-    if (current == null || isWritingCheckpoint) {
+    if (isWritingCheckpoint) {
       return;
     }
     switch (checkpointSchedule.takeDueAction(
-        stateMachine.getAppliedBytes(), nowNanos, leadership.getPeerState(current))) {
+        stateMachine.getAppliedBytes(), nowNanos, leadership.getPeerState(endpoint.isSendingSnapshot()))) {
       case NONE -> {}
       case CHECKPOINT -> {
         isWritingCheckpoint = true;
@@ -253,67 +259,25 @@ public final class Replica implements AutoCloseable {
   }
 
   public ReplicaStatus getStatus() {
-    RaftEndpoint current = endpoint;
-    boolean isLeader = !isStopped && leadership.isLeading();
-    boolean isCurrent =
-        !isStopped && current != null && (node.isLeader(false) || current.isCurrentFollower());
-    return new ReplicaStatus(
-        groupId,
-        getTerm(),
-        isLeader,
-        isCurrent,
-        leadership.hasResigned(),
-        getSyncedIndex(),
+    boolean isLeader = isRunning() && leadership.isLeading();
+    long lagMillis = isRunning() ? regulator.getLagMillis() : Long.MAX_VALUE;
+    return new ReplicaStatus(groupId, getTerm(), isLeader, isLeader ? 0 : lagMillis, leadership.hasResigned(), files.log.getLastIndex(),
         isLeader && !leadership.isChangingVoters() ? leadership.getVoters() : List.of());
   }
 
   /** Returns the error that stopped this replica, if any. */
   public @Nullable Throwable getFailure() {
-    return failure.get();
+    return executor.getFailure();
   }
 
-  long getTerm() {
+  private long getTerm() {
     return files.votes.getTerm();
-  }
-
-  long getSyncedIndex() {
-    return files.log.getLastIndex();
-  }
-
-  Checkpointer getCheckpointer() {
-    return checkpointer;
-  }
-
-  void executeOnGroupLoop(Runnable task) {
-    host.getLoop().execute(() -> runUnlessStopped(task));
-  }
-
-  /**
-   * Runs {@code task}. An exception stops the replica, so nothing builds on a partly applied entry.
-   */
-  void runUnlessStopped(Runnable task) {
-    try {
-      if (!isStopped) {
-        task.run();
-      }
-    } catch (Throwable error) {
-      reportFailure(error);
-    }
-  }
-
-  void reportFailure(Throwable error) {
-    if (!isStopped) {
-      failure.compareAndSet(
-          null, error instanceof UncheckedIOException unchecked ? unchecked.getCause() : error);
-      isStopped = true;
-      host.getLoop().execute(leadership::stopLeading);
-    }
   }
 
   /** Stops the replica and waits for its threads. Must not run on a loop. */
   @Override
   public synchronized void close() throws IOException {
-    isStopped = true;
+    executor.stop();
     CompletableFuture<?> release =
         CompletableFuture.supplyAsync(
                 () -> {

@@ -23,20 +23,23 @@ public final class ReplicaLeadership {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLeadership.class);
   private static final long RESIGNATION_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  private final Replica replica;
+  private final ReplicaExecutor executor;
+ private final ReplicaFiles files;
+ private final Checkpointer checkpointer;
   private final ReplicaContext context;
   private final GroupHost host;
   private final NodeImpl node;
   private final int groupId;
   private volatile boolean isChangingVoters;
+ private volatile List<String> candidateRanking = List.of();
   private volatile long resignedUntilNanos = System.nanoTime();
 
   // Written on the group's loop.
   private volatile @Nullable LeaderLog leaderLog;
   private volatile boolean isDiskSlow;
 
-  ReplicaLeadership(Replica replica, ReplicaContext context, GroupHost host, NodeImpl node) {
-    this.replica = replica;
+  ReplicaLeadership(ReplicaContext context, GroupHost host, NodeImpl node, ReplicaExecutor executor, ReplicaFiles files, Checkpointer checkpointer) {
+ this.executor = executor; this.files = files; this.checkpointer = checkpointer;
     this.context = context;
     this.host = host;
     this.node = node;
@@ -48,40 +51,42 @@ public final class ReplicaLeadership {
     return isDiskSlow;
   }
 
-  /**
-   * Hands leadership to {@code preferredName}, or to any voter if that is null, provided that it
-   * can lead.
-   */
+  /** Sets the order in which nodes start elections and are chosen as successors. */
+  public void setCandidateRanking(List<String> nodeNames) {
+    candidateRanking = nodeNames;
+  }
+
+  List<String> getCandidateRanking() {
+    return candidateRanking;
+  }
+
+  /** Hands leadership to the successor {@code preferredName}, or to the best one if that is null. */
   public void transferLeadership(@Nullable String preferredName) {
     transferToAny(name -> preferredName == null || name.equals(preferredName));
   }
 
-  /** Hands leadership to any voter, and keeps leader balancing from returning it for 30 s. */
+  /** Hands leadership to a successor, and keeps leader balancing from returning it for 30 s. */
   public void resignLeadership() {
     resignedUntilNanos = System.nanoTime() + RESIGNATION_NANOS;
     transferToAny(name -> !hasPeerResigned(name));
   }
 
-  /**
-   * Returns the other voters that are up to date and accept leadership. Call it on a leader only.
-   */
-  public List<String> findSuccessors() {
-    return getVoters().stream()
-        .filter(
-            name -> {
-              PeerMessage.NodeStatus status = context.transport().findStatus(name);
-              ReplicaStatus peer =
-                  status == null || !status.acceptsLeadership()
-                      ? null
-                      : status.findReplica(groupId);
-              // A status from an earlier term may be the last one of a leader that has just failed.
-              return peer != null && peer.isCurrent() && peer.term() == replica.getTerm();
-            })
+  /** Returns the other voters that can take over now. Call it on a leader only. */
+  public List<PeerMessage.NodeStatus> findSuccessors() {
+    List<String> voters = getVoters();
+    return context.transport().listStatuses().stream()
+        .filter(status -> voters.contains(status.name()) && canLead(status))
         .toList();
   }
 
-  /** Returns whether the peer recently gave up this group's leadership. */
-  public boolean hasPeerResigned(String peerName) {
+  private boolean canLead(PeerMessage.NodeStatus status) {
+    ReplicaStatus peer = status.findReplica(groupId);
+    // A status from an earlier term may be the last one of a leader that has just failed.
+    return peer != null && peer.isCurrent() && peer.term() == files.votes.getTerm()
+        && status.acceptsLeadership() && context.transport().isReachable(status.name());
+  }
+
+  private boolean hasPeerResigned(String peerName) {
     PeerMessage.NodeStatus status = context.transport().findStatus(peerName);
     ReplicaStatus peer = status == null ? null : status.findReplica(groupId);
     return peer != null && peer.hasResigned();
@@ -108,7 +113,7 @@ public final class ReplicaLeadership {
 
   boolean isLeading() {
     LeaderLog log = leaderLog;
-    return log != null && log.getTerm() == replica.getTerm();
+    return log != null && log.getTerm() == files.votes.getTerm();
   }
 
   boolean hasResigned() {
@@ -130,7 +135,7 @@ public final class ReplicaLeadership {
 
   void startLeading(long term) {
     stopLeading();
-    LeaderLog log = new LeaderLog(replica, node, term);
+    LeaderLog log = new LeaderLog(this, executor, files, checkpointer, node, term);
     leaderLog = log;
     LOGGER.info("Leading group {} in term {}", groupId, term);
     host.startLeading(term, log);
@@ -146,9 +151,9 @@ public final class ReplicaLeadership {
     }
   }
 
-  CheckpointSchedule.PeerState getPeerState(RaftEndpoint endpoint) {
+  CheckpointSchedule.PeerState getPeerState(boolean isSendingSnapshot) {
     List<String> peerNames = leaderLog == null ? List.of() : getVoters();
-    boolean isCatchingUp = endpoint.isSendingSnapshot() || isChangingVoters;
+    boolean isCatchingUp = isSendingSnapshot || isChangingVoters;
     boolean isUnreachable = false;
     for (String name : peerNames) {
       PeerMessage.NodeStatus status = context.transport().findStatus(name);
@@ -184,33 +189,38 @@ public final class ReplicaLeadership {
   }
 
   private void transferToAny(Predicate<String> successorFilter) {
-    replica.executeOnGroupLoop(
-        () -> {
+    executor.execute(() -> {
           LeaderLog log = leaderLog;
-          if (log == null || isChangingVoters) {
-            return;
+          if (log != null && !isChangingVoters) {
+            List<String> successorNames = findSuccessors().stream().map(PeerMessage.NodeStatus::name).toList();
+            candidateRanking.stream()
+                .filter(successorFilter.and(successorNames::contains))
+                .findFirst()
+                .ifPresent(name -> startTransfer(log, PeerIds.toPeerId(name)));
           }
-          List<String> successors = findSuccessors().stream().filter(successorFilter).toList();
-          if (successors.isEmpty()) {
-            return;
-          }
-          PeerId successor = PeerIds.toPeerId(successors.get(groupId % successors.size()));
-          stopLeading();
-          // JRaft rejects proposals during a transfer and resumes the same term if it fails.
-          // The barrier commits all proposals of this period first, so none is skipped or
-          // applied in the next.
-          node.apply(
-              new Task(
-                  ByteBuffer.allocate(0),
-                  status -> {
-                    if (status.isOk()
-                        && !node.transferLeadershipTo(successor).isOk()
-                        && node.isLeader()
-                        && replica.getTerm() == log.getTerm()) {
-                      replica.executeOnGroupLoop(() -> startLeading(log.getTerm()));
-                    }
-                  },
-                  log.getTerm()));
         });
+  }
+
+  /**
+   * JRaft rejects proposals during a transfer and resumes the same term if it fails. A barrier entry
+   * commits all proposals of this period first, so none is skipped or applied in the next.
+   */
+  private void startTransfer(LeaderLog log, PeerId successor) {
+    long term = log.getTerm();
+    log.deactivate();
+    node.apply(
+        new Task(
+            ByteBuffer.allocate(0),
+            status -> {
+              if (status.isOk()
+                  && !node.transferLeadershipTo(successor).isOk()
+                  && node.isLeader()
+                  && files.votes.getTerm() == term) {
+                executor.execute(() -> startLeading(term));
+              }
+            },
+            term));
+    // The state machine's leader may be slow to stop, so the election does not wait for that.
+    stopLeading();
   }
 }

@@ -1,5 +1,8 @@
 package dev.leasehold.store.replication;
 
+import java.util.Arrays;
+import dev.leasehold.protocol.codec.ByteReader;
+
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
@@ -10,13 +13,19 @@ import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The current term and vote, synced before each change takes effect. Thread-safe. */
+/**
+ * The current term and vote, synced before each change takes effect. The file has a fixed size and
+ * is overwritten in place, so an election waits for no file system journal commit. Thread-safe.
+ */
 final class VoteStorage implements RaftMetaStorage {
   private static final Codec<Vote> CODEC = Codec.of(Vote.class);
+
+  private static final int CONTENT_BYTES = 120;
 
   private final Path file;
   private final Consumer<IOException> errorHandler;
   private volatile Vote vote;
+  private boolean hasFixedSize;
 
   record Vote(long term, @Nullable String candidateName) {}
 
@@ -24,14 +33,20 @@ final class VoteStorage implements RaftMetaStorage {
     this.file = file;
     this.errorHandler = errorHandler;
     byte[] content = DurableFiles.readChecked(file);
-    vote = content == null ? new Vote(0, null) : CODEC.decode(content);
+    vote = content == null ? new Vote(0, null) : CODEC.read(new ByteReader(content));
   }
 
   @Override
   public synchronized boolean setTermAndVotedFor(long term, PeerId candidate) {
     Vote newVote = new Vote(term, candidate.isEmpty() ? null : candidate.getIp());
     try {
-      DurableFiles.writeChecked(file, CODEC.encode(newVote));
+      byte[] content = Arrays.copyOf(CODEC.encode(newVote), CONTENT_BYTES);
+      if (hasFixedSize) {
+        DurableFiles.overwriteChecked(file, content);
+      } else {
+        DurableFiles.writeChecked(file, content);
+        hasFixedSize = true;
+      }
       vote = newVote;
       return true;
     } catch (IOException error) {

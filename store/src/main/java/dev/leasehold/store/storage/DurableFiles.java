@@ -1,5 +1,7 @@
 package dev.leasehold.store.storage;
 
+import java.nio.file.StandardOpenOption;
+
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -26,16 +28,33 @@ public final class DurableFiles {
 
   /** Atomically replaces {@code file} with a CRC32C, the format version and {@code content}. */
   public static void writeChecked(Path file, byte[] content) throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    Files.write(temporaryFile, addHeader(content));
+    syncPath(temporaryFile);
+    moveAtomically(temporaryFile, file);
+  }
+
+  /**
+   * As {@link #writeChecked}, with one data sync, for a file that already has content of the same
+   * length. The write is atomic only if the file fits in one sector of 512 bytes.
+   */
+  public static void overwriteChecked(Path file, byte[] content) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      ByteBuffer bytes = ByteBuffer.wrap(addHeader(content));
+      while (bytes.hasRemaining()) {
+        channel.write(bytes);
+      }
+      channel.force(false);
+    }
+  }
+
+  private static byte[] addHeader(byte[] content) {
     ByteBuffer bytes =
         ByteBuffer.allocate(HEADER_BYTES + content.length)
             .putInt(0)
             .putInt(FORMAT_VERSION)
             .put(content);
-    bytes.putInt(0, computeChecksum(bytes.slice(4, bytes.capacity() - 4)));
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    Files.write(temporaryFile, bytes.array());
-    syncPath(temporaryFile);
-    moveAtomically(temporaryFile, file);
+    return bytes.putInt(0, computeChecksum(bytes.slice(4, bytes.capacity() - 4))).array();
   }
 
   /**

@@ -23,16 +23,13 @@ class ReplicaPlacementTest {
 
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 5, 6, 12})
-  void spreadsReplicasAndLeaders(int nodeCount) {
+  void spreadsReplicas(int nodeCount) {
     ReplicaPlacement placement = createPlacement(nodeCount, _ -> null);
     for (int index = 0; index < nodeCount; index++) {
       String name = "n" + index;
       assertThat(GROUP_IDS.stream().filter(id -> placement.getReplicaNames(id).contains(name)))
           .hasSizeBetween(72 / nodeCount, 72 / nodeCount + 1);
-      assertThat(
-              GROUP_IDS.stream()
-                  .filter(id -> placement.getReplicaNames(id).getFirst().equals(name)))
-          .hasSizeBetween(24 / nodeCount - 1, 24 / nodeCount + 2);
+      
     }
   }
 
@@ -55,6 +52,6 @@ class ReplicaPlacementTest {
     assertThat(RebalancingStep.chooseStep("a", all, target, _ -> true, _ -> true))
         .isEqualTo(new RebalancingStep.ChangeVoters(target));
     assertThat(RebalancingStep.chooseStep("c", all, target, _ -> true, _ -> true))
-        .isEqualTo(new RebalancingStep.TransferLeadership(null));
+        .isEqualTo(new RebalancingStep.TransferLeadership());
   }
 }

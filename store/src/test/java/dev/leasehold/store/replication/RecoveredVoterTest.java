@@ -1,5 +1,8 @@
 package dev.leasehold.store.replication;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.PingRequest;
+import dev.leasehold.store.peer.Reachability;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
@@ -64,9 +67,7 @@ class RecoveredVoterTest {
                     addresses.get(name),
                     true,
                     false,
-                    true,
-                    0,
-                    List.of(),
+                    true, 0, Reachability.NONE, List.of(),
                     List.of());
               }
 
@@ -86,8 +87,7 @@ class RecoveredVoterTest {
                           List.of());
                   responder.accept(
                       BytesValue.of(ByteString.copyFrom(RecoveryReport.CODEC.encode(report))));
-                } else {
-                  raftRequests.add(request);
+                } else if (!(request instanceof PingRequest)) { raftRequests.add(request);
                 }
               }
             });

@@ -1,5 +1,7 @@
 package dev.leasehold.testkit.chaos;
 
+import java.util.function.Predicate;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -28,6 +30,7 @@ public final class PartitionProxy implements AutoCloseable {
   private final Map<Direction, ServerSocket> listeners = new HashMap<>();
   private final Map<Socket, Direction> openSockets = new HashMap<>();
   private final Set<Direction> blockedDirections = new HashSet<>();
+ private final Set<Direction> refusedDirections = new HashSet<>();
 
   /** Returns the port through which {@code client} reaches {@code serverPort} on loopback. */
   public synchronized int getPort(String client, String server, int serverPort) {
@@ -43,6 +46,13 @@ public final class PartitionProxy implements AutoCloseable {
     blockedDirections.add(new Direction(sender, receiver));
   }
 
+  /** Closes the connections that {@code client} opens to {@code server}, until {@link #unblockAll}. */
+  public synchronized void refuseConnections(String client, String server) {
+    Direction refused = new Direction(client, server);
+    refusedDirections.add(refused);
+    closeSockets(refused::equals);
+  }
+
   public synchronized void unblock(String sender, String receiver) {
     blockedDirections.remove(new Direction(sender, receiver));
     notifyAll();
@@ -50,16 +60,17 @@ public final class PartitionProxy implements AutoCloseable {
 
   public synchronized void unblockAll() {
     blockedDirections.clear();
+ refusedDirections.clear();
     notifyAll();
   }
 
   /** Closes every connection from or to {@code node} and discards its held bytes. */
   public synchronized void resetConnections(String node) {
-    Map.copyOf(openSockets)
-        .forEach(
-            (socket, direction) -> {
-              if (direction.sender().equals(node) || direction.receiver().equals(node)) {
-                closeSocket(socket);
+    closeSockets(direction -> direction.sender().equals(node) || direction.receiver().equals(node));
+  }
+
+  private void closeSockets(Predicate<Direction> filter) {
+    Map.copyOf(openSockets).forEach((socket, direction) -> { if (filter.test(direction)) { closeSocket(socket);
               }
             });
   }
@@ -100,6 +111,7 @@ public final class PartitionProxy implements AutoCloseable {
     synchronized (this) {
       openSockets.put(client, direction);
       openSockets.put(server, direction);
+ closeSockets(refusedDirections::contains);
     }
     try {
       waitUntilUnblocked(direction, client);

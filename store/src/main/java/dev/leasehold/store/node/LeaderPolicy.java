@@ -1,0 +1,102 @@
+package dev.leasehold.store.node;
+
+import static java.util.Objects.requireNonNull;
+import dev.leasehold.protocol.shard.Frame;
+import dev.leasehold.store.peer.PeerMessage.NodeStatus;
+import dev.leasehold.store.peer.ReplicaStatus;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the nodes that have a replica of one group as its leader. Every transfer interrupts the
+ * group, so leadership stays where it is unless another node is clearly better. See
+ * journal/leadership-and-reachability.md.
+ */
+final class LeaderPolicy {
+  /** A successor applies its backlog before it serves. An idle one reports up to two heartbeats. */
+  private static final long MAX_SUCCESSOR_LAG_MILLIS = 400;
+
+  enum Reason {
+    WORKERS("it is reached by more workers"),
+    LEADERS("it reaches the leaders of more groups"),
+    BALANCE("it leads fewer shards");
+
+    final String description;
+
+    Reason(String description) {
+      this.description = description;
+    }
+  }
+
+  record Transfer(String successorName, Reason reason) {}
+
+  private final int groupId;
+  private final List<NodeStatus> nodes;
+  private final int maxWorkerCount;
+
+  /** Each of {@code nodes} is running and has a replica of the group. */
+  LeaderPolicy(int groupId, List<NodeStatus> nodes) {
+    this.groupId = groupId;
+    this.nodes = nodes;
+    maxWorkerCount =
+        nodes.stream().filter(NodeStatus::acceptsLeadership).mapToInt(node -> node.reachability().workerCount()).max().orElse(0);
+  }
+
+  /** Returns the names of the nodes, the best leader first. */
+  List<String> rankNodes() {
+    return nodes.stream().sorted(createComparator()).map(NodeStatus::name).toList();
+  }
+
+  /** Returns the transfer from {@code leader} to one of {@code successors} that is worthwhile, if any. */
+  @Nullable Transfer chooseTransfer(NodeStatus leader, List<NodeStatus> successors) {
+    NodeStatus best = successors.stream().min(createComparator()).orElse(null);
+    if (best == null || isMissingWorkers(best)) {
+      return null;
+    }
+    if (isMissingWorkers(leader)) {
+      return new Transfer(best.name(), Reason.WORKERS);
+    }
+    if (best.reachability().leaderCount() > leader.reachability().leaderCount()) {
+      return new Transfer(best.name(), Reason.LEADERS);
+    }
+    boolean improvesBalance =
+        groupId != Frame.CONTROL_GROUP_ID
+            && countLedShards(best) + 1 < countLedShards(leader)
+            && best.reachability().leaderCount() == leader.reachability().leaderCount()
+            && best.reachability().storeCount() >= leader.reachability().storeCount()
+            && !getReplica(best).hasResigned()
+            && !isLagging(best);
+    return improvesBalance ? new Transfer(best.name(), Reason.BALANCE) : null;
+  }
+
+  private Comparator<NodeStatus> createComparator() {
+    return Comparator.<NodeStatus, Boolean>comparing(node -> !node.acceptsLeadership())
+        .thenComparing(this::isMissingWorkers)
+        .thenComparingInt(node -> -node.reachability().leaderCount())
+        .thenComparing(node -> getReplica(node).hasResigned())
+        .thenComparing(this::isLagging)
+        .thenComparingInt(node -> -node.reachability().storeCount())
+        .thenComparingLong(LeaderPolicy::countLedShards)
+        .thenComparing(NodeStatus::name);
+  }
+
+  /** A few workers with a failed link lose their objects to the others, and move no leader. */
+  private boolean isMissingWorkers(NodeStatus node) {
+    return 3 * node.reachability().workerCount() < 2 * maxWorkerCount;
+  }
+
+  private boolean isLagging(NodeStatus node) {
+    return getReplica(node).lagMillis() > MAX_SUCCESSOR_LAG_MILLIS;
+  }
+
+  private ReplicaStatus getReplica(NodeStatus node) {
+    return requireNonNull(node.findReplica(groupId));
+  }
+
+  private static long countLedShards(NodeStatus node) {
+    return node.replicas().stream()
+        .filter(replica -> replica.isLeader() && replica.groupId() != Frame.CONTROL_GROUP_ID)
+        .count();
+  }
+}

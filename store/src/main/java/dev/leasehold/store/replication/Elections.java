@@ -1,0 +1,237 @@
+package dev.leasehold.store.replication;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.google.protobuf.Message;
+import dev.leasehold.store.peer.PeerTransport;
+import java.util.function.Consumer;
+import java.util.concurrent.Executor;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.core.State;
+import com.google.protobuf.BoolValue;
+import com.alipay.sofa.jraft.rpc.RpcRequests.PingRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import java.util.List;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a replica starts an election and which candidates it supports; JRaft only counts the
+ * votes. It enforces the vote restriction of the {@link RecoveryGate} in both directions. Apart
+ * from that, nothing here affects safety. See journal/store-elections.md.
+ */
+final class Elections {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Elections.class);
+
+  // These count checks, of Replica.CHECK_INTERVAL_NANOS each.
+  private static final int FAST_RETRY_INTERVAL = 3;
+  private static final int FAST_RETRY_PERIOD = 50;
+  private static final int SLOW_RETRY_INTERVAL = 10;
+  private static final int SPLIT_VOTE_TIMEOUT = 4;
+  private static final int VOTE_TIMEOUT = 200;
+
+  private static final long TIE_BREAK_NANOS = 300_000_000L;
+  private static final PingRequest PROBE = PingRequest.newBuilder().setSendTimestamp(0).build();
+  private static final ErrorResponse INCOMPLETE_LOG =
+      PeerTransport.createError(
+          RaftError.EPERM, "The candidate's log is behind one that was reported during recovery");
+  private static final ErrorResponse HAS_LEADER =
+      PeerTransport.createError(RaftError.EPERM, "The group has a leader or a candidate");
+
+  /** Runs the steps of elections, which wait for the disk. */
+  final Executor executor;
+
+  private final int groupId;
+  private final ReplicaContext context;
+  private final NodeImpl node;
+  private final Supplier<List<String>> candidateRanking;
+  private final LeaderMonitor monitor;
+  private final ManualTimer electionTimer = new ManualTimer();
+  private final ManualTimer voteTimer = new ManualTimer();
+  private volatile LogPosition minCandidatePosition = LogPosition.NONE;
+
+  /** Whether a voter has refused this replica's latest candidacy. */
+  private volatile boolean isVoteRefused;
+
+  // Used on the transport's loop.
+  private int leaderlessCheckCount;
+  private int candidateCheckCount;
+  private int splitVoteTimeout = SPLIT_VOTE_TIMEOUT;
+
+  /** Until this time, the replica leaves the election to a peer. Used on {@link #executor}. */
+  private long deferUntilNanos = System.nanoTime() - TIE_BREAK_NANOS;
+
+  Elections(
+      int groupId, ReplicaContext context, NodeImpl node, Supplier<List<String>> candidateRanking) {
+    this.groupId = groupId;
+    this.context = context;
+    this.node = node;
+    this.candidateRanking = candidateRanking;
+    monitor = new LeaderMonitor(context.transport()::isConnected, this::sendProbe);
+    executor =
+        new SerialExecutor(
+            context.blockingExecutor(),
+            error -> LOGGER.warn("A step of an election in group {} failed", groupId, error));
+  }
+
+  /** Returns the bindings with which the JRaft node must be initialized. */
+  ScopedValue.Carrier bindTimers() {
+    return ScopedValue.where(ElectionTimerFactory.ELECTION_TIMER, electionTimer)
+        .where(ElectionTimerFactory.VOTE_TIMER, voteTimer);
+  }
+
+  void setMinCandidatePosition(LogPosition position) {
+    minCandidatePosition = position;
+  }
+
+  /** Relaxes the vote restriction after a repeated recovery. Runs on the transport's loop. */
+  void lowerMinCandidatePosition(LogPosition position) {
+    if (position.compareTo(minCandidatePosition) < 0) {
+      LOGGER.warn(
+          "No replica of group {} has {} any more. Elections now require {}; any acknowledged write after that is lost",
+          groupId,
+          minCandidatePosition,
+          position);
+      minCandidatePosition = position;
+    }
+  }
+
+  /** Records that {@code peerName} leads, or is about to. */
+  void recordLeader(String peerName) {
+    monitor.recordContact(peerName);
+  }
+
+  boolean isLeaderless() {
+    return node.getNodeState() == State.STATE_FOLLOWER && !monitor.isLeaderAlive();
+  }
+
+  /** Starts or repeats an election if that is due. Runs on the transport's loop. */
+  void checkTimeouts() {
+    monitor.checkLeader();
+    if (node.getNodeState() == State.STATE_CANDIDATE) {
+      checkVoteTimeout();
+      return;
+    }
+    candidateCheckCount = 0;
+    if (!isLeaderless()) {
+      leaderlessCheckCount = 0;
+      splitVoteTimeout = SPLIT_VOTE_TIMEOUT;
+      return;
+    }
+    long overdueCount = leaderlessCheckCount++ - computeRank();
+    int interval = overdueCount < FAST_RETRY_PERIOD ? FAST_RETRY_INTERVAL : SLOW_RETRY_INTERVAL;
+    if (overdueCount >= 0 && overdueCount % interval == 0) {
+      electionTimer.expireTimeout(executor);
+    }
+  }
+
+  /** A refusal suggests a split vote. Doubling its timeout lets voters with slow disks answer. */
+  private void checkVoteTimeout() {
+    long timeout = isVoteRefused ? splitVoteTimeout + computeRank() : VOTE_TIMEOUT;
+    if (++candidateCheckCount > timeout) {
+      candidateCheckCount = 0;
+      splitVoteTimeout = Math.min(2 * splitVoteTimeout, VOTE_TIMEOUT);
+      voteTimer.expireTimeout(executor);
+    }
+  }
+
+  /** Returns the number of peers that should start an election before this replica. */
+  private long computeRank() {
+    return candidateRanking.get().stream()
+        .takeWhile(name -> !name.equals(context.nodeName()))
+        .filter(name -> !name.equals(monitor.getLeaderName()))
+        .count();
+  }
+
+  private void sendProbe(String peerName, Runnable callback) {
+    context
+        .transport()
+        .sendRequest(
+            peerName,
+            groupId,
+            PROBE,
+            response -> {
+              if (response instanceof BoolValue isLeader && isLeader.getValue()) {
+                callback.run();
+              }
+            });
+  }
+
+  Message handleProbe() {
+    return BoolValue.of(isLeaderOrCandidate());
+  }
+
+  private boolean isLeaderOrCandidate() {
+    State state = node.getNodeState();
+    return state.isActive() && state != State.STATE_FOLLOWER;
+  }
+
+  void sendVoteRequest(String peerName, RequestVoteRequest request, Consumer<Message> callback) {
+    isVoteRefused = false;
+    Consumer<Message> responseHandler =
+        response -> executor.execute(() -> callback.accept(filterResponse(request, response)));
+    if (isEligible(request)) {
+      context.transport().sendRequest(peerName, groupId, request, responseHandler);
+    } else {
+      responseHandler.accept(INCOMPLETE_LOG);
+    }
+  }
+
+  /** Discards a granted pre-vote if this replica has since found a leader or withdrawn. */
+  private Message filterResponse(RequestVoteRequest request, Message response) {
+    if (response instanceof RequestVoteResponse vote) {
+      if (!request.getPreVote()) {
+        if (!vote.getGranted()) {
+          isVoteRefused = true;
+        }
+      } else if (monitor.isLeaderAlive() || System.nanoTime() - deferUntilNanos < 0) {
+        return vote.toBuilder().setGranted(false).build();
+      }
+    }
+    return response;
+  }
+
+  /** Runs on {@link #executor}. */
+  Message handleVoteRequest(RequestVoteRequest request) {
+    if (!isEligible(request)) {
+      return INCOMPLETE_LOG;
+    }
+    String candidateName = PeerIds.parseName(request.getServerId());
+    if (request.getPreVote()) {
+      return handlePreVoteRequest(candidateName, request);
+    }
+    Message response = node.handleRequestVoteRequest(request);
+    if (isGranted(response)) {
+      monitor.recordContact(candidateName);
+    }
+    return response;
+  }
+
+  private Message handlePreVoteRequest(String candidateName, RequestVoteRequest request) {
+    monitor.recordStepDown(candidateName);
+    if (!isLeaderless()) {
+      return HAS_LEADER;
+    }
+    Message response = node.handlePreVoteRequest(request);
+    // Two replicas that grant each other's pre-votes would split the vote, so the higher name
+    // withdraws. It does so at most half of the time, in case the peer cannot receive.
+    if (isGranted(response)
+        && candidateName.compareTo(context.nodeName()) < 0
+        && System.nanoTime() - deferUntilNanos > TIE_BREAK_NANOS) {
+      deferUntilNanos = System.nanoTime() + TIE_BREAK_NANOS;
+    }
+    return response;
+  }
+
+  private static boolean isGranted(Message response) {
+    return response instanceof RequestVoteResponse vote && vote.getGranted();
+  }
+
+  private boolean isEligible(RequestVoteRequest vote) {
+    return new LogPosition(vote.getLastLogTerm(), vote.getLastLogIndex())
+            .compareTo(minCandidatePosition)
+        >= 0;
+  }
+}

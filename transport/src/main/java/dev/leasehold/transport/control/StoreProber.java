@@ -1,0 +1,100 @@
+package dev.leasehold.transport.control;
+
+import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.protocol.shard.LinkMessage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.leasehold.transport.Connection;
+import dev.leasehold.transport.netty.NettyEventLoop;
+import dev.leasehold.transport.netty.NettyNetwork;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shows every store node that this worker reaches it, so that leadership can leave a node that
+ * workers do not reach. A probe is the worker's name. The next one is sent only after the answer,
+ * so a link that works in one direction counts as failed.
+ */
+public final class StoreProber implements AutoCloseable {
+  /** The transport service that carries probes. */
+  public static final int SERVICE_ID = 3;
+
+  public static final long INTERVAL_NANOS = 200_000_000L;
+
+  private final byte[] probe;
+  private final NettyEventLoop loop;
+  private final NettyNetwork network;
+  private final ClusterRouter router;
+  private final Map<String, ProbeConnection> connections = new HashMap<>();
+  private volatile boolean isClosed;
+
+  /** Probes the store nodes that {@code router} knows, on its loop. */
+  public StoreProber(String workerName, ClusterRouter router, NettyNetwork network) {
+    this.probe = workerName.getBytes(UTF_8);
+    this.loop = (NettyEventLoop) router.getLoop();
+    this.network = network;
+    this.router = router;
+  }
+
+  public void start() {
+    loop.execute(this::sendProbes);
+  }
+
+  private void sendProbes() {
+    LinkMessage.Welcome cluster = router.getCluster();
+ if (!isClosed && cluster != null) { cluster.storeAddresses().forEach(address -> connections.computeIfAbsent(address, this::connectStore));
+    }
+    connections.values().forEach(ProbeConnection::sendProbe);
+    if (!isClosed || !connections.isEmpty()) {
+      loop.schedule(INTERVAL_NANOS, this::sendProbes);
+    }
+  }
+
+  private ProbeConnection connectStore(String address) {
+    ProbeConnection connection = new ProbeConnection();
+    network.connect(address, SERVICE_ID, loop, connection);
+    return connection;
+  }
+
+  /** Closes the connections within one interval. */
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+
+  private final class ProbeConnection implements Connection.Listener {
+    private @Nullable Connection connection;
+    private boolean isAwaitingResponse;
+
+    void sendProbe() {
+      if (connection == null) {
+        return;
+      }
+      if (isClosed) {
+        connection.close();
+      } else if (!isAwaitingResponse) {
+        isAwaitingResponse = true;
+        connection.send(probe);
+      }
+    }
+
+    @Override
+    public void onOpened(Connection connection) {
+      this.connection = connection;
+      sendProbe();
+    }
+
+    @Override
+    public void onFrame(byte[] frame) {
+      isAwaitingResponse = false;
+    }
+
+    @Override
+    public void onClosed() {
+      connections.values().remove(this);
+    }
+  }
+}
