@@ -1,7 +1,5 @@
 package dev.leasehold.server;
 
-import dev.leasehold.transport.control.StoreProber;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -26,6 +24,7 @@ import dev.leasehold.server.data.DataRoutes;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.control.ControlClient;
 import dev.leasehold.transport.control.NodeAgent;
+import dev.leasehold.transport.control.StoreProber;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import dev.leasehold.worker.WorkerConfig;
@@ -53,7 +52,7 @@ public final class WorkerProcess implements NodeAgent, AutoCloseable {
   private final ScriptLog scriptLog;
   private final ControlClient control;
   private final StoreProber prober;
- private final WorkerNode worker;
+  private final WorkerNode worker;
   private final GatewayServer gateway;
   private final Deployer deployer;
   private final NodeInfo info;
@@ -185,7 +184,7 @@ public final class WorkerProcess implements NodeAgent, AutoCloseable {
     gateway.close();
     worker.close();
     prober.close();
- control.close();
+    control.close();
   }
 
   private void maintainAdminToken(@Nullable Path file) {

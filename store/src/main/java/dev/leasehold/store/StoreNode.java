@@ -1,7 +1,5 @@
 package dev.leasehold.store;
 
-import dev.leasehold.transport.control.StoreProber;
-
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.control.ControlStateMachine;
 import dev.leasehold.store.group.GroupHost;
@@ -17,6 +15,7 @@ import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.shard.Shard;
 import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.control.StoreProber;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -155,8 +154,9 @@ public final class StoreNode implements AutoCloseable {
           new NettyNetwork.Service(resources.getPeerLoop(), coordinator::createPeerListener);
       case MaintenanceRequest.SERVICE_ID ->
           new NettyNetwork.Service(resources.getPeerLoop(), coordinator::createMaintenanceListener);
-      case StoreProber.SERVICE_ID -> new NettyNetwork.Service(resources.getProbeLoop(), coordinator::createProbeListener);
- default -> null;
+      case StoreProber.SERVICE_ID ->
+          new NettyNetwork.Service(resources.getProbeLoop(), coordinator::createProbeListener);
+      default -> null;
     };
   }
 

@@ -1,7 +1,5 @@
 package dev.leasehold.store;
 
-import java.util.Optional;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.store.peer.ReplicaStatus;
@@ -20,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
@@ -134,7 +133,10 @@ final class StoreFixture implements AutoCloseable {
 
   Optional<String> findLeaderName(int groupId) {
     return nodes.keySet().stream()
-        .filter(name -> nodes.get(name).listReplicas().stream().anyMatch(replica -> replica.groupId() == groupId && replica.isLeader()))
+        .filter(
+            name ->
+                nodes.get(name).listReplicas().stream()
+                    .anyMatch(replica -> replica.groupId() == groupId && replica.isLeader()))
         .findFirst();
   }
 

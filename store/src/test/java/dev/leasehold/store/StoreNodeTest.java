@@ -42,7 +42,10 @@ class StoreNodeTest {
   }
 
   private void waitUntilShardsHaveDistinctLeaders() throws Exception {
-    cluster.waitUntil(() -> Stream.of(0, 1).flatMap(id -> cluster.findLeaderName(id).stream()).distinct().count() == 2);
+    cluster.waitUntil(
+        () ->
+            Stream.of(0, 1).flatMap(id -> cluster.findLeaderName(id).stream()).distinct().count()
+                == 2);
   }
 
   private void assertUnavailable() {
@@ -70,9 +73,11 @@ class StoreNodeTest {
   void keepsWritesAcrossFailoverDrainAndFullRestart() throws Exception {
     startCluster(2, "a", "b", "c");
     waitUntilShardsHaveDistinctLeaders();
-    cluster.appendElements(30); cluster.stopNodes(cluster.findLeaderName(0).orElseThrow()); cluster.appendElements(30);
+    cluster.appendElements(30);
+    cluster.stopNodes(cluster.findLeaderName(0).orElseThrow());
+    cluster.appendElements(30);
 
- cluster.stopNodes(cluster.nodes.keySet().toArray(String[]::new));
+    cluster.stopNodes(cluster.nodes.keySet().toArray(String[]::new));
     long restartMillis = System.currentTimeMillis();
     cluster.startNodes("a", "b", "c");
     cluster.appendElements(1);

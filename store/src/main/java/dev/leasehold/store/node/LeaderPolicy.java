@@ -1,6 +1,7 @@
 package dev.leasehold.store.node;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.ReplicaStatus;
@@ -40,7 +41,11 @@ final class LeaderPolicy {
     this.groupId = groupId;
     this.nodes = nodes;
     maxWorkerCount =
-        nodes.stream().filter(NodeStatus::acceptsLeadership).mapToInt(node -> node.reachability().workerCount()).max().orElse(0);
+        nodes.stream()
+            .filter(NodeStatus::acceptsLeadership)
+            .mapToInt(node -> node.reachability().workerCount())
+            .max()
+            .orElse(0);
   }
 
   /** Returns the names of the nodes, the best leader first. */
@@ -48,7 +53,10 @@ final class LeaderPolicy {
     return nodes.stream().sorted(createComparator()).map(NodeStatus::name).toList();
   }
 
-  /** Returns the transfer from {@code leader} to one of {@code successors} that is worthwhile, if any. */
+  /**
+   * Returns the transfer from {@code leader} to one of {@code successors} that is worthwhile, if
+   * any.
+   */
   @Nullable Transfer chooseTransfer(NodeStatus leader, List<NodeStatus> successors) {
     NodeStatus best = successors.stream().min(createComparator()).orElse(null);
     if (best == null || isMissingWorkers(best)) {

@@ -1,7 +1,5 @@
 package dev.leasehold.store.node;
 
-import dev.leasehold.store.peer.Reachability;
-
 import com.alipay.sofa.jraft.error.RaftError;
 import com.google.protobuf.Message;
 import dev.leasehold.store.StoreNodeConfig;
@@ -9,6 +7,7 @@ import dev.leasehold.store.group.GroupHost;
 import dev.leasehold.store.group.StoreServer;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.PeerTransport;
+import dev.leasehold.store.peer.Reachability;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.peer.StoreMember;
 import dev.leasehold.store.replication.Replica;
@@ -49,8 +48,8 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private final ReplicaReconciler reconciler;
   private final Map<Integer, ReplicaSupervisor> supervisors = new TreeMap<>();
   private final WorkerProbes workerProbes = new WorkerProbes();
- private Reachability reachability = Reachability.NONE;
- private List<StoreMember> placedMembers = List.of();
+  private Reachability reachability = Reachability.NONE;
+  private List<StoreMember> placedMembers = List.of();
   private List<String> announcedAddresses = List.of();
   private volatile boolean isStopped;
   private volatile boolean isReady;
@@ -148,7 +147,8 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         membershipWriter.hasJoined(),
         config.bootstrap(),
         reconciler.acceptsLeadership(),
-        loop.getTimeMillis(), reachability,
+        loop.getTimeMillis(),
+        reachability,
         membership.listMembers(),
         listReplicas());
   }
@@ -189,9 +189,12 @@ public final class NodeCoordinator implements PeerTransport.Handler {
 
   private Reachability measureReachability() {
     List<NodeStatus> peers =
-        transport.listStatuses().stream().filter(peer -> transport.isReachable(peer.name())).toList();
+        transport.listStatuses().stream()
+            .filter(peer -> transport.isReachable(peer.name()))
+            .toList();
     long leaderCount =
-        Stream.concat(listReplicas().stream(), peers.stream().flatMap(peer -> peer.replicas().stream()))
+        Stream.concat(
+                listReplicas().stream(), peers.stream().flatMap(peer -> peer.replicas().stream()))
             .filter(ReplicaStatus::isLeader)
             .map(ReplicaStatus::groupId)
             .distinct()
@@ -205,15 +208,16 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     }
     Map<String, String> peerAddresses = membership.getPeerAddresses(transport::isConnected);
     reachability = measureReachability();
- NodeStatus status = getLocalStatus();
- if (membershipWriter.updateDirectory(status, isReady)) {
+    NodeStatus status = getLocalStatus();
+    if (membershipWriter.updateDirectory(status, isReady)) {
       supervisors.values().forEach(ReplicaSupervisor::assignReplica);
     }
     if (membershipWriter.hasJoined()) {
       updatePlacement(peerAddresses);
       supervisors
           .values()
-          .forEach(supervisor -> reconciler.maintainReplica(supervisor, status, peerAddresses.keySet()));
+          .forEach(
+              supervisor -> reconciler.maintainReplica(supervisor, status, peerAddresses.keySet()));
       isReady =
           supervisors.values().stream()
               .allMatch(
@@ -223,9 +227,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     }
     reconciler.updateDrainState(status.replicas());
     transport.maintainConnections(peerAddresses);
-    loop.schedule(
-        MAINTENANCE_INTERVAL_NANOS,
-        this::runMaintenance);
+    loop.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
   }
 
   private void updatePlacement(Map<String, String> peerAddresses) {

@@ -28,7 +28,7 @@ public final class NodeResources implements AutoCloseable {
 
   private final DatabaseOptions databaseOptions = new DatabaseOptions();
   private final NettyEventLoop peerLoop;
- private final NettyEventLoop probeLoop;
+  private final NettyEventLoop probeLoop;
   private final List<NettyEventLoop> clientLoops;
   private final List<NettyEventLoop> groupLoops = new ArrayList<>();
   private final ThreadPoolExecutor blockingExecutor;
@@ -46,7 +46,7 @@ public final class NodeResources implements AutoCloseable {
           }
         };
     peerLoop = new NettyEventLoop("store-peers", fatalErrorHandler);
- probeLoop = new NettyEventLoop("store-probes", fatalErrorHandler);
+    probeLoop = new NettyEventLoop("store-probes", fatalErrorHandler);
     for (int index = 0; index < Math.clamp(processorCount / 2, 1, shardCount); index++) {
       groupLoops.add(
           new NettyEventLoop("store-group-" + index, GROUP_WAKE_UP_INTERVAL, errorHandler));
@@ -121,8 +121,8 @@ public final class NodeResources implements AutoCloseable {
   @Override
   public void close() {
     clientLoops.forEach(NettyEventLoop::close);
+    peerLoop.close();
     probeLoop.close();
- peerLoop.close();
     groupLoops.forEach(NettyEventLoop::close);
     readExecutor.close();
     blockingExecutor.shutdown();

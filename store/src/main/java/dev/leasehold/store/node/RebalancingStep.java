@@ -3,7 +3,6 @@ package dev.leasehold.store.node;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The next step by which a group's leader approaches the {@link ReplicaPlacement}. */
 sealed interface RebalancingStep {

@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The nodes that should hold each group. Every node computes the same placement from the
- * same members: distinct zones first, then even replica counts, then rendezvous hashing.
+ * The nodes that should hold each group. Every node computes the same placement from the same
+ * members: distinct zones first, then even replica counts, then rendezvous hashing.
  */
 final class ReplicaPlacement {
   static final int REPLICA_COUNT = 3;
@@ -49,7 +49,6 @@ final class ReplicaPlacement {
     }
   }
 
-  
   List<String> getReplicaNames(int groupId) {
     return requireNonNull(replicaNames.get(groupId));
   }

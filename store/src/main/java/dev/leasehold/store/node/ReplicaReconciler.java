@@ -1,9 +1,6 @@
 package dev.leasehold.store.node;
 
-import java.util.stream.Stream;
-import java.util.concurrent.ThreadLocalRandom;
 import dev.leasehold.protocol.shard.Frame;
-
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.PeerTransport;
 import dev.leasehold.store.peer.ReplicaStatus;
@@ -14,14 +11,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves this node's replicas toward the {@link ReplicaPlacement}. Moves its leaderships as the {@link LeaderPolicy} says, and away from it while it drains or its disk is slow. Methods run on the transport's loop unless stated
- * otherwise.
+ * Moves this node's replicas toward the {@link ReplicaPlacement}. Moves its leaderships as the
+ * {@link LeaderPolicy} says, and away from it while it drains or its disk is slow. Methods run on
+ * the transport's loop unless stated otherwise.
  */
 final class ReplicaReconciler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaReconciler.class);
@@ -47,7 +47,7 @@ final class ReplicaReconciler {
   private final PeerTransport transport;
   private final NettyEventLoop loop;
   private final Map<Integer, TransferAttempt> lastTransfers = new HashMap<>();
-  
+
   /** For each group with a reason for a transfer, the rounds until that is confirmed. */
   private final Map<Integer, Integer> remainingRounds = new HashMap<>();
 
@@ -79,8 +79,6 @@ final class ReplicaReconciler {
     isDraining = true;
   }
 
-  
-
   /** Thread-safe. */
   boolean isDrained() {
     return isDrained;
@@ -103,7 +101,8 @@ final class ReplicaReconciler {
       return;
     }
     LeaderPolicy policy =
-        new LeaderPolicy(groupId,
+        new LeaderPolicy(
+            groupId,
             Stream.concat(Stream.of(localNode), transport.listStatuses().stream())
                 .filter(node -> node.findReplica(groupId) != null)
                 .toList());
@@ -152,7 +151,8 @@ final class ReplicaReconciler {
             && remainingPeers.stream().allMatch(peer -> peer.hasCurrentReplica(groupId)));
   }
 
-  private void rebalanceGroup(ReplicaLeadership leader, NodeStatus localNode, ReplicaStatus status, LeaderPolicy policy) {
+  private void rebalanceGroup(
+      ReplicaLeadership leader, NodeStatus localNode, ReplicaStatus status, LeaderPolicy policy) {
     int groupId = status.groupId();
     long nowNanos = loop.getNanoTime();
     if (leader.isDiskSlow() && acceptsLeadership()) {
@@ -170,7 +170,11 @@ final class ReplicaReconciler {
       remainingRounds.remove(groupId);
     } else if (isTransferAllowed(status)) {
       if (confirmTransfer(groupId)) {
-        LOGGER.info("Transferring the leadership of group {} to {}, because {}", groupId, transfer.successorName(), transfer.reason().description);
+        LOGGER.info(
+            "Transferring the leadership of group {} to {}, because {}",
+            groupId,
+            transfer.successorName(),
+            transfer.reason().description);
         startTransfer(leader, status, transfer.successorName());
         if (transfer.reason() == LeaderPolicy.Reason.BALANCE) {
           // The other shards' decisions did not count this transfer.
@@ -206,10 +210,13 @@ final class ReplicaReconciler {
 
   private boolean isTransferAllowed(ReplicaStatus status) {
     TransferAttempt last = lastTransfers.get(status.groupId());
-    return last == null || last.term() != status.term() || loop.getNanoTime() - last.startNanos() > TRANSFER_RETRY_NANOS;
+    return last == null
+        || last.term() != status.term()
+        || loop.getNanoTime() - last.startNanos() > TRANSFER_RETRY_NANOS;
   }
 
-  private void startTransfer(ReplicaLeadership leader, ReplicaStatus status, @Nullable String successorName) {
+  private void startTransfer(
+      ReplicaLeadership leader, ReplicaStatus status, @Nullable String successorName) {
     lastTransfers.put(status.groupId(), new TransferAttempt(status.term(), loop.getNanoTime()));
     leader.transferLeadership(successorName);
   }

@@ -1,15 +1,18 @@
 package dev.leasehold.store.node;
 
-import org.jspecify.annotations.Nullable;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.control.StoreProber;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** Answers each worker's {@link StoreProber}, and counts the workers that reach this node. Thread-safe. */
+/**
+ * Answers each worker's {@link StoreProber}, and counts the workers that reach this node.
+ * Thread-safe.
+ */
 final class WorkerProbes {
   private static final long TIMEOUT_NANOS = 7 * StoreProber.INTERVAL_NANOS / 2;
   private static final byte[] RESPONSE = {0};
@@ -37,7 +40,7 @@ final class WorkerProbes {
         requireNonNull(connection).send(RESPONSE);
       }
 
-      /** The worker counts until its probe expires, which gives it time to reconnect. */
+      // The worker counts until its probe expires, which gives it time to reconnect.
       @Override
       public void onClosed() {}
     };

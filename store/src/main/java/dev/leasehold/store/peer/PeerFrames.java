@@ -1,8 +1,5 @@
 package dev.leasehold.store.peer;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.PingRequest;
-import com.google.protobuf.BoolValue;
-
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
@@ -10,10 +7,12 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.PingRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -30,7 +29,10 @@ import java.util.List;
  * them.
  */
 final class PeerFrames {
-  /** Indexed by body type. {@link Empty} is a recovery query and {@link BytesValue} its report. {@link PingRequest} probes a leader, which answers with a {@link BoolValue}. */
+  /**
+   * Indexed by body type. {@link Empty} is a recovery query and {@link BytesValue} its report.
+   * {@link PingRequest} probes a leader, which answers with a {@link BoolValue}.
+   */
   private static final List<Message> PROTOTYPES =
       List.of(
           AppendEntriesRequest.getDefaultInstance(),
@@ -45,7 +47,9 @@ final class PeerFrames {
           GetFileResponse.getDefaultInstance(),
           ErrorResponse.getDefaultInstance(),
           Empty.getDefaultInstance(),
-          BytesValue.getDefaultInstance(), PingRequest.getDefaultInstance(), BoolValue.getDefaultInstance());
+          BytesValue.getDefaultInstance(),
+          PingRequest.getDefaultInstance(),
+          BoolValue.getDefaultInstance());
 
   private PeerFrames() {}
 

@@ -31,7 +31,8 @@ public sealed interface PeerMessage {
       boolean hasJoined,
       boolean canBootstrap,
       boolean acceptsLeadership,
-      long timeMillis, Reachability reachability,
+      long timeMillis,
+      Reachability reachability,
       List<StoreMember> members,
       List<ReplicaStatus> replicas)
       implements PeerMessage {

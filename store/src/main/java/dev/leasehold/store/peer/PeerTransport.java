@@ -12,7 +12,6 @@ import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,8 @@ public final class PeerTransport {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerTransport.class);
   private static final long STATUS_LIFETIME_NANOS = 2_000_000_000L;
   private static final long REACHABILITY_TIMEOUT_NANOS = 700_000_000L;
-  private static final byte[] STATUS_ACKNOWLEDGEMENT = PeerMessage.CODEC.encode(new PeerMessage.StatusAcknowledgement());
+  private static final byte[] STATUS_ACKNOWLEDGEMENT =
+      PeerMessage.CODEC.encode(new PeerMessage.StatusAcknowledgement());
   private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long SNAPSHOT_TIMEOUT_NANOS = TimeUnit.HOURS.toNanos(1);
 
@@ -178,7 +178,7 @@ public final class PeerTransport {
     private final Map<Long, PendingRequest> requests = new LinkedHashMap<>();
     private @Nullable Connection connection;
     private @Nullable String acceptedName;
- private volatile long lastFrameNanos = loop.getNanoTime() - REACHABILITY_TIMEOUT_NANOS;
+    private volatile long lastFrameNanos = loop.getNanoTime() - REACHABILITY_TIMEOUT_NANOS;
 
     PeerConnection(@Nullable String expectedName) {
       this.expectedName = expectedName;
@@ -193,12 +193,12 @@ public final class PeerTransport {
     @Override
     public void onFrame(byte[] frame) {
       Connection source = requireNonNull(connection);
- lastFrameNanos = loop.getNanoTime();
+      lastFrameNanos = loop.getNanoTime();
       try {
         ByteReader input = new ByteReader(frame);
         switch (PeerMessage.CODEC.read(input)) {
           case NodeStatus status -> receiveStatus(status);
- case PeerMessage.StatusAcknowledgement _ -> {}
+          case PeerMessage.StatusAcknowledgement _ -> {}
           case PeerMessage.Request _ when acceptedName == null -> source.close();
           case PeerMessage.Request request ->
               handler.handleRequest(
@@ -234,7 +234,7 @@ public final class PeerTransport {
       acceptedName = status.name();
       if (expectedName == null) {
         statuses.put(status.name(), new ReceivedStatus(status, loop.getNanoTime(), this));
- requireNonNull(connection).send(STATUS_ACKNOWLEDGEMENT);
+        requireNonNull(connection).send(STATUS_ACKNOWLEDGEMENT);
       }
     }
 

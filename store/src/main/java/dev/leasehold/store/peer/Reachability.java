@@ -1,6 +1,5 @@
 package dev.leasehold.store.peer;
 
-
 /**
  * The processes with which a store node has recently completed a round trip.
  *

@@ -1,13 +1,8 @@
 package dev.leasehold.store.replication;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.error.RaftError;
-import com.google.protobuf.Message;
-import dev.leasehold.store.peer.PeerTransport;
-import java.util.function.Consumer;
-import java.util.concurrent.Executor;
-import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 

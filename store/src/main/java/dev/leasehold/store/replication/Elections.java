@@ -1,18 +1,18 @@
 package dev.leasehold.store.replication;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.error.RaftError;
-import com.google.protobuf.Message;
-import dev.leasehold.store.peer.PeerTransport;
-import java.util.function.Consumer;
-import java.util.concurrent.Executor;
-import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.core.State;
-import com.google.protobuf.BoolValue;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.PingRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.Message;
+import dev.leasehold.store.peer.PeerTransport;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

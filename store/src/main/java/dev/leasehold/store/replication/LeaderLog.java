@@ -23,7 +23,9 @@ final class LeaderLog implements ReplicatedLog {
 
   private static final long SLOW_DISK_NANOS = 2_000_000_000L;
 
-  /** Exceeds the followers' timeout, so that they replace a leader that can send but not receive. */
+  /**
+   * Exceeds the followers' timeout, so that they replace a leader that can send but not receive.
+   */
   private static final long CONFIRMATION_TIMEOUT_NANOS = 1_000_000_000L;
 
   private final ReplicaLeadership leadership;
@@ -38,7 +40,7 @@ final class LeaderLog implements ReplicatedLog {
   private long confirmedCount;
   private boolean isConfirming;
   private volatile long confirmationRetryNanos = System.nanoTime();
- private boolean isActive = true;
+  private boolean isActive = true;
 
   /**
    * An index that was in the log at {@link #diskProbeNanos}, by which the disk's delay is measured.
@@ -47,11 +49,17 @@ final class LeaderLog implements ReplicatedLog {
 
   private long diskProbeNanos;
 
-  LeaderLog(ReplicaLeadership leadership, ReplicaExecutor executor, ReplicaFiles files, Checkpointer checkpointer, NodeImpl node, long term) {
+  LeaderLog(
+      ReplicaLeadership leadership,
+      ReplicaExecutor executor,
+      ReplicaFiles files,
+      Checkpointer checkpointer,
+      NodeImpl node,
+      long term) {
     this.leadership = leadership;
- this.executor = executor;
- this.files = files;
- this.checkpointer = checkpointer;
+    this.executor = executor;
+    this.files = files;
+    this.checkpointer = checkpointer;
     this.node = node;
     this.term = term;
     this.lastProposedIndex = node.getLastLogIndex();
@@ -107,7 +115,7 @@ final class LeaderLog implements ReplicatedLog {
       return;
     }
     confirmationRetryNanos = System.nanoTime() + CONFIRMATION_TIMEOUT_NANOS;
- long coveredCount = confirmedCount + confirmationCallbacks.size();
+    long coveredCount = confirmedCount + confirmationCallbacks.size();
     ReadIndexRequest request =
         ReadIndexRequest.newBuilder()
             .setGroupId(node.getGroupId())
@@ -120,7 +128,10 @@ final class LeaderLog implements ReplicatedLog {
           public void run(Status status) {
             // JRaft confirms whichever term it leads now, which may be a later one.
             if (status.isOk() && getResponse().getSuccess() && files.votes.getTerm() == term) {
-              executor.execute(() -> completeConfirmation(coveredCount)); } else { confirmationRetryNanos = System.nanoTime(); }
+              executor.execute(() -> completeConfirmation(coveredCount));
+            } else {
+              confirmationRetryNanos = System.nanoTime();
+            }
           }
         });
   }
@@ -137,7 +148,10 @@ final class LeaderLog implements ReplicatedLog {
   }
 
   void retryPendingWork() {
-    submitProposals(); if (System.nanoTime() - confirmationRetryNanos >= 0) { startConfirmation(); }
+    submitProposals();
+    if (System.nanoTime() - confirmationRetryNanos >= 0) {
+      startConfirmation();
+    }
   }
 
   /**

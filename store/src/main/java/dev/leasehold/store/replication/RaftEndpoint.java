@@ -1,26 +1,21 @@
 package dev.leasehold.store.replication;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.PingRequest;
-
 import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.PingRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.FileService;
 import com.google.protobuf.Message;
 import dev.leasehold.store.peer.PeerTransport;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +30,6 @@ import org.slf4j.LoggerFactory;
  */
 final class RaftEndpoint {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftEndpoint.class);
-  
 
   private static final ErrorResponse FAILED_LOG =
       PeerTransport.createError(RaftError.EIO, "The replica cannot write its log");
@@ -49,7 +43,14 @@ final class RaftEndpoint {
   private final Runnable snapshotFailureListener;
   private final AtomicInteger snapshotTransferCount = new AtomicInteger();
 
-  RaftEndpoint(int groupId, ReplicaContext context, NodeImpl node, ReplicaFiles files, Elections elections, AppendRegulator regulator, Runnable snapshotFailureListener) {
+  RaftEndpoint(
+      int groupId,
+      ReplicaContext context,
+      NodeImpl node,
+      ReplicaFiles files,
+      Elections elections,
+      AppendRegulator regulator,
+      Runnable snapshotFailureListener) {
     this.groupId = groupId;
     this.context = context;
     this.node = node;
@@ -77,14 +78,21 @@ final class RaftEndpoint {
       case InstallSnapshotRequest _ -> sendSnapshot(peerName, request, blockingCallback);
       // A deposed leader must not have its successor confirm a read.
       case ReadIndexRequest _ ->
-          callback.accept(PeerTransport.createError(RaftError.EPERM, "This replica is not the leader"));
+          callback.accept(
+              PeerTransport.createError(RaftError.EPERM, "This replica is not the leader"));
       default -> transport.sendRequest(peerName, groupId, request, blockingCallback);
     }
   }
 
   private void sendSnapshot(String peerName, Message request, Consumer<Message> callback) {
     snapshotTransferCount.incrementAndGet();
-    context.transport().sendRequest(peerName, groupId, request, response -> {
+    context
+        .transport()
+        .sendRequest(
+            peerName,
+            groupId,
+            request,
+            response -> {
               snapshotTransferCount.decrementAndGet();
               if (response instanceof ErrorResponse error
                   && (error.getErrorCode() == RaftError.UNKNOWN.getNumber()
@@ -93,7 +101,7 @@ final class RaftEndpoint {
                 snapshotFailureListener.run();
               }
               callback.accept(response);
-    });
+            });
   }
 
   void handleRequest(Message request, Consumer<Message> responder) {
@@ -101,7 +109,8 @@ final class RaftEndpoint {
       case AppendEntriesRequest append -> handleAppend(append, responder);
       case PingRequest _ -> responder.accept(elections.handleProbe());
       case RequestVoteRequest vote ->
-          elections.executor.execute(() -> invokeHandler(responder, _ -> elections.handleVoteRequest(vote)));
+          elections.executor.execute(
+              () -> invokeHandler(responder, _ -> elections.handleVoteRequest(vote)));
       case TimeoutNowRequest timeout ->
           elections.executor.execute(
               () -> invokeHandler(responder, done -> node.handleTimeoutNowRequest(timeout, done)));

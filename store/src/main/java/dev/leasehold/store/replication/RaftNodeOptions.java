@@ -30,7 +30,10 @@ final class RaftNodeOptions extends NodeOptions {
       ReplicaFiles files,
       RaftStateMachine stateMachine,
       RaftEndpoint endpoint,
-      Elections elections, List<String> voters) { this.endpoint = endpoint; this.elections = elections;
+      Elections elections,
+      List<String> voters) {
+    this.endpoint = endpoint;
+    this.elections = elections;
     setFsm(stateMachine);
     setInitialConf(PeerIds.toConfiguration(voters));
     setSnapshotUri(files.getSnapshotDirectory().toString());

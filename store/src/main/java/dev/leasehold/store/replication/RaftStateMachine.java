@@ -35,7 +35,12 @@ final class RaftStateMachine extends StateMachineAdapter {
   private final Semaphore backlogCapacity = new Semaphore(MAX_BACKLOG_BYTES);
   private final AtomicLong appliedBytes = new AtomicLong();
 
-  RaftStateMachine(ReplicaExecutor executor, ReplicaLeadership leadership, GroupHost host, ReplicaFiles files, Checkpointer checkpointer) {
+  RaftStateMachine(
+      ReplicaExecutor executor,
+      ReplicaLeadership leadership,
+      GroupHost host,
+      ReplicaFiles files,
+      Checkpointer checkpointer) {
     this.executor = executor;
     this.leadership = leadership;
     this.host = host;

@@ -18,7 +18,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -74,8 +73,12 @@ public final class Replica implements AutoCloseable {
     this.host = host;
     this.lostNames = lostNames;
     executor = new ReplicaExecutor(host.getLoop(), () -> getLeadership().stopLeading());
- files = new ReplicaFiles(
-            directory, context.databaseOptions(), context.blockingExecutor(), executor::reportFailure);
+    files =
+        new ReplicaFiles(
+            directory,
+            context.databaseOptions(),
+            context.blockingExecutor(),
+            executor::reportFailure);
     try {
       initialReport = files.createReport();
     } catch (IOException error) {
@@ -86,8 +89,7 @@ public final class Replica implements AutoCloseable {
         createRecovery(
             merged -> context.blockingExecutor().execute(() -> startUnlessStopped(merged)));
     checkpointer =
-        new Checkpointer(
-            host, executor, context.blockingExecutor(), executor::reportFailure);
+        new Checkpointer(host, executor, context.blockingExecutor(), executor::reportFailure);
     checkpointSchedule = new CheckpointSchedule(context.checkpointLogBytes(), System.nanoTime());
     node =
         new NodeImpl(
@@ -96,8 +98,17 @@ public final class Replica implements AutoCloseable {
     stateMachine = new RaftStateMachine(executor, leadership, host, files, checkpointer);
     elections = new Elections(groupId, context, node, leadership::getCandidateRanking);
     regulator = new AppendRegulator(node, files, stateMachine, executor);
-    endpoint = new RaftEndpoint(groupId, context, node, files, elections, regulator,
-        () -> executor.execute(() -> checkpointer.startVerification(_ -> files.verifySnapshot())));
+    endpoint =
+        new RaftEndpoint(
+            groupId,
+            context,
+            node,
+            files,
+            elections,
+            regulator,
+            () ->
+                executor.execute(
+                    () -> checkpointer.startVerification(_ -> files.verifySnapshot())));
   }
 
   public static boolean isRecoveryQuery(Message request) {
@@ -127,7 +138,9 @@ public final class Replica implements AutoCloseable {
    * Does periodic work. Runs on the transport's loop. {@code peerNames} are all other store nodes.
    */
   public void runMaintenance(Collection<String> peerNames) {
-    boolean wasStarted = isStarted; if (wasStarted) { executor.execute(this::maintainGroup);
+    boolean wasStarted = isStarted;
+    if (wasStarted) {
+      executor.execute(this::maintainGroup);
       hasCaughtUp |= getStatus().isCurrent();
     }
     if (hasCaughtUp || (recovery.isComplete() && context.transport().findLeader(groupId) != null)) {
@@ -136,7 +149,8 @@ public final class Replica implements AutoCloseable {
     if (wasStarted && recovery.isComplete()) {
       // The most complete log may have been lost since it was reported, and no candidate could then
       // match it. New reports are as valid as those that another restart would collect.
-      recovery = createRecovery(merged -> elections.lowerMinCandidatePosition(merged.lastPosition()));
+      recovery =
+          createRecovery(merged -> elections.lowerMinCandidatePosition(merged.lastPosition()));
     }
     recovery.queryPeers(peerNames);
   }
@@ -171,13 +185,14 @@ public final class Replica implements AutoCloseable {
     if (isBehind
         && (initialReport.voters().equals(onlyThisNode) || merged.voters().equals(onlyThisNode))) {
       // A sole voter elects itself without a message that Elections could refuse.
- executor.reportFailure(
+      executor.reportFailure(
           new CorruptDataException(
               "The replica is its group's only voter, but a peer has a more complete log"));
       return;
     }
     elections.setMinCandidatePosition(merged.lastPosition());
-    if (!new RaftNodeOptions(context, files, stateMachine, endpoint, elections, merged.voters()).initializeNode(node)) {
+    if (!new RaftNodeOptions(context, files, stateMachine, endpoint, elections, merged.voters())
+        .initializeNode(node)) {
       executor.reportFailure(new IOException("JRaft failed to start"));
       return;
     }
@@ -204,8 +219,10 @@ public final class Replica implements AutoCloseable {
           .blockingExecutor()
           .execute(
               () ->
-                  executor.runUnlessStopped(() -> responder.accept(ReplicaRecovery.encodeReport(createReport()))));
-    } else if (isRunning()) { endpoint.handleRequest(request, responder);
+                  executor.runUnlessStopped(
+                      () -> responder.accept(ReplicaRecovery.encodeReport(createReport()))));
+    } else if (isRunning()) {
+      endpoint.handleRequest(request, responder);
     } else {
       responder.accept(PeerTransport.createError(RaftError.EAGAIN, "The replica is recovering"));
     }
@@ -241,7 +258,9 @@ public final class Replica implements AutoCloseable {
       return;
     }
     switch (checkpointSchedule.takeDueAction(
-        stateMachine.getAppliedBytes(), nowNanos, leadership.getPeerState(endpoint.isSendingSnapshot()))) {
+        stateMachine.getAppliedBytes(),
+        nowNanos,
+        leadership.getPeerState(endpoint.isSendingSnapshot()))) {
       case NONE -> {}
       case CHECKPOINT -> {
         isWritingCheckpoint = true;
@@ -261,7 +280,13 @@ public final class Replica implements AutoCloseable {
   public ReplicaStatus getStatus() {
     boolean isLeader = isRunning() && leadership.isLeading();
     long lagMillis = isRunning() ? regulator.getLagMillis() : Long.MAX_VALUE;
-    return new ReplicaStatus(groupId, getTerm(), isLeader, isLeader ? 0 : lagMillis, leadership.hasResigned(), files.log.getLastIndex(),
+    return new ReplicaStatus(
+        groupId,
+        getTerm(),
+        isLeader,
+        isLeader ? 0 : lagMillis,
+        leadership.hasResigned(),
+        files.log.getLastIndex(),
         isLeader && !leadership.isChangingVoters() ? leadership.getVoters() : List.of());
   }
 

@@ -24,22 +24,30 @@ public final class ReplicaLeadership {
   private static final long RESIGNATION_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final ReplicaExecutor executor;
- private final ReplicaFiles files;
- private final Checkpointer checkpointer;
+  private final ReplicaFiles files;
+  private final Checkpointer checkpointer;
   private final ReplicaContext context;
   private final GroupHost host;
   private final NodeImpl node;
   private final int groupId;
   private volatile boolean isChangingVoters;
- private volatile List<String> candidateRanking = List.of();
+  private volatile List<String> candidateRanking = List.of();
   private volatile long resignedUntilNanos = System.nanoTime();
 
   // Written on the group's loop.
   private volatile @Nullable LeaderLog leaderLog;
   private volatile boolean isDiskSlow;
 
-  ReplicaLeadership(ReplicaContext context, GroupHost host, NodeImpl node, ReplicaExecutor executor, ReplicaFiles files, Checkpointer checkpointer) {
- this.executor = executor; this.files = files; this.checkpointer = checkpointer;
+  ReplicaLeadership(
+      ReplicaContext context,
+      GroupHost host,
+      NodeImpl node,
+      ReplicaExecutor executor,
+      ReplicaFiles files,
+      Checkpointer checkpointer) {
+    this.executor = executor;
+    this.files = files;
+    this.checkpointer = checkpointer;
     this.context = context;
     this.host = host;
     this.node = node;
@@ -60,7 +68,9 @@ public final class ReplicaLeadership {
     return candidateRanking;
   }
 
-  /** Hands leadership to the successor {@code preferredName}, or to the best one if that is null. */
+  /**
+   * Hands leadership to the successor {@code preferredName}, or to the best one if that is null.
+   */
   public void transferLeadership(@Nullable String preferredName) {
     transferToAny(name -> preferredName == null || name.equals(preferredName));
   }
@@ -82,8 +92,11 @@ public final class ReplicaLeadership {
   private boolean canLead(PeerMessage.NodeStatus status) {
     ReplicaStatus peer = status.findReplica(groupId);
     // A status from an earlier term may be the last one of a leader that has just failed.
-    return peer != null && peer.isCurrent() && peer.term() == files.votes.getTerm()
-        && status.acceptsLeadership() && context.transport().isReachable(status.name());
+    return peer != null
+        && peer.isCurrent()
+        && peer.term() == files.votes.getTerm()
+        && status.acceptsLeadership()
+        && context.transport().isReachable(status.name());
   }
 
   private boolean hasPeerResigned(String peerName) {
@@ -189,10 +202,12 @@ public final class ReplicaLeadership {
   }
 
   private void transferToAny(Predicate<String> successorFilter) {
-    executor.execute(() -> {
+    executor.execute(
+        () -> {
           LeaderLog log = leaderLog;
           if (log != null && !isChangingVoters) {
-            List<String> successorNames = findSuccessors().stream().map(PeerMessage.NodeStatus::name).toList();
+            List<String> successorNames =
+                findSuccessors().stream().map(PeerMessage.NodeStatus::name).toList();
             candidateRanking.stream()
                 .filter(successorFilter.and(successorNames::contains))
                 .findFirst()
@@ -202,8 +217,8 @@ public final class ReplicaLeadership {
   }
 
   /**
-   * JRaft rejects proposals during a transfer and resumes the same term if it fails. A barrier entry
-   * commits all proposals of this period first, so none is skipped or applied in the next.
+   * JRaft rejects proposals during a transfer and resumes the same term if it fails. A barrier
+   * entry commits all proposals of this period first, so none is skipped or applied in the next.
    */
   private void startTransfer(LeaderLog log, PeerId successor) {
     long term = log.getTerm();

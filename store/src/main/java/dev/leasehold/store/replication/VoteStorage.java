@@ -1,15 +1,14 @@
 package dev.leasehold.store.replication;
 
-import java.util.Arrays;
-import dev.leasehold.protocol.codec.ByteReader;
-
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.store.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

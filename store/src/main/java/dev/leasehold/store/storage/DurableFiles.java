@@ -1,7 +1,5 @@
 package dev.leasehold.store.storage;
 
-import java.nio.file.StandardOpenOption;
-
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -11,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,24 +1,30 @@
 package dev.leasehold.store.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.stream.IntStream;
+
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.Reachability;
 import dev.leasehold.store.peer.ReplicaStatus;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LeaderPolicyTest {
-  private static NodeStatus createNode(String name, Reachability reachability, int ledShardCount, long lagMillis) {
+  private static NodeStatus createNode(
+      String name, Reachability reachability, int ledShardCount, long lagMillis) {
     List<ReplicaStatus> replicas =
-        IntStream.range(0, 4).mapToObj(id -> new ReplicaStatus(id, 1, id < ledShardCount, lagMillis, false, 1, List.of())).toList();
-    return new NodeStatus("test", 4, name, "", true, false, true, 0, reachability, List.of(), replicas);
+        IntStream.range(0, 4)
+            .mapToObj(
+                id -> new ReplicaStatus(id, 1, id < ledShardCount, lagMillis, false, 1, List.of()))
+            .toList();
+    return new NodeStatus(
+        "test", 4, name, "", true, false, true, 0, reachability, List.of(), replicas);
   }
 
-  /** The leader is reached by 100 workers, reaches 2 store nodes and 4 leaders, and leads 2 shards. */
+  /**
+   * The leader is reached by 100 workers, reaches 2 store nodes and 4 leaders, and leads 2 shards.
+   */
   @ParameterizedTest
   @CsvSource({
     "101, 2, 4, 1,   0,",
@@ -31,9 +37,17 @@ class LeaderPolicyTest {
     "100, 1, 4, 0,   0,",
     "100, 2, 3, 0,   0,"
   })
-  void transfersOnlyToClearlyBetterNode(int workerCount, int storeCount, int leaderCount, int ledShardCount, long lagMillis, LeaderPolicy.Reason expectedReason) {
+  void transfersOnlyToClearlyBetterNode(
+      int workerCount,
+      int storeCount,
+      int leaderCount,
+      int ledShardCount,
+      long lagMillis,
+      LeaderPolicy.Reason expectedReason) {
     NodeStatus leader = createNode("b", new Reachability(100, 2, 4), 2, 0);
-    NodeStatus peer = createNode("a", new Reachability(workerCount, storeCount, leaderCount), ledShardCount, lagMillis);
+    NodeStatus peer =
+        createNode(
+            "a", new Reachability(workerCount, storeCount, leaderCount), ledShardCount, lagMillis);
 
     assertThat(new LeaderPolicy(0, List.of(leader, peer)).chooseTransfer(leader, List.of(peer)))
         .isEqualTo(expectedReason == null ? null : new LeaderPolicy.Transfer("a", expectedReason));

@@ -29,7 +29,6 @@ class ReplicaPlacementTest {
       String name = "n" + index;
       assertThat(GROUP_IDS.stream().filter(id -> placement.getReplicaNames(id).contains(name)))
           .hasSizeBetween(72 / nodeCount, 72 / nodeCount + 1);
-      
     }
   }
 

@@ -1,14 +1,16 @@
 package dev.leasehold.store.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.util.List;
+
 import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class LeaderMonitorTest {
   private final List<Runnable> probeCallbacks = new ArrayList<>();
   private boolean isConnected = true;
-  private final LeaderMonitor monitor = new LeaderMonitor(_ -> isConnected, (_, callback) -> probeCallbacks.add(callback));
+  private final LeaderMonitor monitor =
+      new LeaderMonitor(_ -> isConnected, (_, callback) -> probeCallbacks.add(callback));
 
   private int countChecksUntilFailure(boolean answersProbes) {
     monitor.recordContact("a");
@@ -30,13 +32,16 @@ class LeaderMonitorTest {
 
   @Test
   void reportsSilentLeaderAfterTimeout() {
-    assertThat(countChecksUntilFailure(/* answersProbes= */ false)).isEqualTo(LeaderMonitor.TIMEOUT_CHECK_COUNT);
+    assertThat(countChecksUntilFailure(/* answersProbes= */ false))
+        .isEqualTo(LeaderMonitor.TIMEOUT_CHECK_COUNT);
   }
 
   @Test
   void toleratesLeaderThatOnlyAnswersProbesForLimitedTime() {
     assertThat(countChecksUntilFailure(/* answersProbes= */ true))
-        .isEqualTo(LeaderMonitor.MAX_PROBE_COUNT * LeaderMonitor.PROBE_CHECK_COUNT + LeaderMonitor.TIMEOUT_CHECK_COUNT);
+        .isEqualTo(
+            LeaderMonitor.MAX_PROBE_COUNT * LeaderMonitor.PROBE_CHECK_COUNT
+                + LeaderMonitor.TIMEOUT_CHECK_COUNT);
   }
 
   @Test

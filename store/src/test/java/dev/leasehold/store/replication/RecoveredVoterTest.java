@@ -1,8 +1,5 @@
 package dev.leasehold.store.replication;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.PingRequest;
-import dev.leasehold.store.peer.Reachability;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
@@ -10,6 +7,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.PingRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.google.protobuf.ByteString;
@@ -20,6 +18,7 @@ import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.store.log.SegmentFault;
 import dev.leasehold.store.peer.PeerMessage;
 import dev.leasehold.store.peer.PeerTransport;
+import dev.leasehold.store.peer.Reachability;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -67,7 +66,10 @@ class RecoveredVoterTest {
                     addresses.get(name),
                     true,
                     false,
-                    true, 0, Reachability.NONE, List.of(),
+                    true,
+                    0,
+                    Reachability.NONE,
+                    List.of(),
                     List.of());
               }
 
@@ -87,7 +89,8 @@ class RecoveredVoterTest {
                           List.of());
                   responder.accept(
                       BytesValue.of(ByteString.copyFrom(RecoveryReport.CODEC.encode(report))));
-                } else if (!(request instanceof PingRequest)) { raftRequests.add(request);
+                } else if (!(request instanceof PingRequest)) {
+                  raftRequests.add(request);
                 }
               }
             });

@@ -1,7 +1,5 @@
 package dev.leasehold.testkit.chaos;
 
-import java.util.function.Predicate;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -13,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * A loopback TCP proxy with one port per pair of nodes, which can block each direction separately.
@@ -30,7 +29,7 @@ public final class PartitionProxy implements AutoCloseable {
   private final Map<Direction, ServerSocket> listeners = new HashMap<>();
   private final Map<Socket, Direction> openSockets = new HashMap<>();
   private final Set<Direction> blockedDirections = new HashSet<>();
- private final Set<Direction> refusedDirections = new HashSet<>();
+  private final Set<Direction> refusedDirections = new HashSet<>();
 
   /** Returns the port through which {@code client} reaches {@code serverPort} on loopback. */
   public synchronized int getPort(String client, String server, int serverPort) {
@@ -46,7 +45,9 @@ public final class PartitionProxy implements AutoCloseable {
     blockedDirections.add(new Direction(sender, receiver));
   }
 
-  /** Closes the connections that {@code client} opens to {@code server}, until {@link #unblockAll}. */
+  /**
+   * Closes the connections that {@code client} opens to {@code server}, until {@link #unblockAll}.
+   */
   public synchronized void refuseConnections(String client, String server) {
     Direction refused = new Direction(client, server);
     refusedDirections.add(refused);
@@ -60,7 +61,7 @@ public final class PartitionProxy implements AutoCloseable {
 
   public synchronized void unblockAll() {
     blockedDirections.clear();
- refusedDirections.clear();
+    refusedDirections.clear();
     notifyAll();
   }
 
@@ -70,7 +71,11 @@ public final class PartitionProxy implements AutoCloseable {
   }
 
   private void closeSockets(Predicate<Direction> filter) {
-    Map.copyOf(openSockets).forEach((socket, direction) -> { if (filter.test(direction)) { closeSocket(socket);
+    Map.copyOf(openSockets)
+        .forEach(
+            (socket, direction) -> {
+              if (filter.test(direction)) {
+                closeSocket(socket);
               }
             });
   }
@@ -111,7 +116,7 @@ public final class PartitionProxy implements AutoCloseable {
     synchronized (this) {
       openSockets.put(client, direction);
       openSockets.put(server, direction);
- closeSockets(refusedDirections::contains);
+      closeSockets(refusedDirections::contains);
     }
     try {
       waitUntilUnblocked(direction, client);

@@ -1,32 +1,33 @@
 package dev.leasehold.testkit.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.util.ArrayList;
+
+import dev.leasehold.protocol.control.ControlChange;
+import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.StoreNode;
 import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.store.peer.ReplicaStatus;
-import dev.leasehold.protocol.shard.Frame;
-import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.control.ControlClient;
 import dev.leasehold.transport.control.StoreProber;
-import dev.leasehold.transport.netty.NettyNetwork;
 import dev.leasehold.transport.netty.NettyEventLoop;
+import dev.leasehold.transport.netty.NettyNetwork;
 import dev.leasehold.transport.netty.NodeCredentials;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Store nodes in this JVM with two shards, and one worker's control client, behind a proxy. */
@@ -59,11 +60,16 @@ class StorePartitionTest {
     NettyNetwork workerNetwork = createNetwork(WORKER);
     for (int index = 0; index < names.length; index++) {
       String name = names[index];
-      StoreNodeConfig config = new StoreNodeConfig(name, directory.resolve(name), "test", 2, addresses, addresses.get(name), null, true);
+      StoreNodeConfig config =
+          new StoreNodeConfig(
+              name, directory.resolve(name), "test", 2, addresses, addresses.get(name), null, true);
       reservations.get(index).close();
-      nodes.add(StoreNode.start(config, networks.get(index), new SimpleMeterRegistry(), fatalErrors::add));
+      nodes.add(
+          StoreNode.start(
+              config, networks.get(index), new SimpleMeterRegistry(), fatalErrors::add));
     }
-    control = new ControlClient(new ClusterRouter(loop, workerNetwork, List.copyOf(addresses.values())));
+    control =
+        new ControlClient(new ClusterRouter(loop, workerNetwork, List.copyOf(addresses.values())));
     control.start();
     new StoreProber(WORKER, control.getRouter(), workerNetwork).start();
     healAndWaitForBalance();
@@ -71,8 +77,13 @@ class StorePartitionTest {
 
   private NettyNetwork createNetwork(String clientName) {
     Map<String, String> proxyAddresses = new TreeMap<>();
-    addresses.forEach((name, address) ->
-        proxyAddresses.put(address, "127.0.0.1:" + proxy.getPort(clientName, name, NettyNetwork.parseAddress(address).getPort())));
+    addresses.forEach(
+        (name, address) ->
+            proxyAddresses.put(
+                address,
+                "127.0.0.1:"
+                    + proxy.getPort(
+                        clientName, name, NettyNetwork.parseAddress(address).getPort())));
     return new NettyNetwork(credentials, false, proxyAddresses);
   }
 
@@ -84,28 +95,38 @@ class StorePartitionTest {
     assertThat(fatalErrors).isEmpty();
   }
 
-  /** Returns the leaders of shard 0, shard 1 and the control group, as the worker knows them, or "". */
+  /**
+   * Returns the leaders of shard 0, shard 1 and the control group, as the worker knows them, or "".
+   */
   private List<String> listLeaders() {
     return CompletableFuture.supplyAsync(
-            () -> Stream.of(0, 1, Frame.CONTROL_GROUP_ID)
+            () ->
+                Stream.of(0, 1, Frame.CONTROL_GROUP_ID)
                     .map(control.getRouter()::getLeaderAddress)
                     .map(address -> address == null ? "" : namesByAddress.get(address))
-                    .toList(), loop).join();
+                    .toList(),
+            loop)
+        .join();
   }
 
   /** Takes a deployment's path: from the worker to the control group, and on to every shard. */
   private void commitInAllGroups() {
     areTicksPaused = !areTicksPaused;
-    long t0 = System.nanoTime(); //T
     control.applyChange(new ControlChange.SetTicksPaused(areTicksPaused)).join();
-    System.out.println("TIME " + new Throwable().getStackTrace()[1].getMethodName() + " " + (System.nanoTime() - t0) / 1000000 + " " + listLeaders() + nodes.getLast().listReplicas().stream().map(ReplicaStatus::term).toList()); //T
   }
 
   private void healAndWaitForBalance() throws Exception {
     proxy.unblockAll();
-    Liveness.waitUntil("the shards have distinct leaders", () ->
-        nodes.stream().allMatch(StoreNode::isReady)
-            && listLeaders().stream().limit(2).filter(name -> !name.isEmpty()).distinct().count() == 2);
+    Liveness.waitUntil(
+        "the shards have distinct leaders",
+        () ->
+            nodes.stream().allMatch(StoreNode::isReady)
+                && listLeaders().stream()
+                        .limit(2)
+                        .filter(name -> !name.isEmpty())
+                        .distinct()
+                        .count()
+                    == 2);
     commitInAllGroups();
   }
 
@@ -126,12 +147,14 @@ class StorePartitionTest {
         proxy.block(targetName, WORKER);
       }
 
-      long t0 = System.nanoTime(); while (listLeaders().contains(targetName) || listLeaders().contains("")) Thread.sleep(5); System.out.println("TIME moved " + (System.nanoTime() - t0) / 1000000); //T
-      Liveness.waitUntil("other nodes lead all groups", () -> listLeaders().stream().noneMatch(Set.of(targetName, "")::contains));
+      Liveness.waitUntil(
+          "other nodes lead all groups",
+          () -> listLeaders().stream().noneMatch(Set.of(targetName, "")::contains));
       commitInAllGroups();
       Thread.sleep(BALANCING_WINDOW_MILLIS);
 
-      assertThat(nodes.get("abc".indexOf(targetName)).listReplicas()).noneMatch(ReplicaStatus::isLeader);
+      assertThat(nodes.get("abc".indexOf(targetName)).listReplicas())
+          .noneMatch(ReplicaStatus::isLeader);
     }
   }
 
@@ -146,14 +169,15 @@ class StorePartitionTest {
     commitInAllGroups();
     Thread.sleep(BALANCING_WINDOW_MILLIS);
 
-    Liveness.waitUntil("only one end of the link leads", () -> !listLeaders().containsAll(List.of(controlLeader, shardLeader)));
+    Liveness.waitUntil(
+        "only one end of the link leads",
+        () -> !listLeaders().containsAll(List.of(controlLeader, shardLeader)));
     commitInAllGroups();
   }
 
   @Test
   void replacesDisconnectedAndSilentLeaders() throws Exception {
     startCluster("a", "b", "c");
-    for (int i = 0; i < 4; i++) { //T
     String disconnectedName = listLeaders().getFirst();
     proxy.refuseConnections(WORKER, disconnectedName);
     for (String name : addresses.keySet()) {
@@ -162,7 +186,7 @@ class StorePartitionTest {
     }
     commitInAllGroups();
     assertThat(listLeaders()).doesNotContain(disconnectedName);
-    healAndWaitForBalance(); } //T
+    healAndWaitForBalance();
 
     String silentName = listLeaders().getLast();
     blockLink(WORKER, silentName);

@@ -1,16 +1,14 @@
 package dev.leasehold.transport.control;
 
-import dev.leasehold.transport.ClusterRouter;
-import dev.leasehold.protocol.shard.LinkMessage;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.leasehold.protocol.shard.LinkMessage;
+import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +43,10 @@ public final class StoreProber implements AutoCloseable {
 
   private void sendProbes() {
     LinkMessage.Welcome cluster = router.getCluster();
- if (!isClosed && cluster != null) { cluster.storeAddresses().forEach(address -> connections.computeIfAbsent(address, this::connectStore));
+    if (!isClosed && cluster != null) {
+      cluster
+          .storeAddresses()
+          .forEach(address -> connections.computeIfAbsent(address, this::connectStore));
     }
     connections.values().forEach(ProbeConnection::sendProbe);
     if (!isClosed || !connections.isEmpty()) {
