@@ -97,7 +97,7 @@ public final class ExchangeAgent {
    */
   public void abortExchanges(ExchangeHost host, long handlerId) {
     if (state != null) {
-      createCompleter(host).abortExchanges(handlerId);
+      createInitiator(host).abortExchanges(handlerId);
     }
   }
 
@@ -124,8 +124,8 @@ public final class ExchangeAgent {
       case ExchangeMessage.Retried(ExchangeId id) -> createParticipant(host).handleRetried(id);
       case ExchangeMessage.Vote vote -> createInitiator(host).handleVote(sender, vote);
       case ExchangeMessage.Settled acknowledgement ->
-          createCompleter(host).handleSettled(acknowledgement);
-      case ExchangeMessage.CreateResult result -> createCompleter(host).handleCreateResult(result);
+          createInitiator(host).handleSettled(acknowledgement);
+      case ExchangeMessage.CreateResult result -> createInitiator(host).handleCreateResult(result);
     }
   }
 
@@ -205,7 +205,7 @@ public final class ExchangeAgent {
 
   /** Refuses a reservation or creation for {@code objectId}, whose log cannot be read. */
   public static void refuseStep(ExchangeHost host, String objectId, byte[] step) {
-    Failure failure = Refusals.unreadableLog(objectId);
+    var failure = ExchangeMessage.EncodedFailure.from(Refusals.unreadableLog(objectId));
     switch (ExchangeMessage.CODEC.decode(step)) {
       case ExchangeMessage.Reserve(ExchangeId id, int attempt, _, _) ->
           host.sendStep(
@@ -304,11 +304,6 @@ public final class ExchangeAgent {
 
   private Initiator createInitiator(ExchangeHost host) {
     return new Initiator(objectId, ledger, getOrCreateState(), host);
-  }
-
-  private ExchangeCompleter createCompleter(ExchangeHost host) {
-    return new ExchangeCompleter(
-        objectId, ledger, getOrCreateState(), host, createParticipant(host));
   }
 
   private Participant createParticipant(ExchangeHost host) {

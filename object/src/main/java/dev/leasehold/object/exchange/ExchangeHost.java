@@ -1,6 +1,8 @@
 package dev.leasehold.object.exchange;
 
+import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.asset.Legs;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * same record.
  */
 public interface ExchangeHost {
+  /** What {@link #runHook} returns for a hook that returned {@code false}. */
+  Failure HOOK_RETURNED_FALSE =
+      new Failure(ErrorCode.REFUSED, "it returned false", "rejected", null);
+
   /** Returns whether the object was created and not destroyed. */
   boolean objectExists();
 
@@ -48,8 +54,9 @@ public interface ExchangeHost {
   boolean hasHook(Hook hook);
 
   /**
-   * Runs {@code hook}, and returns null if it succeeds, {@link Failure#HOOK_RETURNED_FALSE}, or
-   * what it threw. The host undoes and logs a failed {@code onGiven} or {@code onReceived}.
+   * Runs {@code hook}, and returns null if it succeeds, {@link #HOOK_RETURNED_FALSE}, or what it
+   * threw. The host undoes a failed {@code onGiven} or {@code onReceived}, and keeps it as a dead
+   * letter.
    */
   @Nullable Failure runHook(Hook hook, String legJson);
 

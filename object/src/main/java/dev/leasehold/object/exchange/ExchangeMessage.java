@@ -1,9 +1,11 @@
 package dev.leasehold.object.exchange;
 
+import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.asset.Transfer;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,19 @@ import org.jspecify.annotations.Nullable;
  */
 sealed interface ExchangeMessage {
   Codec<ExchangeMessage> CODEC = Codec.of(ExchangeMessage.class);
+
+  /** A {@link Failure} in the field order with which these messages are stored. */
+  record EncodedFailure(
+      ErrorCode code, @Nullable String reason, String message, byte @Nullable [] details) {
+    static EncodedFailure from(Failure failure) {
+      return new EncodedFailure(
+          failure.code(), failure.reason(), failure.message(), failure.details());
+    }
+
+    Failure toFailure() {
+      return new Failure(code, message, reason, details);
+    }
+  }
 
   /** A participant's answer to a {@link Reserve}. */
   sealed interface Vote extends ExchangeMessage {
@@ -51,7 +66,7 @@ sealed interface ExchangeMessage {
       implements Vote {}
 
   @Tag(2)
-  record Refused(long sequence, int attempt, Failure failure) implements Vote {}
+  record Refused(long sequence, int attempt, EncodedFailure failure) implements Vote {}
 
   /** An older exchange has a conflicting reservation. {@link Retry} follows when that has ended. */
   @Tag(3)
@@ -85,7 +100,7 @@ sealed interface ExchangeMessage {
       implements ExchangeMessage {}
 
   @Tag(9)
-  record CreateResult(long sequence, @Nullable Failure failure) implements ExchangeMessage {}
+  record CreateResult(long sequence, @Nullable EncodedFailure failure) implements ExchangeMessage {}
 
   /**
    * From an imported item to its holder, which existed before the import. It has no answer and runs

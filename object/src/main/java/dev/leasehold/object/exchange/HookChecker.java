@@ -3,11 +3,11 @@ package dev.leasehold.object.exchange;
 import dev.leasehold.object.exchange.ReservationChecker.Available;
 import dev.leasehold.object.exchange.ReservationChecker.Blocked;
 import dev.leasehold.object.exchange.ReservationChecker.Impossible;
-import dev.leasehold.object.exchange.ReservationChecker.Verdict;
+import dev.leasehold.object.exchange.ReservationChecker.Status;
 import dev.leasehold.object.inventory.AssetLedger;
-import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.asset.Move;
 import dev.leasehold.protocol.asset.Transfer;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  * change does not count.
  */
 final class HookChecker {
-  private static final Failure QUARANTINED =
-      new Failure(ErrorCode.SCRIPT_ERROR, null, "the object is quarantined", null);
+  private static final Failure QUARANTINED = Failure.createScriptError("the object is quarantined");
 
   private final String objectId;
   private final AssetLedger ledger;
@@ -45,7 +44,7 @@ final class HookChecker {
     return host.hasHook(Hook.CAN_GIVE) || host.hasHook(Hook.CAN_RECEIVE);
   }
 
-  Verdict checkRequest(ExchangeState state) {
+  Status checkRequest(ExchangeState state) {
     int savepoint = ledger.getSavepoint();
     int scriptReadCount = ledger.getScriptReadCount();
     // An exchange can begin in the turn that settled the previous one, before that one's hooks.

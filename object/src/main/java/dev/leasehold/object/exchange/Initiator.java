@@ -1,5 +1,7 @@
 package dev.leasehold.object.exchange;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.object.exchange.Exchange.Kind;
 import dev.leasehold.object.exchange.Exchange.Phase;
 import dev.leasehold.object.exchange.ExchangeChange.AddPin;
@@ -7,16 +9,20 @@ import dev.leasehold.object.exchange.ExchangeChange.AddReservation;
 import dev.leasehold.object.exchange.ExchangeChange.AddVote;
 import dev.leasehold.object.exchange.ExchangeChange.BeginAttempt;
 import dev.leasehold.object.exchange.ExchangeChange.EndExchange;
+import dev.leasehold.object.exchange.ExchangeChange.SetDecidedMoves;
 import dev.leasehold.object.exchange.ExchangeChange.SetPhase;
 import dev.leasehold.object.exchange.ReservationChecker.Available;
 import dev.leasehold.object.exchange.ReservationChecker.Blocked;
 import dev.leasehold.object.exchange.ReservationChecker.Impossible;
 import dev.leasehold.object.exchange.ReservationChecker.OutdatedHolder;
 import dev.leasehold.object.inventory.AssetLedger;
-import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.asset.Move;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An object's role as the coordinator of its own exchanges, for the length of one turn: it requests
- * reservations, retries and decides. {@link ExchangeCompleter} executes the decision.
+ * reservations, retries, decides, and settles or aborts.
  *
  * <p>The initiator reserves nothing of its own. It checks and applies its share in the deciding
  * turn, so the plan's second run sees the same inventory and balances as its first, and its own
@@ -44,7 +50,6 @@ final class Initiator {
   private final ExchangeState state;
   private final ExchangeHost host;
   private final Participant participant;
-  private final ExchangeCompleter completer;
 
   Initiator(String objectId, AssetLedger ledger, ExchangeState state, ExchangeHost host) {
     this.objectId = objectId;
@@ -52,7 +57,6 @@ final class Initiator {
     this.state = state;
     this.host = host;
     this.participant = new Participant(objectId, ledger, state, host);
-    this.completer = new ExchangeCompleter(objectId, ledger, state, host, participant);
   }
 
   /** Starts an exchange of kind PLAN or DESTROY. */
@@ -88,8 +92,9 @@ final class Initiator {
     }
     switch (vote) {
       case ExchangeMessage.Reserved reserved -> handleReserved(exchange, sender, reserved);
-      case ExchangeMessage.Refused refused -> handleRefused(exchange, refused.failure());
-      case ExchangeMessage.Conflict _ -> releaseUntilRetry(exchange);
+      case ExchangeMessage.Refused refused ->
+          handleRefused(exchange, refused.failure().toFailure());
+      case ExchangeMessage.Conflict _ -> cancelUntilRetry(exchange);
       case ExchangeMessage.Retry _ -> handleOutdatedHolder(exchange, sender);
     }
   }
@@ -143,7 +148,7 @@ final class Initiator {
   private @Nullable Legs recomputeLegs(Exchange exchange) {
     Legs legs = computeLegs(exchange.request, exchange.legs);
     if (legs == null) {
-      completer.abortExchange(exchange);
+      abortExchange(exchange);
     }
     return legs;
   }
@@ -169,7 +174,7 @@ final class Initiator {
     if (ownShare != null
         && participant.checkRequest(createReserve(exchange, ownShare, List.of()))
             instanceof Impossible(Failure failure)) {
-      completer.sendDeferredMessages(exchange);
+      sendDeferredMessages(exchange);
       state.recordChange(new EndExchange(exchange.getSequence()));
       host.rejectOperation(exchange.request.operation(), failure);
       return;
@@ -224,7 +229,7 @@ final class Initiator {
   private void handleRefused(Exchange exchange, Failure failure) {
     Legs legs = recomputeLegs(exchange);
     if (exchange.legs.equals(legs)) {
-      completer.rejectExchange(exchange, failure);
+      rejectExchange(exchange, failure);
     } else if (legs != null) {
       restartExchange(exchange, legs);
     }
@@ -234,7 +239,7 @@ final class Initiator {
     long ageMillis = host.getWallTimeMillis() - exchange.getId().startTimeMillis();
     if (exchange.attempt > OUTDATED_HOLDER_ATTEMPT_LIMIT
         && ageMillis > OUTDATED_HOLDER_TIMEOUT_MILLIS) {
-      completer.rejectExchange(
+      rejectExchange(
           exchange,
           Refusals.invalidMove(
               holder, holder + " does not list an item that names it as its holder; run audit"));
@@ -257,10 +262,10 @@ final class Initiator {
           "The exchange's plan changed its legs more than "
               + MAX_PLAN_CHANGE_COUNT
               + " times; a plan must not depend on time or random numbers";
-      completer.rejectExchange(exchange, new Failure(ErrorCode.SCRIPT_ERROR, null, message, null));
+      rejectExchange(exchange, Failure.createScriptError(message));
       return;
     }
-    completer.releaseParticipants(exchange, Set.of());
+    cancelReservations(exchange, Set.of());
     beginAttempt(new BeginAttempt(exchange.request, exchange.attempt + 1, planChangeCount, legs));
   }
 
@@ -294,23 +299,23 @@ final class Initiator {
             Plans.splitByParticipant(legs).getOrDefault(objectId, Plans.NO_LEGS),
             ownPins);
     switch (participant.evaluateRequest(ownRequest)) {
-      case Impossible(Failure failure) -> completer.rejectExchange(exchange, failure);
+      case Impossible(Failure failure) -> rejectExchange(exchange, failure);
       case OutdatedHolder _ -> handleOutdatedHolder(exchange, objectId);
       case Blocked(ExchangeId blocker) -> {
         if (participant.addWaiter(ownRequest, blocker)) {
           state.recordChange(new SetPhase(exchange.getSequence(), Phase.BLOCKED, 0));
         } else {
-          releaseUntilRetry(exchange);
+          cancelUntilRetry(exchange);
         }
       }
       case Available _ -> {
         String cycleItem = Plans.findCycle(legs.moves(), exchange.pinnedHolders);
         if (cycleItem != null) {
-          completer.rejectExchange(exchange, Refusals.containmentCycle(cycleItem));
+          rejectExchange(exchange, Refusals.containmentCycle(cycleItem));
         } else if (exchange.request.kind() == Kind.CREATE) {
           sendCreate(exchange, ownRequest);
         } else {
-          completer.commitExchange(exchange, legs);
+          commitExchange(exchange, legs);
         }
       }
     }
@@ -325,17 +330,151 @@ final class Initiator {
     participant.sendStep(
         move.item(),
         new ExchangeMessage.Create(exchange.getId(), move.to(), exchange.request.initRequest()));
-    completer.sendDeferredMessages(exchange);
+    sendDeferredMessages(exchange);
     state.recordChange(new SetPhase(exchange.getSequence(), Phase.CREATING, 1));
   }
 
-  private void releaseUntilRetry(Exchange exchange) {
-    completer.releaseParticipants(exchange, Set.of());
+  private void cancelUntilRetry(Exchange exchange) {
+    cancelReservations(exchange, Set.of());
     state.recordChange(new SetPhase(exchange.getSequence(), Phase.RELEASED, 0));
   }
 
   private static ExchangeMessage.Reserve createReserve(
       Exchange exchange, Legs share, List<String> pinnedItems) {
     return new ExchangeMessage.Reserve(exchange.getId(), exchange.attempt, share, pinnedItems);
+  }
+
+  /**
+   * Applies the initiator's share of {@code legs} and sends the other shares, unless the script's
+   * {@code commit} callback fails.
+   */
+  private void commitExchange(Exchange exchange, Legs legs) {
+    List<DecidedMove> moves = assignMoveCounts(exchange, legs.moves());
+    Map<String, ExchangeMessage.Settle> settlements =
+        Plans.splitSettlement(
+            new ExchangeMessage.Settle(
+                exchange.getId(), host.getWallTimeMillis(), moves, legs.transfers()));
+    ExchangeMessage.Settle ownSettlement = settlements.remove(objectId);
+    int savepoint = ledger.getSavepoint();
+    if (ownSettlement != null) {
+      Participant.applyLegs(objectId, ledger, ownSettlement);
+    }
+    if (exchange.request.kind() == Kind.PLAN && !host.runCommit(exchange.request.operation())) {
+      ledger.rollBack(savepoint);
+      abortExchange(exchange);
+      return;
+    }
+    if (ownSettlement != null) {
+      participant.recordSettlement(ownSettlement);
+    }
+    if (exchange.request.kind() == Kind.DESTROY) {
+      host.destroyObject();
+    }
+    settlements.forEach(participant::sendStep);
+    cancelReservations(exchange, settlements.keySet());
+    state.recordChange(new SetDecidedMoves(exchange.getSequence(), moves));
+    awaitSettlement(exchange, settlements.size());
+  }
+
+  void handleCreateResult(ExchangeMessage.CreateResult result) {
+    Exchange exchange = state.getExchange(result.sequence());
+    if (result.failure() != null) {
+      rejectExchange(exchange, result.failure().toFailure());
+    } else {
+      commitExchange(exchange, exchange.legs);
+    }
+  }
+
+  void handleSettled(ExchangeMessage.Settled acknowledgement) {
+    Exchange exchange = state.getExchange(acknowledgement.sequence());
+    awaitSettlement(exchange, exchange.pendingReplyCount - 1);
+  }
+
+  void abortExchanges(long handlerId) {
+    for (Exchange exchange : state.listExchanges(handlerId)) {
+      if (!exchange.isDecided()) {
+        rejectExchange(
+            exchange,
+            Failure.createScriptError(
+                "The exchange was aborted because its handler failed or was cancelled"));
+      }
+    }
+  }
+
+  private void rejectExchange(Exchange exchange, Failure failure) {
+    abortExchange(exchange);
+    host.rejectOperation(exchange.request.operation(), failure);
+  }
+
+  private void abortExchange(Exchange exchange) {
+    cancelReservations(exchange, Set.of());
+    sendDeferredMessages(exchange);
+    state.recordChange(new EndExchange(exchange.getSequence()));
+  }
+
+  private void sendDeferredMessages(Exchange exchange) {
+    for (byte[] payload : exchange.deferredMessages) {
+      host.sendDeferredMessage(exchange.getCreatedId(), payload);
+    }
+  }
+
+  /**
+   * Ends the attempt's reservations here, and at every object that it asked except those in {@code
+   * settled}.
+   */
+  private void cancelReservations(Exchange exchange, Set<String> settled) {
+    if (exchange.phase == Phase.RELEASED) {
+      return;
+    }
+    participant.endReservations(exchange.getId());
+    // A settlement follows the last vote, so then the voters are all who were asked.
+    Set<String> targets = exchange.votes.keySet();
+    if (settled.isEmpty()) {
+      targets = new LinkedHashSet<>(Plans.splitByParticipant(exchange.legs).keySet());
+      targets.addAll(exchange.pinnedHolders.values());
+    }
+    for (String target : targets) {
+      if (!target.equals(objectId) && !settled.contains(target)) {
+        participant.sendStep(target, new ExchangeMessage.CancelReservation(exchange.getId()));
+      }
+    }
+  }
+
+  private List<DecidedMove> assignMoveCounts(Exchange exchange, List<Move> moves) {
+    List<DecidedMove> decided = new ArrayList<>(moves.size());
+    Map<String, Iterator<Long>> countsByGiver = new HashMap<>();
+    for (Move move : moves) {
+      long moveCount = 0;
+      if (objectId.equals(move.from())) {
+        moveCount = ledger.getItemMoveCount(move.item()) + 1;
+      } else if (move.from() != null) {
+        moveCount =
+            countsByGiver
+                    .computeIfAbsent(
+                        move.from(),
+                        giver -> requireNonNull(exchange.votes.get(giver)).moveCounts().iterator())
+                    .next()
+                + 1;
+      }
+      decided.add(new DecidedMove(move, moveCount));
+    }
+    return decided;
+  }
+
+  private void awaitSettlement(Exchange exchange, int pendingCount) {
+    if (pendingCount > 0) {
+      state.recordChange(new SetPhase(exchange.getSequence(), Phase.SETTLING, pendingCount));
+      return;
+    }
+    state.recordChange(new EndExchange(exchange.getSequence()));
+    String resultJson =
+        switch (exchange.request.kind()) {
+          case PLAN ->
+              ExchangeJson.formatResult(
+                  exchange.getId(), exchange.decidedMoves, exchange.legs.transfers());
+          case CREATE -> ExchangeJson.formatString(exchange.legs.moves().getFirst().item());
+          case DESTROY -> "null";
+        };
+    host.resolveOperation(exchange.request.operation(), resultJson);
   }
 }

@@ -7,15 +7,17 @@ import dev.leasehold.object.exchange.ExchangeChange.AddReservation;
 import dev.leasehold.object.exchange.ExchangeChange.AddWaiter;
 import dev.leasehold.object.exchange.ExchangeChange.DeferSettlement;
 import dev.leasehold.object.exchange.ExchangeChange.EndReservations;
+import dev.leasehold.object.exchange.ExchangeMessage.EncodedFailure;
 import dev.leasehold.object.exchange.ReservationChecker.Available;
 import dev.leasehold.object.exchange.ReservationChecker.Blocked;
 import dev.leasehold.object.exchange.ReservationChecker.Impossible;
 import dev.leasehold.object.exchange.ReservationChecker.OutdatedHolder;
-import dev.leasehold.object.exchange.ReservationChecker.Verdict;
+import dev.leasehold.object.exchange.ReservationChecker.Status;
 import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.protocol.asset.Move;
 import dev.leasehold.protocol.asset.MoveRecord;
 import dev.leasehold.protocol.asset.Transfer;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +46,9 @@ final class Participant {
       }
       case Impossible(Failure failure) ->
           sendReply(
-              request.id(), new ExchangeMessage.Refused(sequence, request.attempt(), failure));
+              request.id(),
+              new ExchangeMessage.Refused(
+                  sequence, request.attempt(), EncodedFailure.from(failure)));
       case OutdatedHolder _ -> sendRetry(request);
       case Blocked(ExchangeId blocker) -> {
         if (!addWaiter(request, blocker)) {
@@ -113,21 +117,24 @@ final class Participant {
         host.objectExists() || host.isDestroyed()
             ? Refusals.alreadyExists(objectId)
             : createObject(request);
-    sendReply(request.id(), new ExchangeMessage.CreateResult(request.id().sequence(), failure));
+    sendReply(
+        request.id(),
+        new ExchangeMessage.CreateResult(
+            request.id().sequence(), failure == null ? null : EncodedFailure.from(failure)));
   }
 
   /** Checks {@code request} against custody and open reservations. Runs no script. */
-  Verdict checkRequest(ExchangeMessage.Reserve request) {
+  Status checkRequest(ExchangeMessage.Reserve request) {
     return new ReservationChecker(objectId, ledger, state, request)
         .checkRequest(host.objectExists());
   }
 
   /** Like {@link #checkRequest}, and then asks {@code canGive} and {@code canReceive}. */
-  Verdict evaluateRequest(ExchangeMessage.Reserve request) {
-    Verdict verdict = checkRequest(request);
-    return verdict instanceof Available && HookChecker.hasCheckingHook(host)
+  Status evaluateRequest(ExchangeMessage.Reserve request) {
+    Status status = checkRequest(request);
+    return status instanceof Available && HookChecker.hasCheckingHook(host)
         ? new HookChecker(objectId, ledger, host, request).checkRequest(state)
-        : verdict;
+        : status;
   }
 
   /**

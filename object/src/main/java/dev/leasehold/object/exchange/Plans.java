@@ -6,6 +6,7 @@ import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.asset.Move;
 import dev.leasehold.protocol.asset.Requirement;
 import dev.leasehold.protocol.asset.Transfer;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,9 +1,11 @@
 package dev.leasehold.object.exchange;
 
 import static dev.leasehold.object.exchange.ExchangeJson.formatString;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 
 /**
  * The refusals that the runtime gives. In each, {@code details.object} names the object that caused
@@ -30,7 +32,7 @@ final class Refusals {
    * rejected}.
    */
   static Failure rejectedByHook(String objectId, Hook hook, String legJson, Failure cause) {
-    if (cause.code() == ErrorCode.REFUSED && !cause.equals(Failure.HOOK_RETURNED_FALSE)) {
+    if (cause.code() == ErrorCode.REFUSED && !cause.equals(ExchangeHost.HOOK_RETURNED_FALSE)) {
       return cause;
     }
     return createRefusal(
@@ -106,8 +108,8 @@ final class Refusals {
       String reason, String message, String objectId, String otherFields) {
     return new Failure(
         ErrorCode.REFUSED,
-        reason,
         message,
-        "{\"object\":" + formatString(objectId) + otherFields + "}");
+        reason,
+        ("{\"object\":" + formatString(objectId) + otherFields + "}").getBytes(UTF_8));
   }
 }

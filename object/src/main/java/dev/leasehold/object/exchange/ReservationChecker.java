@@ -6,6 +6,7 @@ import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.asset.Move;
 import dev.leasehold.protocol.asset.Requirement;
 import dev.leasehold.protocol.asset.Transfer;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,23 +17,23 @@ import org.jspecify.annotations.Nullable;
  * Decides whether an object's custody and open reservations admit one request. It changes nothing.
  */
 final class ReservationChecker {
-  sealed interface Verdict {}
+  sealed interface Status {}
 
-  record Available() implements Verdict {}
+  record Available() implements Status {}
 
   /** The request fails however the open exchanges end. */
-  record Impossible(Failure failure) implements Verdict {}
+  record Impossible(Failure failure) implements Status {}
 
   /** The answer depends on open exchanges, of which {@code blocker} is the oldest. */
-  record Blocked(ExchangeId blocker) implements Verdict {}
+  record Blocked(ExchangeId blocker) implements Status {}
 
   /**
    * An item named this object as its holder, and a settlement that is still under way makes that
    * untrue.
    */
-  record OutdatedHolder() implements Verdict {}
+  record OutdatedHolder() implements Status {}
 
-  private static final Verdict AVAILABLE = new Available();
+  private static final Status AVAILABLE = new Available();
 
   private final String objectId;
   private final AssetLedger ledger;
@@ -48,7 +49,7 @@ final class ReservationChecker {
     this.request = request;
   }
 
-  Verdict checkRequest(boolean objectExists) {
+  Status checkRequest(boolean objectExists) {
     Legs legs = request.legs();
     for (String item : request.pinnedItems()) {
       if (!checkSharedItem(item)) {

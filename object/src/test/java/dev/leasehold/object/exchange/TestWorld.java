@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.object.audit.AssetAudit;
 import dev.leasehold.object.audit.AuditReport;
 import dev.leasehold.object.inventory.AssetLedger;
-import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -168,13 +168,13 @@ final class TestWorld {
 
     @Override
     public Failure runHook(Hook hook, String legJson) {
-      return hooks.get(hook).test(legJson) ? null : Failure.HOOK_RETURNED_FALSE;
+      return hooks.get(hook).test(legJson) ? null : ExchangeHost.HOOK_RETURNED_FALSE;
     }
 
     @Override
     public Failure initObject(String creator, byte[] initRequest) {
       if (id.startsWith("broken/")) {
-        return new Failure(ErrorCode.SCRIPT_ERROR, null, "init threw", null);
+        return Failure.createScriptError("init threw");
       }
       exists = true;
       lifecycleListener.accept(this);

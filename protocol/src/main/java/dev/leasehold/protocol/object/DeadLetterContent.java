@@ -1,13 +1,15 @@
 package dev.leasehold.protocol.object;
 
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The payload of a dead letter: a send or timer whose handler failed.
+ * The payload of a dead letter: a send, timer or exchange hook whose handler failed.
  *
- * @param sender null for a timer
+ * @param sender null for a timer or hook
  * @param arguments UTF-8 JSON
+ * @param isHook whether {@code method} names a hook, whose argument is the leg
  */
 public record DeadLetterContent(
     @Nullable String sender,
@@ -16,6 +18,7 @@ public record DeadLetterContent(
     @Nullable String callId,
     int release,
     long timeMillis,
-    ObjectReply.Failure failure) {
+    ObjectReply.Failure failure,
+    @Added boolean isHook) {
   public static final Codec<DeadLetterContent> CODEC = Codec.of(DeadLetterContent.class);
 }

@@ -1,6 +1,7 @@
 package dev.leasehold.protocol.object;
 
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
 import org.jspecify.annotations.Nullable;
@@ -13,12 +14,36 @@ public sealed interface ObjectReply {
   @Tag(0)
   record Success(byte[] result, long version) implements ObjectReply {}
 
-  /** {@code reason} and {@code details} (UTF-8 JSON) come from {@code refuse}. */
+  /**
+   * An error of a request, a handler or an exchange.
+   *
+   * @param reason the first argument of {@code refuse}
+   * @param details UTF-8 JSON; the second argument of {@code refuse}
+   * @param isRetrySafe the call failed before its handler started, so its call ID is not used up
+   */
   @Tag(1)
-  record Failure(ErrorCode code, String message, @Nullable String reason, byte @Nullable [] details)
+  record Failure(
+      ErrorCode code,
+      String message,
+      @Nullable String reason,
+      byte @Nullable [] details,
+      @Added boolean isRetrySafe)
       implements ObjectReply {
     public Failure(ErrorCode code, String message) {
       this(code, message, null, null);
+    }
+
+    public Failure(
+        ErrorCode code, String message, @Nullable String reason, byte @Nullable [] details) {
+      this(code, message, reason, details, false);
+    }
+
+    public static Failure createScriptError(String message) {
+      return new Failure(ErrorCode.SCRIPT_ERROR, message);
+    }
+
+    public Failure withRetrySafe(boolean isSafe) {
+      return new Failure(code, message, reason, details, isSafe);
     }
   }
 }

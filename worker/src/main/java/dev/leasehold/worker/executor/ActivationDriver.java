@@ -90,7 +90,8 @@ final class ActivationDriver implements Scheduler.Tasks {
       clock.refresh();
       MethodBinding method = turn.getChargedMethod();
       if (method != null) {
-        method.breaker.recordAbandonment(activation.objectId, clock.getNanoTime());
+        method.overruns.chargeOverrun(
+            activation.objectId, OverrunBudget.ABANDONMENT_TOKEN_COUNT, clock.getNanoTime());
       }
       containFailure(
           activation,

@@ -3,11 +3,11 @@ package dev.leasehold.worker.executor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.object.exchange.ExchangeHost;
-import dev.leasehold.object.exchange.Failure;
 import dev.leasehold.object.exchange.Hook;
 import dev.leasehold.object.exchange.OperationId;
 import dev.leasehold.object.schedule.Schedule;
 import dev.leasehold.protocol.asset.Legs;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.PlanResult;
 import dev.leasehold.script.ScriptFailure;
 import dev.leasehold.script.StepResult;
@@ -88,10 +88,13 @@ final class ExchangeBridge implements ExchangeHost {
     if (function == null) {
       return null;
     }
+    byte[] leg = legJson.getBytes(UTF_8);
+    boolean isSettled = hook == Hook.ON_GIVEN || hook == Hook.ON_RECEIVED;
     StepResult result =
-        handlers.startRootHandler(function, legJson.getBytes(UTF_8), ReplyAddress.NONE);
+        handlers.startRootHandler(
+            function, leg, isSettled ? new ReplyAddress.SettlementHook(leg) : ReplyAddress.NONE);
     return Arrays.equals(result.result(), JSON_FALSE)
-        ? Failure.HOOK_RETURNED_FALSE
+        ? HOOK_RETURNED_FALSE
         : convertFailure(result.failure());
   }
 
@@ -140,7 +143,7 @@ final class ExchangeBridge implements ExchangeHost {
     Activation activation = turn.getActivation();
     activation.markDestroyed();
     if (activation.getType() != null) {
-      activation.getType().creationLimit.countDestruction();
+      activation.getType().creationLimit.countDestruction(clock.getNanoTime());
     }
     Schedule schedule = activation.getSchedule();
     schedule.listTimers().forEach(timer -> schedule.removeTimer(timer.name()));
@@ -167,14 +170,10 @@ final class ExchangeBridge implements ExchangeHost {
 
   @Override
   public void rejectOperation(OperationId operation, Failure failure) {
-    String details = failure.detailsJson();
+
     rejectOperation(
         operation,
-        new ScriptFailure(
-            failure.code(),
-            failure.message(),
-            failure.reason(),
-            details == null ? null : details.getBytes(UTF_8)));
+        new ScriptFailure(failure.code(), failure.message(), failure.reason(), failure.details()));
   }
 
   private void rejectOperation(OperationId operation, ScriptFailure failure) {
@@ -199,11 +198,6 @@ final class ExchangeBridge implements ExchangeHost {
     if (failure == null) {
       return null;
     }
-    byte[] details = failure.details();
-    return new Failure(
-        failure.code(),
-        failure.reason(),
-        failure.message(),
-        details == null ? null : new String(details, UTF_8));
+    return new Failure(failure.code(), failure.message(), failure.reason(), failure.details());
   }
 }

@@ -87,15 +87,9 @@ final class HandlerRunner {
     currentHandlerId = 0;
     turn.chargeTo(method);
     StepResult result;
-    if (method.breaker.getOpenNanos(activation.objectId, clock.getNanoTime()) > 0) {
-      result =
-          new StepResult(
-              0,
-              null,
-              null,
-              method.breaker.createFailure(activation.objectId, clock.getNanoTime()),
-              true,
-              false);
+    ScriptFailure failure = method.overruns.checkBudget(activation.objectId, clock.getNanoTime());
+    if (failure != null) {
+      result = new StepResult(0, null, null, failure, true, false);
     } else {
       result =
           activation
@@ -104,7 +98,7 @@ final class HandlerRunner {
                   type.scripts,
                   new Invocation(method.kind, method.name, arguments, caller, chain.callId()),
                   host);
-      updateBreaker(method, result);
+      chargeIfOverrun(method, result);
     }
     completeStep(handler, result);
     return result;
@@ -115,7 +109,7 @@ final class HandlerRunner {
    */
   void previewHook(MethodBinding hook, byte[] arguments) {
     Activation activation = turn.getActivation();
-    if (hook.breaker.getOpenNanos(activation.objectId, clock.getNanoTime()) > 0) {
+    if (hook.overruns.getWaitNanos(activation.objectId, clock.getNanoTime()) > 0) {
       return;
     }
     TypeBinding type = requireNonNull(activation.getType());
@@ -129,7 +123,7 @@ final class HandlerRunner {
         false);
     currentHandlerId = 0;
     turn.chargeTo(hook);
-    updateBreaker(
+    chargeIfOverrun(
         hook,
         activation
             .getScript()
@@ -141,7 +135,7 @@ final class HandlerRunner {
   @Nullable ScriptFailure initObject(byte[] arguments, @Nullable String caller, Chain chain) {
     Activation activation = turn.getActivation();
     TypeBinding type = requireNonNull(activation.getType());
-    if (type.creationLimit.isOpen(chain.creatorTypes(), clock.getNanoTime())) {
+    if (type.creationLimit.isExhausted(chain.creatorTypes(), clock.getNanoTime())) {
       return type.creationLimit.createFailure(clock.getNanoTime());
     }
     ScriptFailure failure =
@@ -245,7 +239,10 @@ final class HandlerRunner {
               call.key(), new ObjectReply.Success(result, activation.getLog().advanceVersion()));
       case ReplyAddress.ClientRead read ->
           replyToRead(read, new ObjectReply.Success(result, activation.getLog().getVersion()));
-      case ReplyAddress.None _, ReplyAddress.Tick _, ReplyAddress.OneWay _ -> {}
+      case ReplyAddress.None _,
+          ReplyAddress.Tick _,
+          ReplyAddress.OneWay _,
+          ReplyAddress.SettlementHook _ -> {}
     }
   }
 
@@ -261,17 +258,32 @@ final class HandlerRunner {
       case ReplyAddress.ClientCall call -> turn.replyToCall(call.key(), reply);
       case ReplyAddress.ClientRead read -> replyToRead(read, reply);
       case ReplyAddress.OneWay send ->
-          turn.addDeadLetter(
-              new DeadLetterContent(
-                  send.sender(),
-                  method,
-                  send.arguments(),
-                  callId,
-                  turn.getActivation().getBoundReleaseNumber(),
-                  clock.getWallTimeMillis(),
-                  reply));
+          addDeadLetter(
+              send.sender(), method, send.arguments(), callId, reply, /* isHook= */ false);
+      case ReplyAddress.SettlementHook hook ->
+          addDeadLetter(null, method, hook.leg(), callId, reply, /* isHook= */ true);
       case ReplyAddress.None _, ReplyAddress.Tick _ -> {}
     }
+  }
+
+  private void addDeadLetter(
+      @Nullable String sender,
+      String name,
+      byte[] arguments,
+      @Nullable String callId,
+      ObjectReply.Failure failure,
+      boolean isHook) {
+    int releaseNumber = turn.getActivation().getBoundReleaseNumber();
+    turn.addDeadLetter(
+        new DeadLetterContent(
+            sender,
+            name,
+            arguments,
+            callId,
+            releaseNumber,
+            clock.getWallTimeMillis(),
+            failure,
+            isHook));
   }
 
   private void replyToRead(ReplyAddress.ClientRead read, ObjectReply reply) {
@@ -309,15 +321,14 @@ final class HandlerRunner {
     if (result == null) {
       return;
     }
-    updateBreaker(findMethod(handler), result);
+    chargeIfOverrun(findMethod(handler), result);
     completeStep(handler, result);
   }
 
-  private void updateBreaker(@Nullable MethodBinding method, StepResult result) {
+  private void chargeIfOverrun(@Nullable MethodBinding method, StepResult result) {
     if (method != null && result.limitExceeded()) {
-      method.breaker.recordOverrun(turn.getActivation().objectId, context.getLoop().getNanoTime());
-    } else if (method != null && result.finished()) {
-      method.breaker.recordCompletion(turn.getActivation().objectId);
+      method.overruns.chargeOverrun(
+          turn.getActivation().objectId, 1, context.getLoop().getNanoTime());
     }
   }
 

@@ -10,7 +10,10 @@ sealed interface ReplyAddress {
   ReplyAddress NONE = new None();
   ReplyAddress TICK = new Tick();
 
-  /** {@code init}, a migration or a hook, whose outcome the runtime takes directly. */
+  /**
+   * {@code init}, a migration, {@code canGive} or {@code canReceive}, whose outcome the runtime
+   * takes directly.
+   */
   @Tag(0)
   record None() implements ReplyAddress {}
 
@@ -32,4 +35,8 @@ sealed interface ReplyAddress {
   /** A send, or a timer if {@code sender} is null. A failure becomes a dead letter. */
   @Tag(5)
   record OneWay(@Nullable String sender, byte[] arguments) implements ReplyAddress {}
+
+  /** {@code onGiven} or {@code onReceived}. A failure becomes a dead letter. */
+  @Tag(10)
+  record SettlementHook(byte[] leg) implements ReplyAddress {}
 }

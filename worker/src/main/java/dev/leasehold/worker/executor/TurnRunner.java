@@ -6,6 +6,7 @@ import dev.leasehold.object.exchange.ExchangeAgent;
 import dev.leasehold.object.schedule.ObjectTimer;
 import dev.leasehold.object.schedule.Schedule;
 import dev.leasehold.protocol.object.DeadLetterContent;
+import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.protocol.shard.TurnInput;
@@ -129,8 +130,7 @@ final class TurnRunner {
   }
 
   /**
-   * Starts a method or query in the current turn, creating the object first if that is allowed, or
-   * sends the reason why it cannot run to {@code replyAddress}.
+   * Starts a method or query for an object or timer, or sends it the reason why that cannot run.
    */
   private void invokeMethod(
       String name,
@@ -139,16 +139,8 @@ final class TurnRunner {
       boolean queryOnly,
       Chain chain,
       ReplyAddress replyAddress) {
-    Activation activation = turn.getActivation();
-    MethodBinding method =
-        activation.getType() == null ? null : activation.getType().findMethodOrQuery(name);
-    ScriptFailure failure = checkInvocation(activation, name, method, queryOnly);
-    if (failure == null) {
-      failure = chainBudget.checkLimits(chain);
-    }
-    if (failure == null && !activation.exists()) {
-      failure = handlers.initObject(HandlerRunner.NO_ARGUMENTS, caller, chain);
-    }
+    MethodBinding method = findFunction(name, /* isHook= */ false);
+    ScriptFailure failure = prepareHandler(name, method, caller, queryOnly, chain);
     if (failure == null) {
       handlers.startHandler(requireNonNull(method), arguments, caller, chain, replyAddress);
     } else {
@@ -156,7 +148,59 @@ final class TurnRunner {
     }
   }
 
-  private static @Nullable ScriptFailure checkInvocation(
+  /** A failure before the handler starts is not logged, so it leaves the call ID unused. */
+  private void invokeForClient(
+      Input.FromClient input,
+      String name,
+      boolean isHook,
+      byte[] arguments,
+      @Nullable String caller,
+      @Nullable String callId) {
+    Chain chain = handlers.createChain(callId);
+    MethodBinding method = findFunction(name, isHook);
+    ScriptFailure failure = prepareHandler(name, method, caller, input.call() == null, chain);
+    if (failure == null) {
+      handlers.startHandler(
+          requireNonNull(method), arguments, caller, chain, consumeRequest(input));
+    } else {
+      turn.replyToRead(
+          input.deliveryId(),
+          new ObjectReply.Failure(
+                  failure.code(), failure.message(), failure.reason(), failure.details())
+              .withRetrySafe(true));
+    }
+  }
+
+  private @Nullable MethodBinding findFunction(String name, boolean isHook) {
+    TypeBinding type = turn.getActivation().getType();
+    if (type == null) {
+      return null;
+    }
+    return isHook ? type.findHook(name) : type.findMethodOrQuery(name);
+  }
+
+  /**
+   * Creates the object if that is needed and allowed. Returns why {@code method} cannot start, or
+   * null.
+   */
+  private @Nullable ScriptFailure prepareHandler(
+      String name,
+      @Nullable MethodBinding method,
+      @Nullable String caller,
+      boolean queryOnly,
+      Chain chain) {
+    Activation activation = turn.getActivation();
+    ScriptFailure failure = checkInvocation(activation, name, method, queryOnly);
+    if (failure == null) {
+      failure = chainBudget.checkLimits(chain);
+    }
+    if (failure == null && !activation.exists()) {
+      failure = handlers.initObject(HandlerRunner.NO_ARGUMENTS, caller, chain);
+    }
+    return failure;
+  }
+
+  private @Nullable ScriptFailure checkInvocation(
       Activation activation, String name, @Nullable MethodBinding method, boolean queryOnly) {
     TypeBinding type = activation.getType();
     if (activation.getBlockingFailure() != null) {
@@ -182,7 +226,7 @@ final class TurnRunner {
       return RequestFailures.createRefusal(
           "method_disabled", method.qualifiedName + " is disabled by an operator");
     }
-    return null;
+    return method.overruns.checkBudget(activation.objectId, clock.getNanoTime());
   }
 
   private static boolean runsScript(ObjectRequest request) {
@@ -252,36 +296,40 @@ final class TurnRunner {
   }
 
   private void runClientRequest(Activation activation, Input.FromClient input) {
-    TurnInput.Call call = input.call();
-    ReplyAddress replyAddress;
-    if (call == null) {
-      replyAddress =
-          new ReplyAddress.ClientRead(
-              activation.epoch, activation.registration.getLinkNumber(), input.deliveryId());
-    } else {
-      turn.consumeInput(call);
-      replyAddress = new ReplyAddress.ClientCall(input.key());
-    }
-    String callId = input.key().callId();
     switch (input.request()) {
       case ObjectRequest.Invoke invoke ->
-          invokeMethod(
+          invokeForClient(
+              input,
               invoke.method(),
+              /* isHook= */ false,
               invoke.arguments(),
               invoke.subject(),
-              call == null,
-              handlers.createChain(callId),
-              replyAddress);
+              input.key().callId());
       case ObjectRequest.RetryDeadLetter(DeadLetterContent letter) ->
-          invokeMethod(
+          invokeForClient(
+              input,
               letter.method(),
+              letter.isHook(),
               letter.arguments(),
               letter.sender(),
-              call == null,
-              handlers.createChain(letter.callId()),
-              replyAddress);
-      default -> operatorRequests.runRequest(activation, input.request(), replyAddress);
+              letter.callId());
+      default -> operatorRequests.runRequest(activation, input.request(), consumeRequest(input));
     }
+  }
+
+  /**
+   * Makes the turn use up the call ID of {@code input}, if it has one, and returns the reply's
+   * address.
+   */
+  private ReplyAddress consumeRequest(Input.FromClient input) {
+    TurnInput.Call call = input.call();
+    if (call == null) {
+      Activation activation = turn.getActivation();
+      return new ReplyAddress.ClientRead(
+          activation.epoch, activation.registration.getLinkNumber(), input.deliveryId());
+    }
+    turn.consumeInput(call);
+    return new ReplyAddress.ClientCall(input.key());
   }
 
   /** Returns the time until a tick or timer may run, or {@link TimerWheel#NEVER}. */
@@ -324,7 +372,7 @@ final class TurnRunner {
     long pauseNanos =
         Math.max(
             activation.getTickNotBeforeNanos() - nowNanos,
-            type.tick.breaker.getOpenNanos(activation.objectId, nowNanos));
+            type.tick.overruns.getWaitNanos(activation.objectId, nowNanos));
     return applyPause(delayMillis, pauseNanos);
   }
 
@@ -354,7 +402,7 @@ final class TurnRunner {
     return activation.acceptsTick()
         && !requireNonNull(activation.getType())
             .creationLimit
-            .isOpen(activation.getSchedule().getCreatorTypes(), clock.getNanoTime());
+            .isExhausted(activation.getSchedule().getCreatorTypes(), clock.getNanoTime());
   }
 
   private void runTick(Activation activation) {

@@ -1,0 +1,54 @@
+package dev.leasehold.worker.executor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.script.HandlerKind;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class OverrunBudgetTest {
+  private static final long SECOND = 1_000_000_000L;
+
+  @ParameterizedTest
+  @EnumSource(names = {"METHOD", "TICK"})
+  void overrunsOfOneObjectDoNotAffectOthers(HandlerKind kind) {
+    OverrunBudget budget = new OverrunBudget("orc.hit", kind);
+    int overrunCount = 0;
+    for (long nowNanos = 0; nowNanos < 400 * SECOND; nowNanos += SECOND / 10) {
+      if (budget.checkBudget("orc/bad", nowNanos) == null) {
+        budget.chargeOverrun("orc/bad", 1, nowNanos);
+        overrunCount++;
+      }
+      assertThat(budget.checkBudget("orc/good", nowNanos)).isNull();
+    }
+    assertThat(overrunCount).isEqualTo(2 + 400 / 60);
+  }
+
+  @Test
+  void failsCallsOfAllObjectsOnlyAfterOverrunsOnTen() {
+    OverrunBudget budget = new OverrunBudget("orc.hit", HandlerKind.METHOD);
+    for (int index = 0; index < 10; index++) {
+      assertThat(budget.getWaitNanos("orc/good", 0)).isZero();
+      budget.chargeOverrun("orc/" + index, 1, 0);
+    }
+    assertThat(budget.checkBudget("orc/good", 0).message()).contains("orc.hit", "for 4 s");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"METHOD, 1, 110", "TICK, 1, 103", "TICK, 4, 104"})
+  void overrunsOfManyObjectsTakeAQuarterOfTheExecutor(
+      HandlerKind kind, int overrunSeconds, int maxStalledSeconds) {
+    OverrunBudget budget = new OverrunBudget("orc.hit", kind);
+    int stalledSeconds = 0;
+    for (long nowNanos = 0; nowNanos < 400 * SECOND; nowNanos += SECOND) {
+      String objectId = "orc/" + stalledSeconds;
+      if (budget.getWaitNanos(objectId, nowNanos) == 0) {
+        budget.chargeOverrun(objectId, overrunSeconds, nowNanos + SECOND);
+        stalledSeconds += overrunSeconds;
+      }
+    }
+    assertThat(stalledSeconds).isBetween(100, maxStalledSeconds);
+  }
+}
