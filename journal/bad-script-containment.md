@@ -105,3 +105,37 @@ Rereading showed that a release would not heal a handler that stuck after an `aw
 on its own, defective release. The quarantine now names that handler, and the next owner fails it.
 
 [Memory bombs](memory-bombs.md) continues this.
+
+## One budget mechanism
+
+The circuit breaker had four rules, seven constants and two policies. `OverrunBudget` replaces it with two token buckets,
+one per object and one per function. In the unit test with a manual clock, 400 s of endless ticks on ever new objects
+stall the executor for at most 103 s, as before; endless calls for at most 110 s (before: 126); one bad object for 8 s.
+Two things are worse: one bad object stalls its executor once a minute and not every 640 s, and ten objects that overrun at
+once fail the function for 4 s even if other calls complete.
+
+We planned to charge measured time, so that a function that always takes 0.99 s would count. That was dropped on paper.
+A turn's wall time includes pauses of the process, so correct calls would fail after a long collection; and a turn within its limit
+is legal. A token is therefore one overrun.
+
+The population limit uses the same bucket, with unchanged numbers. We could not drop its creator types. Counting every
+creation from a tick refuses shops and loot, which grow without multiplying. Counting an object at its own first tick
+needs only one bit, but notices a fan-out of 1,000 after 20 million creations. The doubling pause stays too: without it a defect
+adds 120,000 objects an hour to each executor.
+
+## No probe in an ordinary failover
+
+The probe after every lease expiry cost each object two records and one commit of delay. It also harmed a job of 100 ms
+turns: such an object always has work, so it stayed in its probe for 64 visits, or 6.4 s, in the queue with priority.
+Other objects' calls timed out, and four unrelated kills within those windows convicted it.
+
+| Evidence that a turn ended the process | Verdict |
+|---|---|
+| A mapped file that names the running turn | A store per turn, lost with the machine, and a job that is always running is always named |
+| The worker says so before it exits | Exact, but only for a turn that cannot be stopped. Built: one death instead of four |
+| The object did not get past its pending work between two deaths | Free: the shard already counts expiries, and ordinary records reset the count. Built |
+
+A probe now begins only after the second such death, lasts at most 4 visits, and has no priority. A silent killer is
+quarantined after 5 deaths, not 4. Keeping 4 meant either one isolated probe in place of two, which convicts innocent objects
+after one coincidence fewer, or serial probes after every double failure. In the simulator, three failovers add no record
+to an object's ticks, and a job whose worker dies inside every tenth turn is not quarantined after 8 deaths.

@@ -40,3 +40,24 @@ object's slowest suspended handler: up to 2.7 s in a failed run of `hot-swap` on
 | **Run them on the old release until one suspends** | The wait grows by one tick handler at most |
 
 Timers and calls are still held back. The effect at full scale was not measured.
+
+## A migration that waits for a long handler
+
+Holding back all new work deadlocked on a handler that set a timer and then polled for its effect: the migration waited
+for the handler, and the timer for the migration. With `ctx.sleep` it would also stop an object for up to an hour.
+
+| Option (only the last was built) | Drawback |
+|---|---|
+| Run everything on the old release until no handler is suspended | A busy object always has one, so it never migrates. Every deploy would run some later calls on old code |
+| Run everything until the old handlers end, then hold everything | The same deadlock, one generation later |
+| The same with a timeout that doubles | Overlapping waits of an hour stop the whole object for an hour |
+| Run each new handler provisionally, and hold it if it suspends | Twice the script time, and a 10 ms call waits behind an hour's sleep |
+| **Hold all for 1 s, then only the functions of the oldest handler, with a growing timeout** | Callers of a long function wait for up to its duration. One unusual deploy stalls an object for 1 s |
+
+The oldest handler identifies the long functions without measuring anything. A call that another object's old handler
+awaits is always admitted, so an object that waits without end can keep a second one waiting. An operator sees both.
+
+The history check "a call sent after a deploy runs the new release" had to follow. It now accepts old code only if the
+object's next release migrates it and the history shows that a handler may have been open on it. Our first version
+compared the two `stateVersion`s directly and failed 4 simulator seeds: an object that has skipped a release without a
+migration waits on the release before that one.

@@ -55,6 +55,17 @@ export default defineObject({
       }
       return [...releases];
     },
+    /** Polls until a timer has appended `entry`, or, without `delayMs`, until a call has. */
+    async awaitEntry(ctx, { entry, delayMs }) {
+      if (delayMs) ctx.setTimer(entry, delayMs, "append", { entry });
+      while (!ctx.state.entries.includes(entry)) await ctx.call("actor/b", "cancelTimer", { name: "none" });
+      return RELEASE;
+    },
+    async runFor(ctx, { durationMs }) {
+      const endMs = Date.now() + durationMs;
+      while (Date.now() < endMs) await ctx.call("actor/b", "cancelTimer", { name: "none" });
+      return RELEASE;
+    },
     async createAndSend(ctx, { id }) {
       const created = ctx.create(id, {});
       ctx.send(id, "append", { entry: "first" });

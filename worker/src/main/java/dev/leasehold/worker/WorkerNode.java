@@ -197,7 +197,8 @@ public final class WorkerNode implements AutoCloseable {
             "executor-" + number,
             WAKE_UP_INTERVAL,
             error -> background.execute(() -> replaceFailedExecutor(number, error)));
-    ScriptEngine engine = ScriptEngine.create(config.scriptLimits(), WorkerNode::haltProcess);
+    ScriptEngine engine =
+        ScriptEngine.create(config.scriptLimits(), objectId -> haltProcess(number, objectId));
     ClusterRouter router = new ClusterRouter(loop, network, config.storeAddresses());
     RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     ObjectExecutor executor =
@@ -233,14 +234,16 @@ public final class WorkerNode implements AutoCloseable {
             });
   }
 
-  /**
-   * The last resort, on a JVM that cannot stop a thread. The shards then isolate the object as
-   * after any crash.
-   */
-  private static void haltProcess(String objectId) {
+  /** The last resort, on a JVM that cannot stop a thread. */
+  private void haltProcess(int executorNumber, String objectId) {
     LOGGER.error(
         "A turn of {} passed its limit and cannot be stopped, so this worker exits", objectId);
-    Runtime.getRuntime().halt(1);
+    try {
+      findExecutor(executorNumber)
+          .ifPresent(running -> running.executor().reportFatalTurn(objectId, leaseRouter).join());
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
   }
 
   private Optional<RunningExecutor> findExecutor(int number) {

@@ -19,6 +19,6 @@ public record Quarantine(int release, String reason, long handlerId, boolean isI
   }
 
   public static Quarantine inferFromWorkerDeaths(int release) {
-    return new Quarantine(release, "Its worker died 4 times in a row while running it", 0, true);
+    return new Quarantine(release, "Its worker died 5 times in a row while running it", 0, true);
   }
 }

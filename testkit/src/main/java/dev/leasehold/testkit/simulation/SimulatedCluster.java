@@ -176,13 +176,18 @@ public final class SimulatedCluster {
   /** Calls a method or query with a service token and a new call ID; {@code arguments} is JSON. */
   public CompletableFuture<ObjectReply> submitCall(
       String objectId, String method, String arguments) {
+    return submitCall(objectId, method, arguments, createCallKey());
+  }
+
+  public CompletableFuture<ObjectReply> submitCall(
+      String objectId, String method, String arguments, CallKey key) {
     return submit(
         Call.createInvocation(
             Role.SERVICE,
             objectId,
             method,
             Arguments.parse(arguments.getBytes(UTF_8)),
-            createCallKey(),
+            key,
             Call.DEFAULT_TIMEOUT_MILLIS));
   }
 

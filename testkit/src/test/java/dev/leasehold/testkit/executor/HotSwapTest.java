@@ -6,19 +6,24 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.protocol.shard.ShardRequest;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class HotSwapTest extends ExecutorTestBase {
   @Test
   void migrationWaitsForAnOldHandlerWhoseCallCycleIsAdmitted() {
-    CompletableFuture<ObjectReply> oldHandler = startLongHandler();
+    CompletableFuture<ObjectReply> oldHandler = startHandler(/* callCount= */ 60);
     cluster.waitFor(cluster.deployNextRelease());
     assertThat(oldHandler).isNotDone();
+
     assertThat(call("actor/a", "append", "{'entry':'new'}").asInt()).isEqualTo(2);
     assertThat(awaitResult(oldHandler)).hasToString("[1]");
     assertThat(getEntries("actor/a")).containsExactly("migrated-2", "new");
@@ -42,20 +47,99 @@ class HotSwapTest extends ExecutorTestBase {
   }
 
   @Test
-  void atMostOneSuspendedTickProlongsTheWaitOfAMigration() {
+  void suspendingTicksContinueAndDoNotPostponeAMigration() {
     call("actor/a", "startTicks", "{'tickTarget':'actor/c'}");
-    CompletableFuture<ObjectReply> oldHandler = startHandler(/* callCount= */ 1_500);
+    CompletableFuture<ObjectReply> oldHandler =
+        submitCall("actor/a", "runFor", "{'durationMs':5000}");
+    cluster.runFor(Duration.ofMillis(50));
     cluster.waitFor(cluster.deployNextRelease());
     long tickNumber = inspect("actor/a").get("tickNumber").asLong();
 
-    cluster.runFor(Duration.ofSeconds(4));
+    awaitResult(oldHandler);
+    cluster.runFor(Duration.ofMillis(100));
 
-    assertThat(inspect("actor/a").get("tickNumber").asLong()).isLessThanOrEqualTo(tickNumber + 1);
-    assertThat(oldHandler).isNotDone();
-    cluster.waitUntilIdle();
-    cluster.runFor(Duration.ofSeconds(4));
-    assertThat(inspect("actor/a").get("tickNumber").asLong())
-        .isGreaterThanOrEqualTo(tickNumber + 4);
+    JsonNode document = inspect("actor/a");
+    assertThat(document.get("tickNumber").asLong()).isGreaterThanOrEqualTo(tickNumber + 2);
+    assertThat(document.get("stateVersion").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void objectRunsCallsAndTimersOnItsOldReleaseWhileAMigrationWaits() {
+    var oldHandler = submitCall("actor/a", "awaitEntry", "{'entry':'open','delayMs':3000}");
+    cluster.runFor(Duration.ofMillis(50));
+    cluster.waitFor(cluster.deployNextRelease());
+
+    assertThat(call("actor/a", "append", "{'entry':'waiting'}").asInt()).isOne();
+
+    assertThat(awaitResult(oldHandler).asInt()).isOne();
+    assertThat(getEntries("actor/a")).containsExactly("waiting", "open", "migrated-2");
+  }
+
+  @Test
+  void overlappingHandlersDoNotPostponeAMigrationNorDelayOtherMethods() {
+    List<CompletableFuture<ObjectReply>> replies = new ArrayList<>();
+    for (int index = 0; index < 16; index++) {
+      replies.add(submitCall("actor/a", "runFor", "{'durationMs':2200}"));
+      var append = submitCall("actor/a", "append", "{'entry':'x'}");
+      cluster.runFor(Duration.ofMillis(500));
+      if (index == 0) {
+        cluster.waitFor(cluster.deployNextRelease());
+      } else if (index > 2) {
+        assertThat(append).isDone();
+      }
+    }
+
+    assertThat(inspect("actor/a").get("stateVersion").asInt()).isEqualTo(2);
+    assertThat(replies.stream().map(reply -> awaitResult(reply).asInt()).toList())
+        .isSorted()
+        .startsWith(1, 1)
+        .endsWith(2);
+  }
+
+  @Test
+  void laterHandlerThatDependsOnItsOwnHeldMethodStillEnds() {
+    submitCall("actor/a", "runFor", "{'durationMs':1500}");
+    cluster.runFor(Duration.ofMillis(50));
+    cluster.waitFor(cluster.deployNextRelease());
+    var laterHandler =
+        submitCall(
+            "actor/a",
+            "call",
+            "{'target':'actor/a','method':'awaitEntry','args':{'entry':'open'}}");
+    cluster.runFor(Duration.ofSeconds(2));
+
+    call("actor/a", "call", "{'target':'actor/a','method':'append','args':{'entry':'open'}}");
+
+    assertThat(awaitResult(laterHandler).asInt()).isOne();
+    assertThat(getEntries("actor/a")).containsExactly("open", "migrated-2");
+  }
+
+  @Test
+  void failureBeforeTheHandlerStartsLeavesTheCallIdUnused() {
+    Supplier<CompletableFuture<ObjectReply>> order =
+        () ->
+            cluster.submitCall(
+                "actor/a", "append", "{\"entry\":\"order\"}", new CallKey("service", "order-1"));
+    call("actor/a", "append", "{'entry':'old'}");
+    cluster.sendRequest(
+        ObjectIds.getShardId("actor/a", SHARD_COUNT),
+        new ShardRequest.SetQuarantine("actor/a", new Quarantine(1, "under test")));
+    ObjectReply.Failure quarantined = awaitFailure(order.get());
+    cluster.waitFor(cluster.deployNextRelease());
+    cluster.waitFor(cluster.deployNextRelease());
+    ObjectReply.Failure unmigrated = awaitFailure(order.get());
+    cluster.waitFor(cluster.deployNextRelease());
+
+    assertThat(quarantined.message()).contains("quarantined");
+    assertThat(unmigrated.message()).contains("cannot be migrated");
+    assertThat(List.of(quarantined, unmigrated)).allMatch(ObjectReply.Failure::isRetrySafe);
+    assertThat(awaitResult(order.get()).asInt()).isEqualTo(4);
+    assertThat(awaitResult(order.get()).asInt()).isEqualTo(4);
+    assertThat(getEntries("actor/a")).containsOnlyOnce("order");
+    assertThat(
+            awaitFailure(submitCall("actor/a", "call", "{'target':'actor/a','method':'unknown'}"))
+                .isRetrySafe())
+        .isFalse();
   }
 
   @Test

@@ -29,7 +29,10 @@ class CrashLoopTest {
       import { defineObject } from "leasehold";
       export default defineObject({
         tick(ctx) { if (ctx.id === "orc/7" && ctx.tickNumber === 3) console.log("crash"); },
-        methods: { touch() {} },
+        methods: {
+          touch() {},
+          runJob(ctx) { console.log("step"); ctx.setTimer("job", 100, "runJob"); },
+        },
       });
       """;
 
@@ -47,10 +50,10 @@ class CrashLoopTest {
           .toList()
           .forEach(cluster::waitFor);
       cluster.waitFor(cluster.drainWorker("worker-0"));
-      startCrashingWorker(cluster, world);
+      startCrashingWorker(cluster, world, /* fatalLineNumber= */ 1);
       cluster.runFor(Duration.ofSeconds(40));
 
-      assertThat(deathCount).isEqualTo(4);
+      assertThat(deathCount).isEqualTo(5);
       assertThat(cluster.listObjects(ShardRequest.ObjectFilter.QUARANTINED))
           .extracting(object -> object.header().objectId())
           .containsExactly("orc/7");
@@ -120,15 +123,18 @@ class CrashLoopTest {
               1, world, new SimulatedCluster.Options(3, 1, 1, 500_000, ExecutorLimits.DEFAULT));
       cluster.waitFor(cluster.submitCall("orc/1", "touch", "{}"));
       cluster.killNode("worker-0");
+      SimulatedWorker first = startWorker(cluster, world, _ -> {});
+      cluster.runUntil("the first failover", () -> getCount("leasehold.activations") > 0);
+      first.process.kill();
+      cluster.network.closeConnections(first.process);
+      meters.clear();
       SimulatedWorker worker = startWorker(cluster, world, _ -> {});
-      cluster.runUntil(
-          "the start of the probe",
-          () -> meters.get("leasehold.activations").functionCounter().count() > 0);
+      cluster.runUntil("the start of the probe", () -> getCount("leasehold.activations") > 0);
 
       cluster.waitFor(worker.executor.drain());
 
       ObjectHeader header = cluster.listObjects(ShardRequest.ObjectFilter.ALL).getFirst().header();
-      assertThat(header.failureCount()).as("the next owner must probe the object").isEqualTo(1);
+      assertThat(header.failureCount()).as("the next owner must probe the object").isEqualTo(2);
       assertThat(header.flags() & ObjectFlags.PROBING).isZero();
     }
   }
@@ -166,19 +172,83 @@ class CrashLoopTest {
     }
   }
 
+  @Test
+  void ordinaryFailoverWritesNoRecordOfItsOwn() {
+    try (SimulatedWorld world = new SimulatedWorld(List.of(Map.of("scripts/orc.js", SCRIPT)))) {
+      SimulatedCluster cluster =
+          new SimulatedCluster(
+              1, world, new SimulatedCluster.Options(3, 1, 1, 500_000, ExecutorLimits.DEFAULT));
+      cluster.waitFor(cluster.submitCall("orc/1", "touch", "{}"));
+
+      for (int index = 0; index < 3; index++) {
+        cluster.killNode("worker-0");
+        cluster.startNode("worker-0");
+        cluster.runFor(Duration.ofSeconds(8));
+      }
+
+      ObjectHeader header = cluster.listObjects(ShardRequest.ObjectFilter.ALL).getFirst().header();
+      assertThat(header.epoch()).isEqualTo(4);
+      assertThat(header.version()).isEqualTo(1 + header.tickNumber());
+    }
+  }
+
+  @Test
+  void jobThatMakesProgressIsNotBlamedForDeathsDuringItsTurns() {
+    try (SimulatedWorld world = new SimulatedWorld(List.of(Map.of("scripts/orc.js", SCRIPT)))) {
+      SimulatedCluster cluster =
+          new SimulatedCluster(
+              1, world, new SimulatedCluster.Options(3, 1, 1, 500_000, ExecutorLimits.DEFAULT));
+      cluster.waitFor(cluster.drainWorker("worker-0"));
+      startCrashingWorker(cluster, world, /* fatalLineNumber= */ 10);
+      cluster.waitFor(cluster.submitCall("orc/job", "runJob", "{}"));
+
+      cluster.runUntil("8 deaths", () -> deathCount == 8);
+
+      assertThat(cluster.listObjects(ShardRequest.ObjectFilter.QUARANTINED)).isEmpty();
+    }
+  }
+
+  @Test
+  void workerThatEndsItselfQuarantinesTheCauseFirst() {
+    try (SimulatedWorld world = new SimulatedWorld(List.of(Map.of("scripts/orc.js", SCRIPT)))) {
+      SimulatedCluster cluster =
+          new SimulatedCluster(
+              1, world, new SimulatedCluster.Options(3, 3, 1, 500_000, ExecutorLimits.DEFAULT));
+      cluster.waitFor(cluster.submitCall("orc/1", "touch", "{}"));
+      SimulatedWorker worker = cluster.workers.get("worker-0");
+      ClusterRouter router = new ClusterRouter(worker.process, cluster.network, cluster.storeNames);
+      router.start();
+
+      cluster.waitFor(worker.executor.reportFatalTurn("orc/1", router));
+
+      assertThat(cluster.listObjects(ShardRequest.ObjectFilter.QUARANTINED))
+          .extracting(object -> object.header().objectId())
+          .containsExactly("orc/1");
+    }
+  }
+
+  private double getCount(String meterName) {
+    return meters.get(meterName).functionCounter().count();
+  }
+
   /**
-   * Starts a worker that dies within any turn that writes to the console, and restarts 3 s later.
+   * Starts a worker that dies within the turn that writes its console line {@code fatalLineNumber},
+   * and restarts 3 s later.
    */
-  private void startCrashingWorker(SimulatedCluster cluster, SimulatedWorld world) {
+  private void startCrashingWorker(
+      SimulatedCluster cluster, SimulatedWorld world, int fatalLineNumber) {
+    AtomicInteger lineCount = new AtomicInteger();
     startWorker(
         cluster,
         world,
         process -> {
-          deathCount++;
-          process.kill();
-          cluster.network.closeConnections(process);
-          cluster.scheduler.schedule(
-              3 * Scheduler.SECOND, () -> startCrashingWorker(cluster, world));
+          if (lineCount.incrementAndGet() == fatalLineNumber) {
+            deathCount++;
+            process.kill();
+            cluster.network.closeConnections(process);
+            cluster.scheduler.schedule(
+                3 * Scheduler.SECOND, () -> startCrashingWorker(cluster, world, fatalLineNumber));
+          }
         });
   }
 

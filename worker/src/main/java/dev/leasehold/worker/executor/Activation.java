@@ -84,10 +84,8 @@ final class Activation extends SchedulerEntry {
   /** Not null exactly if {@link #binding} is {@code BLOCKED}. */
   private @Nullable ScriptFailure blockingFailure;
 
-  /**
-   * Whether a tick has suspended while the migration waited. Further ones could prolong the wait.
-   */
-  private boolean hasTickDelayedMigration;
+  /** Not null exactly if {@link #binding} is {@code AWAITING_MIGRATION}. */
+  private @Nullable MigrationWait migrationWait;
 
   private boolean isTickSuspended;
   private long tickNotBeforeNanos;
@@ -99,7 +97,7 @@ final class Activation extends SchedulerEntry {
   /** Null until a client's call has been delayed. */
   private @Nullable OverloadDetector overload;
 
-  private CrashLoopDetector.@Nullable Probe probe;
+  private CrashLoopDetector.@Nullable Recovery recovery;
   private long heapBytes;
 
   /** 0 while the heap is below the limits of {@link MemoryBudget}. */
@@ -120,7 +118,7 @@ final class Activation extends SchedulerEntry {
     existence = decodeExistence(header.flags());
     isTicking = (header.flags() & ObjectFlags.TICKING) != 0;
     isFreshImport = exists() && releaseNumber == 0;
-    probe = CrashLoopDetector.createProbe(header);
+    recovery = CrashLoopDetector.createRecovery(header);
     tickNotBeforeNanos = nowNanos;
     outageGraceEndNanos = nowNanos;
     lastUseNanos = nowNanos;
@@ -281,7 +279,7 @@ final class Activation extends SchedulerEntry {
         | (isTicking ? ObjectFlags.TICKING : 0)
         | (getLog().hasOpenWork() ? ObjectFlags.OPEN_WORK : 0)
         | (blockingFailure != null && quarantine == null ? ObjectFlags.MIGRATION_FAILED : 0)
-        | (probe == null ? 0 : probe.getRecordFlags());
+        | (recovery == null ? 0 : recovery.getRecordFlags());
   }
 
   long getRecordVersion() {
@@ -322,7 +320,7 @@ final class Activation extends SchedulerEntry {
     boundReleaseNumber = activeReleaseNumber;
     type = activeType;
     blockingFailure = null;
-    hasTickDelayedMigration = false;
+    migrationWait = null;
   }
 
   /** Makes the bound release the object's own, once the state has its {@code stateVersion}. */
@@ -337,10 +335,11 @@ final class Activation extends SchedulerEntry {
   }
 
   /** Keeps the object on {@code oldType} until its suspended handlers have ended. */
-  void awaitMigration(@Nullable TypeBinding oldType) {
+  void awaitMigration(@Nullable TypeBinding oldType, MigrationWait wait) {
     checkState(binding == Binding.READY && hasSuspendedHandlers(), "await a migration");
     binding = Binding.AWAITING_MIGRATION;
     type = oldType;
+    migrationWait = wait;
   }
 
   void blockScripts(ScriptFailure failure) {
@@ -351,6 +350,10 @@ final class Activation extends SchedulerEntry {
 
   boolean isAwaitingMigration() {
     return binding == Binding.AWAITING_MIGRATION;
+  }
+
+  @Nullable MigrationWait getMigrationWait() {
+    return migrationWait;
   }
 
   int getBoundReleaseNumber() {
@@ -382,7 +385,7 @@ final class Activation extends SchedulerEntry {
 
   /** Returns whether the object may start a tick, which runs the old release before a migration. */
   boolean acceptsTick() {
-    return exists() && type != null && blockingFailure == null && !hasTickDelayedMigration;
+    return exists() && type != null && blockingFailure == null;
   }
 
   void setTicking(boolean ticking) {
@@ -400,7 +403,6 @@ final class Activation extends SchedulerEntry {
 
   /** Records that the first step of a tick has succeeded, and returns the tick's number. */
   long advanceTickNumber() {
-    hasTickDelayedMigration = isAwaitingMigration() && isTickSuspended;
     return ++tickNumber;
   }
 
@@ -480,14 +482,14 @@ final class Activation extends SchedulerEntry {
     return overload;
   }
 
-  CrashLoopDetector.@Nullable Probe getProbe() {
-    return probe;
+  CrashLoopDetector.@Nullable Recovery getRecovery() {
+    return recovery;
   }
 
-  void endProbe() {
-    checkState(probe != null, "end a probe");
-    probe = null;
-    getSchedule().setProbeCount(0);
+  /** Records that the object has outlived the failover that brought it here. */
+  void endRecovery() {
+    checkState(recovery != null, "end its recovery");
+    recovery = null;
   }
 
   // Heap; see MemoryBudget.

@@ -117,8 +117,7 @@ final class ActivationDriver implements Scheduler.Tasks {
       deactivateObject(activation);
       return false;
     }
-    if (activation.getProbe() != null
-        && !crashLoops.advanceProbe(activation, activation.getProbe(), turn, releases)) {
+    if (!crashLoops.admitTurn(activation)) {
       return false;
     }
     return activation.isBoundTo(releases.getActiveNumber()) || bindRelease(activation);
@@ -158,21 +157,24 @@ final class ActivationDriver implements Scheduler.Tasks {
                   + " is quarantined until a new release is deployed or an operator lifts the quarantine: "
                   + activation.quarantine.reason()));
     } else if (type != null) {
-      upgradeState(activation, type);
+      upgradeState(activation, type, isFirstBinding);
     }
-    if (isFirstBinding && activation.isTicking() && activation.getProbe() != null) {
+    if (isFirstBinding && activation.isTicking() && activation.getRecovery() != null) {
       context.metrics().lastRecoveryMillis.lazySet(clock.getWallTimeMillis());
     }
     return true;
   }
 
-  private void upgradeState(Activation activation, TypeBinding type) {
+  private void upgradeState(Activation activation, TypeBinding type, boolean isFirstBinding) {
     if (!activation.exists()
         || activation.getScript().getStateVersion() == type.manifest.stateVersion()) {
       activation.adoptRelease();
     } else if (activation.hasSuspendedHandlers()) {
+      // A hold would add to the delay of a failover.
+      long holdNanos = isFirstBinding ? 0 : MigrationWait.INITIAL_HOLD_NANOS;
       activation.awaitMigration(
-          releases.findType(activation.getReleaseNumber(), activation.objectId));
+          releases.findType(activation.getReleaseNumber(), activation.objectId),
+          new MigrationWait(activation.getScript(), clock.getNanoTime(), holdNanos));
     } else {
       turns.migrateState(activation, type);
     }
@@ -204,15 +206,12 @@ final class ActivationDriver implements Scheduler.Tasks {
             ? RetainedLogLimit.OUTAGE_POLL_INTERVAL_MILLIS
             : turns.getScheduleDelayMillis(activation);
     scheduler.wakeAfter(activation, Math.min(workDelayMillis, maintenanceDelayMillis));
-    if (activation.getProbe() != null) {
-      crashLoops.finishProbeIfDone(activation, activation.getProbe(), turn);
-    }
+    crashLoops.endVisit(activation);
   }
 
   /** Returns the time until the activation may be released as idle, or {@link TimerWheel#NEVER}. */
   private long getIdleDelayMillis(Activation activation) {
     if (activation.isTicking()
-        || activation.getProbe() != null
         || activation.getLog().hasOpenWork()
         || activation.mailbox.hasRunnableInput()
         || activation.mailbox.hasHeldInput()) {
@@ -234,7 +233,7 @@ final class ActivationDriver implements Scheduler.Tasks {
   private void deactivateObject(Activation activation) {
     turn.begin(activation);
     handlers.getExchangeHost().clearDestroyedState();
-    CrashLoopDetector.withdrawProbe(activation);
+    crashLoops.prepareDeactivation(activation);
     turn.writeRecord(activation, ObjectFlags.RELEASE);
     activation.registration.discardActivation(activation);
   }

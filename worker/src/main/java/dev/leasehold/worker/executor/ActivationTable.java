@@ -222,7 +222,7 @@ final class ActivationTable {
 
   private boolean isCheapToMove(Activation activation) {
     return activation.isLoaded()
-        && activation.getProbe() == null
+        && !CrashLoopDetector.isProbing(activation)
         && activation.cost.getHotLoad(clock.getUptimeMillis()) == 0
         && !activation.mailbox.hasRunnableInput()
         && !activation.getLog().hasOpenWork()

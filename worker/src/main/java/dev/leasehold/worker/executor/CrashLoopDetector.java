@@ -14,8 +14,11 @@ import org.slf4j.LoggerFactory;
  * Finds an object whose input kills its worker, without blaming the thousands that died with it.
  *
  * <ol>
- *   <li>After a lease expiry, an object commits a mark before it runs script, and removes it when
- *       the inputs that were pending have run. This is a probe; it costs one commit of delay.
+ *   <li>One lease expiry is no evidence. The object runs at once, and its records keep the shard's
+ *       failure count for the first {@link #RECOVERY_NANOS}.
+ *   <li>If the next lease expires with that count kept, the object may have failed to get past its
+ *       pending work twice. It commits a mark before it runs script, and removes it when that work
+ *       has run. This is a probe; it costs one commit of delay.
  *   <li>An object that is granted with the mark was in a probe at another death. Such objects are
  *       probed one at a time.
  *   <li>An object whose worker dies twice more in such an isolated probe is quarantined. The last
@@ -34,23 +37,31 @@ final class CrashLoopDetector {
   private static final long MAX_DELAY_NANOS = 7_000_000_000L;
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(10);
 
-  /** Ends the probe of a busy object, whose mailbox is never empty. */
-  private static final int MAX_PROBE_VISIT_COUNT = 64;
+  /** Ends the probe of a busy object, which always has more work. */
+  private static final int MAX_PROBE_VISIT_COUNT = 4;
+
+  /** The time in which an object receives and runs the work that was pending at a failover. */
+  private static final long RECOVERY_NANOS = 2_000_000_000L;
 
   private enum Stage {
     UNMARKED,
     DELAYED,
     QUEUED,
     COMMITTING_MARK,
-    RUNNING
+    RUNNING,
+    /** No probe is needed, or it is over. */
+    UNRESTRICTED
   }
 
-  /** The progress of one activation's probe. */
-  static final class Probe {
+  /** The progress of an activation that follows a lease expiry. */
+  static final class Recovery {
     private boolean isMarked;
     private boolean wasDelayed;
     private Stage stage = Stage.UNMARKED;
     private int visitCount;
+
+    /** Valid in the stage {@code UNRESTRICTED}, from the first turn on. */
+    private @Nullable Long endNanos;
 
     int getRecordFlags() {
       return ObjectFlags.RECOVERING | (isMarked ? ObjectFlags.PROBING : 0);
@@ -58,67 +69,107 @@ final class CrashLoopDetector {
   }
 
   private final ExecutorContext context;
+  private final TurnClock clock;
+  private final Turn turn;
   private final Scheduler scheduler;
+  private final ReleaseCache releases;
 
   /** The first element is in its isolated probe, and the others wait. */
   private final ArrayDeque<Activation> probeQueue = new ArrayDeque<>();
 
-  CrashLoopDetector(ExecutorContext context, Scheduler scheduler) {
+  CrashLoopDetector(
+      ExecutorContext context,
+      TurnClock clock,
+      Turn turn,
+      Scheduler scheduler,
+      ReleaseCache releases) {
     this.context = context;
+    this.clock = clock;
+    this.turn = turn;
     this.scheduler = scheduler;
+    this.releases = releases;
   }
 
-  static @Nullable Probe createProbe(ObjectHeader header) {
+  static @Nullable Recovery createRecovery(ObjectHeader header) {
     if (header.failureCount() == 0 || header.quarantine() != null) {
       return null;
     }
-    Probe probe = new Probe();
-    probe.isMarked = (header.flags() & ObjectFlags.PROBING) != 0;
-    return probe;
+    Recovery recovery = new Recovery();
+    recovery.isMarked = (header.flags() & ObjectFlags.PROBING) != 0;
+    if (header.failureCount() == 1 && !recovery.isMarked) {
+      recovery.stage = Stage.UNRESTRICTED;
+    }
+    return recovery;
   }
 
   /** Returns whether {@code activation} may run script. If not, it is woken when it may. */
-  boolean advanceProbe(Activation activation, Probe probe, Turn turn, ReleaseCache releases) {
+  boolean admitTurn(Activation activation) {
+    Recovery recovery = activation.getRecovery();
+    if (recovery == null) {
+      return true;
+    }
+    if (recovery.stage != Stage.UNRESTRICTED) {
+      return advanceProbe(activation, recovery);
+    }
+    if (recovery.endNanos == null) {
+      recovery.endNanos = clock.getNanoTime() + RECOVERY_NANOS;
+    } else if (clock.getNanoTime() - recovery.endNanos >= 0) {
+      activation.endRecovery();
+    }
+    return true;
+  }
+
+  static boolean isProbing(Activation activation) {
+    Recovery recovery = activation.getRecovery();
+    return recovery != null && recovery.stage != Stage.UNRESTRICTED;
+  }
+
+  private boolean advanceProbe(Activation activation, Recovery recovery) {
     int activeRelease = releases.getActiveNumber();
     // The mark must not stay set while the release is compiled, or any crash would count.
     if (!releases.requireRelease(activeRelease, activation)) {
       return false;
     }
-    int failedProbeCount = probe.isMarked ? activation.getSchedule().getProbeCount() : 0;
+    int failedProbeCount = recovery.isMarked ? activation.getSchedule().getProbeCount() : 0;
     // Before the quarantine, the delay gives the previous owners time to report that they are
     // alive.
-    if (probe.stage == Stage.UNMARKED
+    if (recovery.stage == Stage.UNMARKED
         && failedProbeCount >= MAX_FAILED_PROBE_COUNT - 1
-        && !probe.wasDelayed) {
-      delayProbe(activation, probe);
+        && !recovery.wasDelayed) {
+      delayProbe(activation, recovery);
     }
-    if (probe.stage == Stage.UNMARKED && failedProbeCount >= MAX_FAILED_PROBE_COUNT) {
+    if (recovery.stage == Stage.UNMARKED && failedProbeCount >= MAX_FAILED_PROBE_COUNT) {
       quarantine(activation, Quarantine.inferFromWorkerDeaths(activeRelease));
       return false;
     }
-    if (probe.stage == Stage.UNMARKED && failedProbeCount > 0) {
-      probe.stage = Stage.QUEUED;
+    if (recovery.stage == Stage.UNMARKED && failedProbeCount > 0) {
+      recovery.stage = Stage.QUEUED;
       probeQueue.addLast(activation);
     }
-    if (probe.stage == Stage.UNMARKED
-        || (probe.stage == Stage.QUEUED && activation.equals(probeQueue.peekFirst()))) {
-      probe.stage = Stage.COMMITTING_MARK;
-      probe.isMarked = true;
+    if (recovery.stage == Stage.UNMARKED
+        || (recovery.stage == Stage.QUEUED && activation.equals(probeQueue.peekFirst()))) {
+      recovery.stage = Stage.COMMITTING_MARK;
+      recovery.isMarked = true;
       activation.getSchedule().setProbeCount(failedProbeCount + 1);
       turn.writeRecord(activation, 0);
       activation.registration.awaitCommit(
           () -> {
-            probe.stage = Stage.RUNNING;
+            recovery.stage = Stage.RUNNING;
             scheduler.wakeNow(activation);
           });
     }
-    return probe.stage == Stage.RUNNING;
+    return recovery.stage == Stage.RUNNING;
   }
 
   /** Ends a running probe if the activation has run everything that was pending. */
-  void finishProbeIfDone(Activation activation, Probe probe, Turn turn) {
-    if (!activation.isQueued() || ++probe.visitCount >= MAX_PROBE_VISIT_COUNT) {
-      activation.endProbe();
+  void endVisit(Activation activation) {
+    Recovery recovery = activation.getRecovery();
+    if (recovery != null
+        && recovery.stage == Stage.RUNNING
+        && (!activation.isQueued() || ++recovery.visitCount >= MAX_PROBE_VISIT_COUNT)) {
+      recovery.stage = Stage.UNRESTRICTED;
+      recovery.isMarked = false;
+      activation.getSchedule().setProbeCount(0);
       turn.writeRecord(activation, 0);
       if (activation.equals(probeQueue.peekFirst())) {
         activation.registration.awaitCommit(() -> dequeueProbe(activation));
@@ -130,17 +181,18 @@ final class CrashLoopDetector {
    * Takes back this owner's mark before a deactivation, which the next owner would count as a
    * death.
    */
-  static void withdrawProbe(Activation activation) {
-    Probe probe = activation.getProbe();
-    if (probe != null && (probe.stage == Stage.COMMITTING_MARK || probe.stage == Stage.RUNNING)) {
+  void prepareDeactivation(Activation activation) {
+    Recovery recovery = activation.getRecovery();
+    if (recovery != null
+        && (recovery.stage == Stage.COMMITTING_MARK || recovery.stage == Stage.RUNNING)) {
       int failedProbeCount = activation.getSchedule().getProbeCount() - 1;
       activation.getSchedule().setProbeCount(failedProbeCount);
-      probe.isMarked = failedProbeCount > 0;
+      recovery.isMarked = failedProbeCount > 0;
     }
   }
 
   void abandonProbe(Activation activation) {
-    if (activation.getProbe() != null) {
+    if (activation.getRecovery() != null) {
       dequeueProbe(activation);
     }
   }
@@ -160,15 +212,15 @@ final class CrashLoopDetector {
         .sendShardRequest(activation.registration.getShardId(), request, REQUEST_TIMEOUT);
   }
 
-  private void delayProbe(Activation activation, Probe probe) {
-    probe.stage = Stage.DELAYED;
-    probe.wasDelayed = true;
+  private void delayProbe(Activation activation, Recovery recovery) {
+    recovery.stage = Stage.DELAYED;
+    recovery.wasDelayed = true;
     context
         .getLoop()
         .schedule(
             context.random().nextLong(MIN_DELAY_NANOS, MAX_DELAY_NANOS),
             () -> {
-              probe.stage = Stage.UNMARKED;
+              recovery.stage = Stage.UNMARKED;
               scheduler.wakeNow(activation);
             });
   }

@@ -1,10 +1,15 @@
 package dev.leasehold.worker.executor;
 
+import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.control.CostReport;
 import dev.leasehold.protocol.shard.Message;
+import dev.leasehold.protocol.shard.Quarantine;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Link;
 import dev.leasehold.worker.lease.RegistrationLease;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +31,8 @@ public final class ObjectExecutor implements AutoCloseable {
   private static final long STATUS_INTERVAL_NANOS = 100_000_000L;
   private static final long CLEANUP_INTERVAL_NANOS = 30_000_000_000L;
   private static final long DRAIN_INTERVAL_NANOS = 20_000_000L;
+
+  private static final Duration FATAL_REPORT_TIMEOUT = Duration.ofSeconds(2);
 
   /**
    * A drain spreads its deactivations over at most 8 s, so that the shards see which executors
@@ -67,7 +74,7 @@ public final class ObjectExecutor implements AutoCloseable {
     releases = new ReleaseCache(context, clock, scheduler);
     admission = new AdmissionControl(context, clock);
     memory = new MemoryBudget(context.memory(), clock);
-    crashLoops = new CrashLoopDetector(context, scheduler);
+    crashLoops = new CrashLoopDetector(context, clock, turn, scheduler, releases);
     RetainedLogLimit logLimit =
         new RetainedLogLimit(
             context.limits().maxRetainedLogBytes(), clock, this::areAllShardsReachable);
@@ -123,6 +130,21 @@ public final class ObjectExecutor implements AutoCloseable {
 
   public int getActiveRelease() {
     return releases.getActiveNumber();
+  }
+
+  /**
+   * Quarantines an object whose turn is about to end the process. That turn occupies the executor's
+   * thread, so {@code router} must belong to another loop.
+   */
+  public CompletableFuture<?> reportFatalTurn(String objectId, ClusterRouter router) {
+    Quarantine quarantine =
+        new Quarantine(
+            getActiveRelease(),
+            "Its turn could not be stopped, so " + context.workerName() + " exited");
+    return router.sendShardRequest(
+        ObjectIds.getShardId(objectId, registrations.size()),
+        new ShardRequest.SetQuarantine(objectId, quarantine),
+        FATAL_REPORT_TIMEOUT);
   }
 
   /** Compiles a release before it is activated, so that no turn waits for it. */

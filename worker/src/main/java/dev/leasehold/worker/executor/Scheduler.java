@@ -6,9 +6,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shares the executor's thread among activations.
  *
- * <p>Activations wait in three round-robin queues. Those that are loading or recovering come first.
- * Those with inputs come before those with a due tick or timer, because a tick begins more work and
- * can catch up later. Once ticks have waited too long, the last two queues get equal time. See
+ * <p>Activations wait in three round-robin queues. Those that are loading come first. Those with
+ * inputs come before those with a due tick or timer, because a tick begins more work and can catch
+ * up later. Once ticks have waited too long, the last two queues get equal time. See
  * journal/executor-scheduling.md.
  *
  * <p>Work runs in slices. Between them, the executor sends what has accumulated and the loop reads
@@ -74,8 +74,7 @@ final class Scheduler {
 
   void wakeNow(Activation activation) {
     if (activation.enterWakeQueue(clock.getNanoTime())) {
-      (activation.isLoaded() && activation.getProbe() == null ? wakeQueue : recoveryQueue)
-          .addLast(activation);
+      (activation.isLoaded() ? wakeQueue : recoveryQueue).addLast(activation);
       requestSlice();
     }
   }

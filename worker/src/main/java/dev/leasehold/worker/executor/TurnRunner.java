@@ -52,6 +52,7 @@ final class TurnRunner {
 
   /** Returns false if there was nothing to run. */
   boolean runTurn(Activation activation, boolean isForInputs) {
+    advanceMigrationWait(activation);
     if (logLimit.checkExceeded(activation)) {
       turn.begin(activation);
       handlers.expireOldestHandler();
@@ -71,6 +72,14 @@ final class TurnRunner {
     return isForInputs
         ? runInput(activation)
         : (!activation.isAwaitingShard() && runDueWork(activation));
+  }
+
+  private void advanceMigrationWait(Activation activation) {
+    MigrationWait wait = activation.getMigrationWait();
+    if (wait != null && wait.advanceStage(clock.getNanoTime())) {
+      activation.markRunnable(clock.getNanoTime());
+      activation.mailbox.restoreHeld();
+    }
   }
 
   private boolean runInput(Activation activation) {
@@ -211,7 +220,14 @@ final class TurnRunner {
     }
     if (method == null) {
       return RequestFailures.createNotFound(
-          "Type " + type.manifest.name() + " has no method or query " + name);
+          "Type "
+              + type.manifest.name()
+              + " has no method or query "
+              + name
+              + (activation.isAwaitingMigration()
+                  ? " in release %d, which %s runs until its suspended handlers have ended and it is migrated"
+                      .formatted(type.releaseNumber, activation.objectId)
+                  : ""));
     }
     boolean isQuery = method.kind == HandlerKind.QUERY;
     if (!activation.exists()
@@ -238,15 +254,21 @@ final class TurnRunner {
     if (activation.isAwaitingShard()) {
       return !(input instanceof Input.FromClient call) || runsScript(call.request());
     }
-    if (!activation.isAwaitingMigration() && activation.getBlockingFailure() == null) {
+    MigrationWait wait = activation.getMigrationWait();
+    if (wait == null && activation.getBlockingFailure() == null) {
       return false;
     }
     return switch (input) {
-      case Input.FromClient call -> activation.isAwaitingMigration() && runsScript(call.request());
+      case Input.FromClient call ->
+          wait != null
+              && call.request() instanceof ObjectRequest.Invoke invoke
+              && wait.holdsMethod(invoke.method());
       case Input.FromObject message ->
           switch (message.message()) {
             case ObjectMessage.Request request ->
-                activation.isAwaitingMigration() && !isAwaitedByOldHandler(request);
+                wait != null
+                    && !isAwaitedByOldHandler(request)
+                    && wait.holdRequest(message.sender(), request.method());
             case ObjectMessage.Result _, ObjectMessage.Rejection _ ->
                 activation.isLogUnusable()
                     || (activation.getBlockingFailure() != null
@@ -332,9 +354,13 @@ final class TurnRunner {
     return new ReplyAddress.ClientCall(input.key());
   }
 
-  /** Returns the time until a tick or timer may run, or {@link TimerWheel#NEVER}. */
+  /** Returns the time until a tick, timer or held input may run, or {@link TimerWheel#NEVER}. */
   long getScheduleDelayMillis(Activation activation) {
-    return Math.min(getTickDelayMillis(activation), getTimerDelayMillis(activation));
+    long delayMillis = Math.min(getTickDelayMillis(activation), getTimerDelayMillis(activation));
+    MigrationWait wait = activation.getMigrationWait();
+    return wait == null
+        ? delayMillis
+        : Math.min(delayMillis, wait.getHoldMillis(clock.getNanoTime()));
   }
 
   /** Runs the tick or timer that has been due longest. Returns false if none is due. */
@@ -356,11 +382,13 @@ final class TurnRunner {
 
   private long getTickDelayMillis(Activation activation) {
     TypeBinding type = activation.getType();
+    MigrationWait wait = activation.getMigrationWait();
     if (!activation.isTicking()
         || type == null
         || !type.hasTick()
         || !mayRunSchedule(activation)
-        || activation.hasSuspendedTick()) {
+        || activation.hasSuspendedTick()
+        || (wait != null && wait.holdsTick(type.tick))) {
       return TimerWheel.NEVER;
     }
     long delayMillis =
@@ -387,9 +415,10 @@ final class TurnRunner {
     // A world that is imported while ticks are paused stays as the file describes it.
     boolean isPaused =
         activation.isFreshImport() && activation.registration.getSettings().ticksPaused();
+    MigrationWait wait = activation.getMigrationWait();
     if (timer == null
         || isPaused
-        || activation.isAwaitingMigration()
+        || (wait != null && wait.holdsMethod(timer.method()))
         || !mayRunSchedule(activation)) {
       return TimerWheel.NEVER;
     }
