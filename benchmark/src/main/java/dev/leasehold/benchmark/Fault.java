@@ -2,24 +2,45 @@ package dev.leasehold.benchmark;
 
 import java.util.Locale;
 
-/** A disturbance that the world benchmark applies under load. */
+/** A disturbance that the benchmark applies under load. */
 public enum Fault {
   /** SIGKILL for a worker with the median number of objects. */
-  WORKER_KILL,
+  WORKER_KILL(true),
+  /** SIGSTOP for such a worker, and SIGKILL at the end of the phase. */
+  WORKER_SILENCE(true),
   /** SIGSTOP for such a worker, and SIGCONT at the end of the phase. */
-  WORKER_PAUSE,
-  /** SIGKILL for the worker that runs the auction house. */
-  AUCTION_KILL,
+  WORKER_PAUSE(true),
+  /** SIGKILL for the worker that runs the auction house, or another workload's hot object. */
+  AUCTION_KILL(true),
+  /** SIGSTOP for that worker, and SIGKILL at the end of the phase. */
+  AUCTION_SILENCE(true),
   /** SIGKILL for the store node that leads the most shards. */
-  STORE_KILL,
-  /** A new release that migrates the state of every orc. */
-  HOT_SWAP,
+  STORE_KILL(true),
+  /** SIGSTOP for that node, and SIGKILL at the end of the phase. */
+  STORE_SILENCE(true),
+  /** SIGKILL for that node and a tenth of the workers together. */
+  STORE_AND_WORKERS_KILL(true),
+  /** A new release that migrates the state of every object of the most frequent ticking type. */
+  HOT_SWAP(false),
+  /** SIGTERM and a new start for one node after another. */
+  ROLLING_RESTART(true),
   /** SIGKILL for every node, followed by a start of all. */
-  RESTART,
-  /** Three times the command rate. */
-  BURST,
-  /** Twice the commands to the auction house, with the other commands at their usual rate. */
-  AUCTION_PEAK;
+  RESTART(true),
+  /** A multiple of the command rate, from clients that resend each second without backoff. */
+  BURST(false),
+  /** More commands to the hot object, with the other commands at their usual rate. */
+  AUCTION_PEAK(false);
+
+  private final boolean sendsSignals;
+
+  Fault(boolean sendsSignals) {
+    this.sendsSignals = sendsSignals;
+  }
+
+  /** Returns whether the fault needs a local cluster. */
+  public boolean sendsSignals() {
+    return sendsSignals;
+  }
 
   /** Returns the name used on the command line, such as "worker-kill". */
   @Override

@@ -1,184 +1,262 @@
 package dev.leasehold.benchmark;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.benchmark.access.TargetCluster;
+import dev.leasehold.benchmark.access.TargetCluster.Node;
 import dev.leasehold.benchmark.load.Parallel;
+import dev.leasehold.benchmark.load.RecoveryMeter;
+import dev.leasehold.benchmark.load.Violations;
 import dev.leasehold.benchmark.measure.ClusterSampler;
 import dev.leasehold.benchmark.measure.Quantity;
-import dev.leasehold.benchmark.measure.Sample;
-import dev.leasehold.benchmark.world.WorldLayout;
-import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.benchmark.workload.ObjectReader;
 import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** Applies faults to a cluster and measures the time until it has recovered. */
+/** Plans the faults that stop nodes, and measures the recovery from them as clients see it. */
 final class FaultInjector {
-  /** Starts a fault and returns once the cluster has recovered. */
-  interface Action {
-    WorldReport.@Nullable Recovery run() throws IOException, InterruptedException;
-  }
-
-  /**
-   * A fault whose target has been chosen. {@code failedObjects} are the target worker's objects.
-   */
-  record Plan(Set<String> failedObjects, Action action) {
-    static final Plan NONE = new Plan(Set.of(), () -> null);
+  /** How nodes fail. */
+  enum Failure {
+    KILL,
+    /** SIGSTOP, and SIGKILL at the repair. */
+    SILENCE,
+    /** SIGSTOP, and SIGCONT at the repair. */
+    PAUSE
   }
 
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration RECOVERY_POLL_INTERVAL = Duration.ofMillis(150);
 
+  /**
+   * A store node's failure reaches all objects, and a write to each would be a fault of its own.
+   */
+  private static final int SAMPLE_SIZE = 1000;
+
   private final TargetCluster cluster;
   private final ClusterSampler sampler;
-  private final WorldInstaller installer;
-  private final WorldLayout layout;
-  private @Nullable String pausedWorker;
+  private final List<String> tickingObjects;
+  private final Violations violations;
+  private final Map<String, Long> probeCounts = new ConcurrentHashMap<>();
+  private final Set<String> earlierTargets = new HashSet<>();
 
   FaultInjector(
-      TargetCluster cluster, ClusterSampler sampler, WorldInstaller installer, WorldLayout layout) {
+      TargetCluster cluster,
+      ClusterSampler sampler,
+      List<String> tickingObjects,
+      Violations violations) {
     this.cluster = cluster;
     this.sampler = sampler;
-    this.installer = installer;
-    this.layout = layout;
-  }
-
-  Plan planFault(Fault fault) {
-    return switch (fault) {
-      case WORKER_KILL, WORKER_PAUSE -> planWorkerFault(findMedianWorker(), fault);
-      case AUCTION_KILL ->
-          planWorkerFault(cluster.getApi().findWorker(WorldLayout.AUCTION_HOUSE), fault);
-      case STORE_KILL -> planStoreKill();
-      case HOT_SWAP -> new Plan(Set.of(), this::swapScripts);
-      case RESTART -> new Plan(Set.of(), this::restartCluster);
-      case BURST, AUCTION_PEAK -> Plan.NONE;
-    };
-  }
-
-  /** Returns a plan that resumes or restarts the nodes that the last fault stopped. */
-  Plan planRepair(Fault fault) {
-    if (fault == Fault.HOT_SWAP || fault == Fault.BURST || fault == Fault.AUCTION_PEAK) {
-      return Plan.NONE;
-    }
-    return new Plan(
-        Set.of(),
-        () -> {
-          if (pausedWorker != null) {
-            cluster.getLocalCluster().resumeNode(pausedWorker);
-            pausedWorker = null;
-          }
-          cluster.restartMissingNodes();
-          return null;
-        });
+    this.tickingObjects = tickingObjects;
+    this.violations = violations;
   }
 
   /**
-   * Waits until the running workers hold every ticking object. Returns the seconds from {@code
-   * startMillis} until the last one was ready to run, which does not depend on the poll interval.
+   * Returns workers around the median number of objects. It avoids those that lost their players.
    */
-  double waitForTickingObjects(long startMillis) {
-    while (true) {
-      Sample sample = sampler.takeSample();
-      long tickingCount = (long) sample.getValue(Quantity.TICKING_OBJECTS);
-      if (tickingCount >= layout.getTickingCount()) {
-        return Math.max(0, sample.getLastRecoveryMillis() - startMillis) / 1000.0;
-      }
-      if (System.currentTimeMillis() - startMillis > RECOVERY_TIMEOUT.toMillis()) {
-        throw new IllegalStateException(
-            "Only %d of %d ticking objects are active after %d s"
-                .formatted(tickingCount, layout.getTickingCount(), RECOVERY_TIMEOUT.toSeconds()));
-      }
-      Polling.sleepFor(RECOVERY_POLL_INTERVAL);
-    }
-  }
-
-  private Plan planWorkerFault(String worker, Fault fault) {
-    Set<String> objects = cluster.getApi().listObjects(worker);
-    return new Plan(
-        objects,
-        () -> {
-          cluster.excludeNode(worker);
-          long startMillis = System.currentTimeMillis();
-          if (fault == Fault.WORKER_PAUSE) {
-            pausedWorker = worker;
-            cluster.getLocalCluster().pauseNode(worker);
-          } else {
-            cluster.getLocalCluster().killNode(worker);
-          }
-          return new WorldReport.Recovery(
-              waitForTickingObjects(startMillis), objects.size() + " objects");
-        });
-  }
-
-  private String findMedianWorker() {
-    List<String> workers =
+  List<String> selectWorkers(int count) {
+    List<JsonNode> workers =
         cluster
             .getApi()
             .getStatus()
             .path("nodes")
             .valueStream()
             .filter(node -> node.path("role").asText().equals("worker"))
-            .sorted(Comparator.comparingLong(node -> node.path("activeObjectCount").longValue()))
-            .map(node -> node.path("name").asText())
             .toList();
-    return workers.get(workers.size() / 2);
+    ToLongFunction<JsonNode> getObjectCount = node -> node.path("activeObjectCount").longValue();
+    long medianCount =
+        workers.stream().mapToLong(getObjectCount).sorted().toArray()[workers.size() / 2];
+    return workers.stream()
+        .sorted(
+            Comparator.comparing(
+                    (JsonNode node) -> earlierTargets.contains(node.path("name").asText()))
+                .thenComparingLong(
+                    node -> Math.abs(getObjectCount.applyAsLong(node) - medianCount)))
+        .limit(count)
+        .map(node -> node.path("name").asText())
+        .toList();
   }
 
-  private Plan planStoreKill() {
-    JsonNode shards = cluster.getApi().getStatus().path("shards");
-    Map<String, List<Integer>> shardsByLeader = new TreeMap<>();
-    for (JsonNode shard : shards) {
-      shardsByLeader
-          .computeIfAbsent(shard.path("leader").asText(), _ -> new ArrayList<>())
-          .add(shard.path("id").intValue());
-    }
-    Map.Entry<String, List<Integer>> target =
-        Collections.max(
-            shardsByLeader.entrySet(), Comparator.comparingInt(entry -> entry.getValue().size()));
-    List<String> probeRooms =
-        target.getValue().stream()
-            .flatMap(shardId -> findRoom(shardId, shards.size()).stream())
-            .toList();
-    return new Plan(
-        Set.of(),
-        () -> {
-          long startNanos = System.nanoTime();
-          cluster.getLocalCluster().findProcess(target.getKey()).orElseThrow().destroyForcibly();
-          // "leave" by a caller that is not in the room changes nothing, but needs a commit.
-          Parallel.forEach(probeRooms, room -> cluster.getApi().call(room, "leave", Map.of()));
-          return new WorldReport.Recovery(
-              (System.nanoTime() - startNanos) / 1e9, probeRooms.size() + " shards");
+  /** Returns the store node that leads the most shards. */
+  String selectLeader() {
+    List<String> leaders = cluster.getApi().listShardLeaders();
+    return Collections.max(
+        leaders, Comparator.comparingInt(name -> Collections.frequency(leaders, name)));
+  }
+
+  PhasePlan planFailure(List<String> nodeNames, Failure failure)
+      throws IOException, InterruptedException {
+    List<Node> nodes = nodeNames.stream().map(cluster::getRunningNode).toList();
+    earlierTargets.addAll(nodeNames);
+    LocalCluster local = cluster.getLocalCluster();
+    return planProbedFault(
+        nodes,
+        _ -> {},
+        _ -> {
+          for (Node node : nodes) {
+            if (failure == Failure.KILL) {
+              cluster.excludeStoppedNode(node);
+              requireNonNull(node.process()).destroyForcibly();
+            } else {
+              cluster.excludeSilentNode(node);
+              local.pauseNode(node.name());
+            }
+          }
+        },
+        _ -> {
+          for (Node node : nodes) {
+            if (failure == Failure.PAUSE) {
+              local.resumeNode(node.name());
+            } else {
+              cluster.excludeStoppedNode(node);
+              local.killNode(node.name());
+            }
+          }
+          cluster.restartMissingNodes();
         });
   }
 
-  private Optional<String> findRoom(int shardId, int shardCount) {
-    return IntStream.range(0, layout.getRoomCount())
-        .mapToObj(WorldLayout::formatRoomId)
-        .filter(room -> ObjectIds.getShardId(room, shardCount) == shardId)
-        .findFirst();
+  /** Plans the measurement of a failure that the user causes. Its nodes stay excluded. */
+  PhasePlan planExternalFault(WorldOptions.ExternalFault fault)
+      throws IOException, InterruptedException {
+    List<Node> nodes = fault.nodeNames().stream().map(cluster::getRunningNode).toList();
+    return planProbedFault(
+        nodes,
+        _ -> {
+          nodes.forEach(cluster::excludeStoppedNode);
+          Duration delay = Duration.between(Instant.now(), fault.time());
+          if (delay.isNegative()) {
+            throw new IllegalStateException(
+                "the benchmark was ready "
+                    + -delay.toMillis()
+                    + " ms after the external fault at "
+                    + fault.time());
+          }
+          Thread.sleep(delay);
+        },
+        _ -> {},
+        _ -> {});
   }
 
-  private WorldReport.Recovery swapScripts() {
-    long startNanos = System.nanoTime();
-    installer.deployMigration();
-    return new WorldReport.Recovery((System.nanoTime() - startNanos) / 1e9, "deployment");
+  PhasePlan planRollingRestart() {
+    return new PhasePlan(
+        statistics -> {
+          List<Node> nodes =
+              cluster.getRunningNodes().stream()
+                  .sorted(Comparator.comparing(Node::isWorker))
+                  .toList();
+          statistics.getRecoveryMeter().markSignal(nodes.size() + " nodes", System.nanoTime());
+          for (Node node : nodes) {
+            cluster.excludeStoppedNode(node);
+            cluster.getLocalCluster().stopNode(node.name());
+            cluster.restartMissingNodes();
+          }
+          statistics.getRecoveryMeter().markAvailable("ready", System.nanoTime());
+        });
   }
 
-  private WorldReport.Recovery restartCluster() throws IOException, InterruptedException {
-    long startMillis = System.currentTimeMillis();
-    cluster.getLocalCluster().killAllNodes();
-    cluster.restartMissingNodes();
-    return new WorldReport.Recovery(
-        waitForTickingObjects(startMillis), layout.getTickingCount() + " objects");
+  PhasePlan planRestart() throws IOException, InterruptedException {
+    var prober = new Prober(cluster, List.of(), sampleObjects(), probeCounts, violations);
+    return new PhasePlan(
+        statistics -> {
+          try (prober) {
+            RecoveryMeter meter = statistics.getRecoveryMeter();
+            cluster.getRunningNodes().forEach(cluster::excludeStoppedNode);
+            meter.markSignal("all nodes", System.nanoTime());
+            cluster.getLocalCluster().killAllNodes();
+            prober.sendProbes(meter);
+            cluster.restartMissingNodes();
+            waitForTickingObjects();
+            meter.markPart("ticking", System.nanoTime());
+            prober.awaitAcknowledgements();
+          }
+        });
+  }
+
+  /** Probes a healthy cluster, so that the probes' code is compiled before the first fault. */
+  void warmUpProbes() throws IOException, InterruptedException {
+    try (var prober = new Prober(cluster, List.of(), sampleObjects(), probeCounts, violations)) {
+      var meter = new RecoveryMeter();
+      meter.markSignal("warm-up", System.nanoTime());
+      prober.sendProbes(meter);
+      prober.awaitAcknowledgements();
+    }
+  }
+
+  /** Checks that no acknowledged probe was lost or repeated. */
+  void verifyProbes(ObjectReader reader) {
+    reader.readObjects(
+        List.copyOf(probeCounts.keySet()),
+        (id, inspection) ->
+            violations.checkEqual(
+                id + " probeCount",
+                requireNonNull(probeCounts.get(id)),
+                inspection.at("/state/probeCount").longValue()));
+  }
+
+  /** Waits until the running workers hold every ticking object. */
+  void waitForTickingObjects() {
+    LongSupplier countTicking =
+        () -> (long) sampler.takeSample().getValue(Quantity.TICKING_OBJECTS);
+    if (!Polling.waitUntil(
+        RECOVERY_TIMEOUT,
+        RECOVERY_POLL_INTERVAL,
+        () -> countTicking.getAsLong() >= tickingObjects.size())) {
+      throw new IllegalStateException(
+          "Only %d of %d ticking objects are active after %d s"
+              .formatted(
+                  countTicking.getAsLong(), tickingObjects.size(), RECOVERY_TIMEOUT.toSeconds()));
+    }
+  }
+
+  private PhasePlan planProbedFault(
+      List<Node> nodes,
+      PhasePlan.Action preparation,
+      PhasePlan.Action signal,
+      PhasePlan.Action repair)
+      throws IOException, InterruptedException {
+    Set<String> failedObjects = ConcurrentHashMap.newKeySet();
+    Parallel.forEach(
+        nodes.stream().filter(Node::isWorker).toList(),
+        worker -> failedObjects.addAll(cluster.getApi().listObjects(worker.name())));
+    Set<String> probedObjects = new HashSet<>(failedObjects);
+    if (probedObjects.isEmpty() || !nodes.stream().allMatch(Node::isWorker)) {
+      probedObjects.addAll(sampleObjects());
+    }
+    var prober = new Prober(cluster, nodes, probedObjects, probeCounts, violations);
+    return new PhasePlan(
+        failedObjects,
+        statistics -> {
+          try (prober) {
+            preparation.run(statistics);
+            statistics
+                .getRecoveryMeter()
+                .markSignal(probedObjects.size() + " objects", System.nanoTime());
+            signal.run(statistics);
+            prober.sendProbes(statistics.getRecoveryMeter());
+            prober.awaitAcknowledgements();
+          }
+        },
+        repair);
+  }
+
+  private List<String> sampleObjects() {
+    int stride = Math.ceilDiv(tickingObjects.size(), SAMPLE_SIZE);
+    return IntStream.iterate(0, index -> index < tickingObjects.size(), index -> index + stride)
+        .mapToObj(tickingObjects::get)
+        .toList();
   }
 }

@@ -1,116 +1,184 @@
 package dev.leasehold.benchmark;
 
 import dev.leasehold.benchmark.load.CommandStatistics;
+import dev.leasehold.benchmark.load.LatencySummary;
+import dev.leasehold.benchmark.load.LatencyTimeline;
 import dev.leasehold.benchmark.load.LoadGenerator;
+import dev.leasehold.benchmark.load.RecoveryMeter;
 import dev.leasehold.benchmark.measure.ClusterSampler;
 import dev.leasehold.benchmark.measure.ClusterUsage;
 import dev.leasehold.benchmark.measure.Sample;
+import dev.leasehold.benchmark.measure.ThreadSample;
 import dev.leasehold.benchmark.measure.TimelineRecorder;
-import dev.leasehold.benchmark.world.SimulatedPlayer;
 import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.LongStream;
 
 /** Runs the phases of a world benchmark in sequence, and keeps each one's measurements. */
 final class PhaseRunner {
-  private record Measurement(
-      String name,
-      double startSecond,
-      WorldReport.@Nullable Recovery recovery,
-      CommandStatistics statistics,
-      ClusterUsage usage) {}
+  /** A phase. Its {@code end} advances while it runs, so that a failed run can still report it. */
+  private static final class Measurement {
+    final String name;
+    final double startSecond;
+    final CommandStatistics statistics;
+    final LatencyTimeline intervals;
+    final Sample start;
+    Sample end;
+
+    Measurement(
+        String name,
+        double startSecond,
+        CommandStatistics statistics,
+        LatencyTimeline intervals,
+        Sample start) {
+      this.name = name;
+      this.startSecond = startSecond;
+      this.statistics = statistics;
+      this.intervals = intervals;
+      this.start = start;
+      end = start;
+    }
+
+    ClusterUsage computeUsage() {
+      return ClusterUsage.computeBetween(start, end);
+    }
+
+    List<LatencySummary> summarizeIntervals() {
+      long count = (long) (1000 * computeUsage().seconds()) / NormalLatency.INTERVAL.toMillis();
+      return LongStream.range(0, count).mapToObj(intervals::summarizeInterval).toList();
+    }
+  }
 
   private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final LoadGenerator generator;
   private final ClusterSampler sampler;
   private final TimelineRecorder timeline;
+  private final String hotObject;
   private final Consumer<String> progress;
   private final List<Measurement> measurements = new ArrayList<>();
+  private Map<String, List<ThreadSample.ThreadUsage>> steadyStateThreadUsage = Map.of();
+  private double normalMillis;
 
   PhaseRunner(
       LoadGenerator generator,
       ClusterSampler sampler,
       TimelineRecorder timeline,
+      String hotObject,
       Consumer<String> progress) {
     this.generator = generator;
     this.sampler = sampler;
     this.timeline = timeline;
+    this.hotObject = hotObject;
     this.progress = progress;
   }
 
-  /** Returns when {@code minDuration} has passed and the plan has ended. The load continues. */
-  void runPhase(
-      String name, double commandsPerSecond, Duration minDuration, FaultInjector.Plan plan)
+  /** Runs the phase that defines normal latency. {@code leaders} are the shards' leaders. */
+  void runSteadyStatePhase(double commandsPerSecond, Duration duration, List<String> leaders)
       throws IOException, InterruptedException {
-    runPhase(name, commandsPerSecond, 1, minDuration, plan);
+    ThreadSample start = sampler.takeThreadSample();
+    runPhase(WorldReport.STEADY_STATE_PHASE, commandsPerSecond, 1, duration, PhasePlan.NONE);
+    steadyStateThreadUsage = sampler.takeThreadSample().computeUsageSince(start, leaders);
+    normalMillis = NormalLatency.computeNormalMillis(measurements.getLast().summarizeIntervals());
   }
 
   /**
-   * Adds extra commands for the length of the phase, which raise the rate by {@code burstFactor}.
+   * Returns when {@code minDuration} has passed and the plan's action has ended. The load
+   * continues, without the extra commands that raise its rate by {@code burstFactor}.
    */
   void runPhase(
       String name,
       double commandsPerSecond,
-      int burstFactor,
+      double burstFactor,
       Duration minDuration,
-      FaultInjector.Plan plan)
+      PhasePlan plan)
       throws IOException, InterruptedException {
-    var statistics = new CommandStatistics(plan.failedObjects());
-    Sample start = sampler.takeSample();
-    double startSecond = timeline.getElapsedSeconds();
     long endNanos = System.nanoTime() + minDuration.toNanos();
-    generator.setBurstLoad(commandsPerSecond, burstFactor, statistics);
-    WorldReport.Recovery recovery = plan.action().run();
-    Sample latest = start;
-    do {
-      Polling.sleepFor(
-          Duration.ofNanos(Math.min(PROGRESS_INTERVAL_NANOS, endNanos - System.nanoTime())));
-      Sample previous = latest;
-      latest = sampler.takeSample();
-      ClusterUsage usage = ClusterUsage.computeBetween(previous, latest);
-      progress.accept(
-          String.format(
-              Locale.ROOT,
-              "%s: latency %s ms, %.0f ticks/s, %.0f calls/s, %.2f + %.2f cores, %.1f GiB",
-              name,
-              statistics.summarize(_ -> true).formatPercentiles(),
-              usage.ticksPerSecond(),
-              usage.objectCallsPerSecond(),
-              usage.workerCores(),
-              usage.storeCores(),
-              usage.sumGibibytes()));
-    } while (System.nanoTime() - endNanos < 0);
-    // Commands until the next phase starts are checked and appear in the timeline only.
-    generator.setLoad(commandsPerSecond, new CommandStatistics(Set.of()));
-    measurements.add(
+    var intervals = new LatencyTimeline(System.nanoTime(), NormalLatency.INTERVAL);
+    var statistics =
+        new CommandStatistics(
+            hotObject, plan.failedObjects(), List.of(timeline.getLatencies(), intervals));
+    generator.setLoad(commandsPerSecond, burstFactor, statistics);
+    var measurement =
         new Measurement(
-            name, startSecond, recovery, statistics, ClusterUsage.computeBetween(start, latest)));
+            name, timeline.getElapsedSeconds(), statistics, intervals, sampler.takeSample());
+    measurements.add(measurement);
+    try {
+      plan.action().run(statistics);
+      while (endNanos - System.nanoTime() > 2 * PROGRESS_INTERVAL_NANOS) {
+        Thread.sleep(Duration.ofNanos(PROGRESS_INTERVAL_NANOS));
+        advanceMeasurement(measurement);
+      }
+      Polling.sleepUntil(endNanos);
+    } finally {
+      // Commands until the next phase starts are checked and appear in the timeline only.
+      generator.setLoad(
+          commandsPerSecond,
+          1,
+          new CommandStatistics(null, Set.of(), List.of(timeline.getLatencies())));
+      advanceMeasurement(measurement);
+    }
+  }
+
+  Map<String, List<ThreadSample.ThreadUsage>> getSteadyStateThreadUsage() {
+    return steadyStateThreadUsage;
+  }
+
+  double getNormalMillis() {
+    return normalMillis;
   }
 
   /** Call this after the last reply, because a phase's slowest commands end after the phase. */
   List<WorldReport.Phase> summarizePhases() {
-    return measurements.stream().map(PhaseRunner::summarizePhase).toList();
+    return measurements.stream().map(this::summarizePhase).toList();
   }
 
-  private static WorldReport.Phase summarizePhase(Measurement measurement) {
-    CommandStatistics statistics = measurement.statistics();
+  private void advanceMeasurement(Measurement measurement) {
+    Sample previous = measurement.end;
+    measurement.end = sampler.takeSample();
+    ClusterUsage usage = ClusterUsage.computeBetween(previous, measurement.end);
+    RecoveryMeter.Recovery recovery = measurement.statistics.getRecoveryMeter().summarize();
+    progress.accept(
+        String.format(
+            Locale.ROOT,
+            "%s: %slatency %s ms, %.0f ticks/s, %.0f calls/s, %.2f + %.2f cores, steal %.2f, %.1f GiB",
+            measurement.name,
+            recovery == null ? "" : recovery.formatText() + "; ",
+            measurement.statistics.summarize(_ -> true).formatPercentiles(),
+            usage.ticksPerSecond(),
+            usage.objectCallsPerSecond(),
+            usage.workerCores(),
+            usage.storeCores(),
+            usage.stealCores(),
+            usage.sumGibibytes()));
+  }
+
+  private WorldReport.Phase summarizePhase(Measurement measurement) {
+    CommandStatistics statistics = measurement.statistics;
     return new WorldReport.Phase(
-        measurement.name(),
-        measurement.startSecond(),
-        measurement.recovery(),
+        measurement.name,
+        measurement.startSecond,
+        statistics.getRecoveryMeter().summarize(),
+        NormalLatency.findSecondsToNormal(measurement.summarizeIntervals(), normalMillis),
         statistics.summarize(_ -> true),
-        statistics.summarize(SimulatedPlayer.AUCTION_METHODS::contains),
+        statistics.summarize(
+            method ->
+                !method.equals(LoadGenerator.ABANDONED) && !method.equals(LoadGenerator.UNSENT)),
+        statistics.summarizeHotObject(),
         statistics.summarizeUnaffected(),
+        statistics.summarizeEvents(),
+        statistics.summarizeAdminRequests(),
+        statistics.summarizeGeneratorDelay(),
         statistics.summarizeByMethod(),
         statistics.getOutcomeCounts(),
-        measurement.usage());
+        measurement.computeUsage());
   }
 }

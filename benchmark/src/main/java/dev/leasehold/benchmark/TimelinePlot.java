@@ -34,7 +34,8 @@ public final class TimelinePlot {
   }
 
   public static String renderSvg(WorldReport report) {
-    double startSecond = report.findSteadyStatePhase().startSecond();
+    double startSecond =
+        report.findSteadyStatePhase().map(WorldReport.Phase::startSecond).orElse(0.0);
     List<Point> points =
         report.timeline().stream()
             .filter(point -> point.second() >= Math.floor(startSecond))

@@ -1,172 +1,174 @@
 package dev.leasehold.benchmark;
 
-import dev.leasehold.benchmark.access.ClusterApi;
 import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.load.LatencySummary;
 import dev.leasehold.benchmark.load.LoadGenerator;
 import dev.leasehold.benchmark.load.Parallel;
+import dev.leasehold.benchmark.load.SocketProvider;
 import dev.leasehold.benchmark.load.Violations;
 import dev.leasehold.benchmark.measure.ClusterSampler;
 import dev.leasehold.benchmark.measure.ClusterUsage;
 import dev.leasehold.benchmark.measure.Sample;
 import dev.leasehold.benchmark.measure.TimelineRecorder;
-import dev.leasehold.benchmark.world.SimulatedPlayer;
-import dev.leasehold.benchmark.world.WorldLayout;
-import dev.leasehold.benchmark.world.WorldModel;
-import dev.leasehold.benchmark.world.WorldSnapshot;
-import dev.leasehold.benchmark.world.WorldVerifier;
+import dev.leasehold.benchmark.workload.ObjectReader;
+import dev.leasehold.benchmark.workload.SnapshotVerifier;
+import dev.leasehold.benchmark.workload.Workload;
+import dev.leasehold.benchmark.workload.WorldSnapshot;
 import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
- * Runs the reference load against the example world and checks the outcome.
+ * Runs a {@link Workload} and checks the outcome.
  *
  * <p>The world is read with ticks paused before and after the load. All checks compare those two
  * snapshots, so a run can start from whatever state the previous one left.
  */
 public final class WorldBenchmark {
-  private static final int BURST_FACTOR = 3;
   private static final double MAX_HELD_DELAY_MILLIS = 1000;
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(3);
-
-  /** Lets the previous phase's last commands finish, so that a fault does not count against it. */
-  private static final Duration GAP_BEFORE_FAULT = Duration.ofSeconds(1);
-
-  /** An orc's respawn delay, and 1 s for its timer to run. */
-  private static final Duration RESPAWN_WAIT = Duration.ofSeconds(11);
+  private static final int TOKEN_CONCURRENCY = 64;
 
   /** A run in which most commands are refused would check, and cost, too little. */
   private static final double MAX_REFUSED_FRACTION = 0.25;
 
   private final TargetCluster cluster;
-  private final ClusterApi api;
   private final WorldOptions options;
+  private final Workload workload;
+  private final Violations violations;
   private final Consumer<String> progress;
-  private final WorldLayout layout;
+  private final List<String> tickingObjects;
   private final WorldInstaller installer;
   private final ClusterSampler sampler;
   private final FaultInjector injector;
-  private final Violations violations = new Violations();
+  private final ObjectReader reader;
 
-  public WorldBenchmark(TargetCluster cluster, WorldOptions options, Consumer<String> progress)
+  public WorldBenchmark(
+      TargetCluster cluster, WorldOptions options, Violations violations, Consumer<String> progress)
       throws IOException {
     this.cluster = cluster;
     this.options = options;
+    this.violations = violations;
     this.progress = progress;
-    api = cluster.getApi();
-    layout =
-        new WorldLayout(options.scale(), options.storedObjectCount(), options.smallObjectCount());
-    installer = new WorldInstaller(cluster);
+    workload = options.workload();
+    tickingObjects = workload.listTickingObjects();
+    installer = new WorldInstaller(cluster, workload);
     sampler = new ClusterSampler(cluster);
-    injector = new FaultInjector(cluster, sampler, installer, layout);
+    injector = new FaultInjector(cluster, sampler, tickingObjects, violations);
+    reader = new BatchReader(cluster.getApi(), workload.getHotObject());
   }
 
+  /** A failure after the start of the load is returned in the report, with the figures so far. */
   public WorldReport run() throws IOException, InterruptedException {
-    Duration importDuration = installer.installWorld(layout, progress);
-    var model = new WorldModel(layout, readIdleWorld());
-    List<SimulatedPlayer> players = createPlayers(model);
-    try (var timeline = new TimelineRecorder(sampler);
-        var generator = new LoadGenerator(players, violations)) {
+    options.externalFaults().forEach(fault -> fault.nodeNames().forEach(cluster::getRunningNode));
+    long workerCount =
+        cluster.getRunningNodes().stream().filter(TargetCluster.Node::isWorker).count();
+    int shardCount = cluster.getApi().listShardLeaders().size();
+    try (SocketProvider sockets = createSocketProvider();
+        var generator = new LoadGenerator(sockets)) {
+      var tokens = CompletableFuture.supplyAsync(this::createTokens, Thread::startVirtualThread);
+      Duration importDuration = installer.installWorld(tickingObjects.size(), progress);
+      WorldSnapshot before = readIdleWorld();
+      Workload.Run run =
+          workload.startRun(before, tokens.join(), new SplittableRandom(options.seed()));
+      progress.accept("Connecting " + workload.getPlayerCount() + " players");
       generator.connectClients(
-          api.getUrls(), cluster.getAuthorityFile(), timeline.getLatencies(), options.seed());
-      sampler.setGeneratorProcesses(generator.listProcesses());
-      var tickWindow = new TickWindow(api);
-      injector.waitForTickingObjects(System.currentTimeMillis());
-      tickWindow.markAllTicking();
+          run.getPlayers(), cluster::getGatewayUrls, options.seed(), violations);
+      sampler.setGeneratorProcesses(sockets.listProcesses());
 
-      var runner = new PhaseRunner(generator, sampler, timeline, progress);
-      runPhases(runner, model);
-      timeline.stopSampling();
-      generator.drainCommands();
-      boolean isOnSchedule = Polling.waitUntil(CATCH_UP_TIMEOUT, this::areTicksOnSchedule);
-      tickWindow.pauseTicks();
-      Duration clockShift = tickWindow.measureClockShift();
-      if (clockShift.abs().compareTo(TickWindow.TICK_INTERVAL) > 0) {
-        progress.accept(
-            "The wall clock shifted by "
-                + clockShift.toMillis()
-                + " ms, so tick counts may be outside their expected range");
+      var timeline = new TimelineRecorder(sampler);
+      var runner = new PhaseRunner(generator, sampler, timeline, workload.getHotObject(), progress);
+      boolean isOnSchedule = false;
+      LatencySummary idleChain = null;
+      String failure = null;
+      try (timeline) {
+        var tickWindow = new TickWindow(cluster.getApi());
+        injector.waitForTickingObjects();
+        tickWindow.markAllTicking();
+        new PhaseSchedule(options, cluster, run, installer, injector, runner).runPhases();
+        timeline.stopSampling();
+        generator.drainCommands();
+        isOnSchedule = Polling.waitUntil(CATCH_UP_TIMEOUT, this::areTicksOnSchedule);
+        verifyWorld(before, run, tickWindow, isOnSchedule);
+        idleChain = IdleChain.measureLatency(cluster, violations);
+      } catch (IOException | RuntimeException e) {
+        failure = e.toString();
+        progress.accept("The run failed: " + failure);
       }
-      // Timers fire while ticks are paused, and the snapshot is not atomic.
-      cluster.getAdminClient().waitUntilIdle(IDLE_TIMEOUT);
-      Polling.sleepFor(RESPAWN_WAIT);
-
-      var verifier = new WorldVerifier(model, readIdleWorld(), violations);
-      // Ticks that an overloaded cluster has yet to run are late, not lost.
-      verifier.verifyTicks(
-          isOnSchedule ? tickWindow.getMinTickCount() : 1, tickWindow.getMaxTickCount());
-      verifier.verifyMigrations(installer.getOrcStateVersion() - 1);
-      verifier.verifyState(players, api::inspect);
       List<WorldReport.Phase> phases = runner.summarizePhases();
       verifyRefusals(phases);
-      progress.accept("Verified");
       return new WorldReport(
+          options.description(),
           options.scale(),
           options.seed(),
           Runtime.getRuntime().availableProcessors(),
-          cluster.getRunningNodes().stream().filter(TargetCluster.Node::isWorker).count(),
-          api.getStatus().path("shards").size(),
-          layout.getStoredCount(),
-          layout.getTickingCount(),
-          players.size(),
+          workerCount,
+          shardCount,
+          workload.getStoredCount(),
+          tickingObjects.size(),
+          workload.getPlayerCount(),
           importDuration.toMillis() / 1000.0,
           phases,
+          runner.getNormalMillis(),
+          runner.getSteadyStateThreadUsage(),
+          idleChain,
           isOnSchedule && phases.stream().allMatch(WorldBenchmark::isLoadHeld),
+          failure,
           violations.getCount(),
           violations.getExamples(),
           timeline.listPoints());
     }
   }
 
-  private WorldSnapshot readIdleWorld() throws IOException, InterruptedException {
-    progress.accept("Reading " + layout.getTickingCount() + " objects");
-    cluster.getAdminClient().waitUntilIdle(IDLE_TIMEOUT);
-    return new WorldSnapshot(layout, api::inspect);
+  private SocketProvider createSocketProvider() throws IOException {
+    return options.relays() == null
+        ? SocketProvider.createLocal(workload.getPlayerCount(), cluster.getAuthorityFile())
+        : SocketProvider.createRemote(options.relays());
   }
 
-  private List<SimulatedPlayer> createPlayers(WorldModel model) {
-    progress.accept("Connecting " + layout.getPlayerCount() + " players");
-    String[] tokens = new String[layout.getPlayerCount()];
+  private List<String> createTokens() {
+    String[] tokens = new String[workload.getPlayerCount()];
     Parallel.forEachIndex(
         tokens.length,
-        4 * api.getUrls().size(),
-        index -> tokens[index] = api.createPlayerToken(WorldLayout.formatPlayerId(index)));
-    var random = new SplittableRandom(options.seed());
-    return IntStream.range(0, tokens.length)
-        .mapToObj(index -> new SimulatedPlayer(model, index, tokens[index], random.split()))
-        .toList();
+        TOKEN_CONCURRENCY,
+        index ->
+            tokens[index] = cluster.getApi().createPlayerToken(Workload.formatPlayerId(index)));
+    return List.of(tokens);
   }
 
-  private void runPhases(PhaseRunner runner, WorldModel model)
+  private WorldSnapshot readIdleWorld() throws IOException, InterruptedException {
+    progress.accept("Reading " + tickingObjects.size() + " objects");
+    cluster.getAdminClient().waitUntilIdle(IDLE_TIMEOUT);
+    return new WorldSnapshot(tickingObjects, reader);
+  }
+
+  private void verifyWorld(
+      WorldSnapshot before, Workload.Run run, TickWindow tickWindow, boolean isOnSchedule)
       throws IOException, InterruptedException {
-    double rate = layout.getPlayerCount() * options.loadFactor();
-    Duration rampDuration = options.warmUp().dividedBy(3);
-    runner.runPhase("ramp-up", rate / 4, rampDuration, FaultInjector.Plan.NONE);
-    runner.runPhase("warm-up", rate, options.warmUp().minus(rampDuration), FaultInjector.Plan.NONE);
-    runner.runPhase(
-        WorldReport.STEADY_STATE_PHASE, rate, options.duration(), FaultInjector.Plan.NONE);
-    for (Fault fault : options.faults()) {
-      Polling.sleepFor(GAP_BEFORE_FAULT);
-      model.setAuctionPeak(fault == Fault.AUCTION_PEAK);
-      runner.runPhase(
-          fault.toString(),
-          rate * model.getTotalCommandWeight() / 100,
-          fault == Fault.BURST ? BURST_FACTOR : 1,
-          options.faultDuration(),
-          injector.planFault(fault));
-      model.setAuctionPeak(false);
-      runner.runPhase(
-          "after " + fault,
-          rate,
-          options.faultDuration().multipliedBy(fault == Fault.BURST ? 2 : 1),
-          injector.planRepair(fault));
+    tickWindow.pauseTicks();
+    Duration clockShift = tickWindow.measureClockShift();
+    if (clockShift.abs().compareTo(TickWindow.TICK_INTERVAL) > 0) {
+      progress.accept(
+          "The wall clock shifted by "
+              + clockShift.toMillis()
+              + " ms, so tick counts may be outside their expected range");
     }
+    WorldSnapshot after = readIdleWorld();
+    var verifier = new SnapshotVerifier(before, after, violations);
+    // Ticks that an overloaded cluster has yet to run are late, not lost.
+    verifier.verifyTicks(
+        isOnSchedule ? tickWindow.getMinTickCount() : 1, tickWindow.getMaxTickCount());
+    verifier.verifyMigrations(workload.getMigratedType(), installer.getStateVersion() - 1);
+    verifier.verifyAssets(workload.getItemCount(), run.getMovedItems(), reader);
+    injector.verifyProbes(reader);
+    Polling.waitUntil(CATCH_UP_TIMEOUT, () -> run.areEventsDelivered(after));
+    run.verifyState(after, violations);
+    progress.accept("Verified");
   }
 
   /** Observes one tick interval, in which every object has a tick. */
@@ -190,7 +192,7 @@ public final class WorldBenchmark {
     long commandCount = phases.stream().mapToLong(phase -> phase.commands().count()).sum();
     long refusedCount =
         phases.stream().mapToLong(phase -> phase.sumOutcomes(LoadGenerator.REFUSED_PREFIX)).sum();
-    if (refusedCount >= MAX_REFUSED_FRACTION * commandCount) {
+    if (refusedCount > MAX_REFUSED_FRACTION * commandCount) {
       violations.add(refusedCount + " of " + commandCount + " commands were refused");
     }
   }

@@ -5,9 +5,8 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.leasehold.admin.client.AdminException;
 import dev.leasehold.benchmark.access.BulkImport;
 import dev.leasehold.benchmark.access.TargetCluster;
-import dev.leasehold.benchmark.world.WorldGenerator;
-import dev.leasehold.benchmark.world.WorldLayout;
-import dev.leasehold.benchmark.world.WorldScripts;
+import dev.leasehold.benchmark.workload.ScriptResources;
+import dev.leasehold.benchmark.workload.Workload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -17,49 +16,43 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Deploys and imports the benchmark world. A marker object records the installed layout and state
+ * Deploys and imports a workload's world. A marker object records the installed layout and state
  * version, so that a cluster can be used for further runs.
  */
 final class WorldInstaller {
   private static final String MARKER_ID = "benchmark/marker";
-  private static final String MARKER_SCRIPT =
-      """
-      import { defineObject } from "leasehold";
-      export default defineObject({
-        init: () => ({}),
-        methods: { update(ctx, fields) { Object.assign(ctx.state, fields); } },
-      });
-      """;
   private static final String DEFINITION_START = "export default defineObject({";
 
   private final TargetCluster cluster;
+  private final Workload workload;
   private final Map<String, String> sources;
-  private int orcStateVersion = 1;
+  private int stateVersion = 1;
 
-  WorldInstaller(TargetCluster cluster) throws IOException {
+  WorldInstaller(TargetCluster cluster, Workload workload) throws IOException {
     this.cluster = cluster;
-    sources = WorldScripts.readSources();
-    sources.put("scripts/benchmark.js", MARKER_SCRIPT);
+    this.workload = workload;
+    sources = workload.readScripts();
+    sources.putAll(ScriptResources.readScripts(Workload.class, "benchmark", "lib/instrumented"));
+    sources.replaceAll(
+        (path, source) ->
+            path.startsWith("scripts/lib/")
+                ? source
+                : source.replace("from \"leasehold\"", "from \"./lib/instrumented.js\""));
   }
 
   /** Leaves ticks paused. Returns the duration of the import, which is zero if none was needed. */
-  Duration installWorld(WorldLayout layout, Consumer<String> progress)
+  Duration installWorld(int tickingCount, Consumer<String> progress)
       throws IOException, InterruptedException {
     JsonNode marker = readMarker();
     String description =
-        layout.getStoredCount()
-            + " objects, "
-            + layout.getTickingCount()
-            + " ticking"
-            + (layout.getSmallObjectCount() == 0
-                ? ""
-                : ", " + layout.getSmallObjectCount() + " small");
+        "%d objects, %d ticking, around %s"
+            .formatted(workload.getStoredCount(), tickingCount, workload.getHotObject());
     if (!marker.path("layout").asText(description).equals(description)) {
       throw new IllegalArgumentException(
           "the cluster holds a world of %s, but this run needs %s"
               .formatted(marker.get("layout").asText(), description));
     }
-    orcStateVersion = marker.path("orcStateVersion").asInt(1);
+    stateVersion = marker.path("stateVersion").asInt(1);
     deployScripts();
     cluster.getApi().setTicksPaused(true);
     if (marker.path("isImported").booleanValue()) {
@@ -68,20 +61,19 @@ final class WorldInstaller {
     updateMarker("layout", description);
     progress.accept("Importing " + description);
     long startNanos = System.nanoTime();
-    var generator = new WorldGenerator(layout);
-    BulkImport.importChunks(cluster, generator.getChunkCount(), generator::generateChunk);
+    BulkImport.importChunks(cluster, workload.getChunkCount(), workload::generateChunk);
     updateMarker("isImported", true);
     return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 
-  /** Deploys a release in which orcs have the next state version. */
+  /** Deploys a release in which the workload's migrated type has the next state version. */
   void deployMigration() {
-    updateMarker("orcStateVersion", ++orcStateVersion);
+    updateMarker("stateVersion", ++stateVersion);
     deployScripts();
   }
 
-  int getOrcStateVersion() {
-    return orcStateVersion;
+  int getStateVersion() {
+    return stateVersion;
   }
 
   /** Refuses a cluster that runs another world, whose scripts a deployment would replace. */
@@ -104,16 +96,16 @@ final class WorldInstaller {
 
   private void deployScripts() {
     String migrations =
-        IntStream.rangeClosed(2, orcStateVersion)
+        IntStream.rangeClosed(2, stateVersion)
             .mapToObj(
                 version ->
                     version + "(state) { state.migrationCount = (state.migrationCount ?? 0) + 1; }")
             .collect(Collectors.joining(","));
     String versionFields =
-        " stateVersion: %d, migrations: {%s},".formatted(orcStateVersion, migrations);
+        " stateVersion: %d, migrations: {%s},".formatted(stateVersion, migrations);
     Map<String, String> release = new TreeMap<>(sources);
     release.computeIfPresent(
-        "scripts/orc.js",
+        "scripts/" + workload.getMigratedType() + ".js",
         (_, source) -> source.replace(DEFINITION_START, DEFINITION_START + versionFields));
     cluster.getApi().deploy(release);
   }

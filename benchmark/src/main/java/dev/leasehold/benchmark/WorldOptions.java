@@ -1,23 +1,38 @@
 package dev.leasehold.benchmark;
 
+import dev.leasehold.benchmark.load.SocketProvider;
+import dev.leasehold.benchmark.workload.Workload;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parameters of one run of {@link WorldBenchmark}.
  *
+ * @param description names the workload and the cluster's special settings in the report
  * @param scale the fraction of the reference world's objects and load
- * @param smallObjectCount dormant objects without padding, in addition to {@code storedObjectCount}
  * @param loadFactor multiplies the command rate alone
- * @param faultDuration the least time for which each fault, and the repair after it, is observed
+ * @param faultDuration the least time for which each fault is observed
+ * @param repairDuration the least time for which the repair after it is observed
+ * @param burstFactors each multiplies the command rate in one phase of {@link Fault#BURST}
+ * @param relays null if this machine holds all sockets
  */
 public record WorldOptions(
+    Workload workload,
+    String description,
     double scale,
-    int storedObjectCount,
-    int smallObjectCount,
     double loadFactor,
     long seed,
     Duration warmUp,
     Duration duration,
     List<Fault> faults,
-    Duration faultDuration) {}
+    List<ExternalFault> externalFaults,
+    Duration faultDuration,
+    Duration repairDuration,
+    List<Double> burstFactors,
+    SocketProvider.@Nullable RemoteRelays relays) {
+
+  /** A failure of nodes that the user causes at {@code time}, such as on other machines. */
+  public record ExternalFault(List<String> nodeNames, Instant time) {}
+}

@@ -1,20 +1,29 @@
 package dev.leasehold.benchmark;
 
 import dev.leasehold.benchmark.load.LatencySummary;
+import dev.leasehold.benchmark.load.LoadGenerator;
+import dev.leasehold.benchmark.load.RecoveryMeter;
 import dev.leasehold.benchmark.measure.ClusterUsage;
+import dev.leasehold.benchmark.measure.ThreadSample;
 import dev.leasehold.benchmark.measure.TimelineRecorder;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The figures of one run of {@link WorldBenchmark}.
  *
+ * @param normalMillis the highest p99 that {@link Phase#secondsToNormal} accepts
+ * @param threadUsage the CPU use of the steady-state phase, by group of nodes
+ * @param idleChain the latency of a chain of five objects after the load; null if the run failed
  * @param loadHeld whether the cluster kept up: in the steady-state phase, 99% of commands and ticks
  *     were under a second late, and at the end no command was left and ticks were on schedule
+ * @param failure why the run ended before its final check was complete, or null
  */
 public record WorldReport(
+    String description,
     double scale,
     long seed,
     int coreCount,
@@ -25,25 +34,43 @@ public record WorldReport(
     int connectionCount,
     double importSeconds,
     List<Phase> phases,
+    double normalMillis,
+    Map<String, List<ThreadSample.ThreadUsage>> threadUsage,
+    @Nullable LatencySummary idleChain,
     boolean loadHeld,
+    @Nullable String failure,
     long violationCount,
     List<String> violations,
     List<TimelineRecorder.Point> timeline) {
   static final String STEADY_STATE_PHASE = "calm";
+  static final String REPAIR_PREFIX = "after ";
+
+  /** The outcome of a status request that failed through all its retries. */
+  static final String ADMIN_FAILURE = "admin_failure";
 
   /**
    * One interval of the run. A command belongs to the phase in which it fell due.
    *
+   * @param secondsToNormal the time after which the p99 stayed normal; null if it was not at the
+   *     end
+   * @param answeredCommands the commands that were neither abandoned nor left unsent
+   * @param auctionCommands the commands that reached the auction house, or the workload's hot
+   *     object
    * @param unaffectedCommands the commands that touched neither a failed worker nor its objects
-   * @param outcomeCounts refusals by reason, retries by cause, and unsent commands
+   * @param outcomeCounts the counts that {@link LoadGenerator} defines
    */
   public record Phase(
       String name,
       double startSecond,
-      @Nullable Recovery recovery,
+      RecoveryMeter.@Nullable Recovery recovery,
+      @Nullable Double secondsToNormal,
       LatencySummary commands,
+      LatencySummary answeredCommands,
       LatencySummary auctionCommands,
       LatencySummary unaffectedCommands,
+      LatencySummary events,
+      LatencySummary adminRequests,
+      LatencySummary generatorDelay,
       Map<String, LatencySummary> commandsByMethod,
       Map<String, Long> outcomeCounts,
       ClusterUsage usage) {
@@ -53,31 +80,38 @@ public record WorldReport(
           .mapToLong(Map.Entry::getValue)
           .sum();
     }
+
+    double computeEndSecond() {
+      return startSecond + usage.seconds();
+    }
   }
 
-  /** The time from a fault until {@code subject}, such as "15000 objects", worked again. */
-  public record Recovery(double seconds, String subject) {}
+  Optional<Phase> findSteadyStatePhase() {
+    return phases.stream().filter(phase -> phase.name().equals(STEADY_STATE_PHASE)).findFirst();
+  }
 
-  Phase findSteadyStatePhase() {
+  Optional<Phase> findRepairPhase(Phase faultPhase) {
     return phases.stream()
-        .filter(phase -> phase.name().equals(STEADY_STATE_PHASE))
+        .skip(phases.indexOf(faultPhase) + 1L)
         .findFirst()
-        .orElseThrow();
-  }
-
-  /** Lists the command latencies of the whole seconds within {@code phase}. */
-  List<LatencySummary> listSeconds(Phase phase) {
-    return timeline.stream()
-        .filter(
-            point ->
-                point.second() >= phase.startSecond()
-                    && point.second() + 1 <= phase.startSecond() + phase.usage().seconds())
-        .map(TimelineRecorder.Point::commands)
-        .toList();
+        .filter(phase -> phase.name().startsWith(REPAIR_PREFIX));
   }
 
   List<Phase> listFaultPhases() {
-    List<String> names = Stream.of(Fault.values()).map(Fault::toString).toList();
-    return phases.stream().filter(phase -> names.contains(phase.name())).toList();
+    return phases.stream()
+        .dropWhile(phase -> !phase.name().equals(STEADY_STATE_PHASE))
+        .skip(1)
+        .filter(phase -> !phase.name().startsWith(REPAIR_PREFIX))
+        .toList();
+  }
+
+  /** Returns the highest {@code value} of the seconds that overlap the given range. */
+  double findPeak(double startSecond, double endSecond, ToDoubleFunction<ClusterUsage> value) {
+    return timeline.stream()
+        .filter(point -> point.second() + 1 > startSecond && point.second() < endSecond)
+        .map(TimelineRecorder.Point::usage)
+        .mapToDouble(value)
+        .max()
+        .orElse(0);
   }
 }

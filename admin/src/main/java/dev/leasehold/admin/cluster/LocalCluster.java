@@ -139,8 +139,16 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Creates certificates, so that nodes started afterwards use TLS with each other and clients. */
   public void enableTls() throws IOException {
+    createCertificates(directory);
+  }
+
+  /** Like {@link #enableTls}, for a cluster that is yet to be created in {@code directory}. */
+  public static void createCertificates(Path directory) throws IOException {
+    PrivateFiles.createDirectories(directory);
     CredentialFiles.createCertificates(
-        getCredentialsDirectory(), List.of(LocalNode.HOST), /* validityDays= */ 3650);
+        directory.resolve(CREDENTIALS_DIRECTORY),
+        List.of(LocalNode.HOST),
+        /* validityDays= */ 3650);
   }
 
   /** Returns the certificate that clients must trust, or null if the cluster does not use TLS. */

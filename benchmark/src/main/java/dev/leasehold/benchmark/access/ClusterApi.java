@@ -1,21 +1,15 @@
 package dev.leasehold.benchmark.access;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.client.HttpClients;
+import dev.leasehold.admin.client.RetryPolicy;
 import dev.leasehold.protocol.CallIds;
-import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -24,22 +18,24 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The HTTP API for bulk use. Unlike {@link AdminClient}, it spreads requests over all workers and
+ * The HTTP API for bulk use. Unlike {@link AdminClient}, it spreads requests over the workers and
  * retries them, so every request must be idempotent. Thread-safe.
  */
 public final class ClusterApi {
-  private static final ObjectMapper JSON = new ObjectMapper();
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(20);
-  private static final Set<Integer> RETRYABLE_STATUSES = Set.of(429, 503, 504);
+  private static final RetryPolicy RETRY_POLICY = new RetryPolicy(40, Duration.ofMillis(250));
+
+  /** Outlasts the longest run. */
+  private static final Duration TOKEN_LIFETIME = Duration.ofDays(3);
+
   private static final String ACTIVE_OBJECTS_PATH = "/v1/admin/objects?filter=active";
   private static final int MAX_HTTP_CLIENT_COUNT = 16;
 
-  private final List<URI> urls;
+  private final Supplier<List<URI>> urls;
   private final String token;
 
   /** Several, because each has only one selector thread. */
@@ -47,18 +43,19 @@ public final class ClusterApi {
 
   private final AtomicInteger requestCount = new AtomicInteger();
 
-  ClusterApi(List<URI> urls, String token, @Nullable Path authorityFile) {
+  /** {@code urls} supplies the workers that may receive {@code token} now. */
+  ClusterApi(Supplier<List<URI>> urls, String token, @Nullable Path authorityFile) {
     this.urls = urls;
     this.token = token;
     httpClients =
         Stream.generate(
                 () -> HttpClients.createBuilder(authorityFile).executor(Runnable::run).build())
-            .limit(Math.min(urls.size(), MAX_HTTP_CLIENT_COUNT))
+            .limit(Math.min(urls.get().size(), MAX_HTTP_CLIENT_COUNT))
             .toList();
   }
 
   public List<URI> getUrls() {
-    return urls;
+    return urls.get();
   }
 
   public String getToken() {
@@ -68,9 +65,8 @@ public final class ClusterApi {
   /** Calls a method under a new call ID and returns its result. */
   public JsonNode call(String objectId, String method, Object arguments) {
     String callId = CallIds.createUuidV7(System.currentTimeMillis(), ThreadLocalRandom.current());
-    return send(
-            AdminClient.formatObjectPath(objectId) + "/calls/" + method,
-            createPost(arguments).header("Idempotency-Key", callId))
+    return sendRequest(
+            objectId + " " + method, client -> client.call(objectId, method, arguments, callId))
         .path("result");
   }
 
@@ -82,20 +78,32 @@ public final class ClusterApi {
     return get("/v1/admin/status");
   }
 
+  /** Returns the name of each shard's leader. */
+  public List<String> listShardLeaders() {
+    return getStatus()
+        .path("shards")
+        .valueStream()
+        .map(shard -> shard.path("leader").asText())
+        .toList();
+  }
+
   public boolean hasRelease() {
     return get("/v1/admin/releases").required("activeRelease").intValue() > 0;
   }
 
   public void deploy(Map<String, String> sourcesByPath) {
-    send("/v1/admin/releases", createPost(Map.of("files", sourcesByPath)));
+    post("/v1/admin/releases", Map.of("files", sourcesByPath));
   }
 
   public void setTicksPaused(boolean isPaused) {
-    send("/v1/admin/ticks", createPost(Map.of("paused", isPaused)));
+    post("/v1/admin/ticks", Map.of("paused", isPaused));
   }
 
   public String createPlayerToken(String player) {
-    return send("/v1/admin/tokens", createPost(Map.of("role", "player", "subject", player)))
+    return post(
+            "/v1/admin/tokens",
+            Map.of(
+                "role", "player", "subject", player, "lifetimeSeconds", TOKEN_LIFETIME.toSeconds()))
         .required("token")
         .textValue();
   }
@@ -125,44 +133,35 @@ public final class ClusterApi {
   }
 
   private JsonNode get(String path) {
-    return send(path, HttpRequest.newBuilder());
+    return sendRequest(path, client -> client.get(path));
   }
 
-  private static HttpRequest.Builder createPost(Object body) {
-    return HttpRequest.newBuilder()
-        .header("Content-Type", "application/json")
-        .POST(BodyPublishers.ofString(JSON.valueToTree(body).toString()));
+  private JsonNode post(String path, Object body) {
+    return sendRequest(path, client -> client.post(path, body));
   }
 
-  private JsonNode send(String path, HttpRequest.Builder request) {
-    request.header("Authorization", "Bearer " + token).timeout(TIMEOUT);
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    while (true) {
-      int urlIndex = Math.floorMod(requestCount.getAndIncrement(), urls.size());
-      try {
-        HttpResponse<byte[]> response =
-            httpClients
-                .get(urlIndex % httpClients.size())
-                .send(
-                    request.uri(urls.get(urlIndex).resolve(path)).build(),
-                    BodyHandlers.ofByteArray());
-        if (response.statusCode() / 100 == 2) {
-          return JSON.readTree(response.body());
-        }
-        if (!RETRYABLE_STATUSES.contains(response.statusCode())
-            || System.nanoTime() - deadlineNanos > 0) {
-          throw new IllegalStateException(path + " failed: " + new String(response.body(), UTF_8));
-        }
-        Thread.sleep(RETRY_DELAY);
-      } catch (IOException e) {
-        if (System.nanoTime() - deadlineNanos > 0) {
-          throw new UncheckedIOException(path + " failed", e);
-        }
-        Polling.sleepFor(Duration.ofMillis(1));
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new IllegalStateException(path + " was interrupted", e);
-      }
+  private JsonNode sendRequest(String description, Request request) {
+    try {
+      return RETRY_POLICY.sendWithRetries(() -> request.sendTo(selectClient()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(description + " failed: " + e.getMessage(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException(description + " was interrupted", e);
     }
+  }
+
+  private AdminClient selectClient() throws IOException {
+    List<URI> candidates = urls.get();
+    if (candidates.isEmpty()) {
+      throw new ConnectException("no worker is running");
+    }
+    int index = Math.floorMod(requestCount.getAndIncrement(), candidates.size());
+    return new AdminClient(
+        httpClients.get(index % httpClients.size()), List.of(candidates.get(index)), token);
+  }
+
+  private interface Request {
+    JsonNode sendTo(AdminClient client) throws IOException, InterruptedException;
   }
 }

@@ -1,12 +1,13 @@
 package dev.leasehold.benchmark.access;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.admin.cluster.LocalNode;
 import dev.leasehold.protocol.control.NodeRole;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,41 +20,73 @@ public final class TargetCluster implements AutoCloseable {
   public record Node(String name, boolean isWorker, URI url, @Nullable ProcessHandle process) {}
 
   private final @Nullable LocalCluster local;
+  private final @Nullable OtherInstallation installation;
+  private final boolean ownsNodes;
   private final AdminClient admin;
   private final @Nullable Path authorityFile;
   private final ClusterApi api;
-  private @Nullable Thread shutdownHook;
   private volatile List<Node> runningNodes = List.of();
 
+  /** Without the stopped workers: another program may listen on their ports. */
+  private volatile List<URI> gatewayUrls;
+
+  /** Also without the silent workers. */
+  private volatile List<URI> answeringUrls;
+
   private TargetCluster(
-      @Nullable LocalCluster local, AdminClient admin, @Nullable Path authorityFile)
+      @Nullable LocalCluster local,
+      @Nullable OtherInstallation installation,
+      boolean ownsNodes,
+      AdminClient admin,
+      @Nullable Path authorityFile)
       throws IOException {
     this.local = local;
+    this.installation = installation;
+    this.ownsNodes = ownsNodes;
     this.admin = admin;
     this.authorityFile = authorityFile;
-    api = new ClusterApi(admin.getUrls(), admin.getToken(), authorityFile);
+    gatewayUrls = admin.getUrls();
+    answeringUrls = gatewayUrls;
+    api = new ClusterApi(() -> answeringUrls, admin.getToken(), authorityFile);
     refreshNodes();
   }
 
-  /** Uses a cluster whose processes can be neither measured nor made to fail. */
+  /** Uses a cluster whose processes cannot be signalled, and are measured by their metrics only. */
   public static TargetCluster connect(AdminClient admin, @Nullable Path authorityFile)
       throws IOException {
-    return new TargetCluster(null, admin, authorityFile);
+    return new TargetCluster(null, null, /* ownsNodes= */ false, admin, authorityFile);
   }
 
   /**
    * Starts the missing nodes. If none was running, all are killed on close or when the JVM exits.
    */
   public static TargetCluster start(LocalCluster local) throws IOException, InterruptedException {
-    Thread shutdownHook = null;
-    if (local.startMissingNodes().size() == local.getNodes().size()) {
-      shutdownHook = new Thread(() -> killNodes(local));
-      Runtime.getRuntime().addShutdownHook(shutdownHook);
+    boolean ownsNodes = local.startMissingNodes().size() == local.getNodes().size();
+    if (ownsNodes) {
+      local.killNodesOnExit();
     }
     local.waitUntilReady();
-    var cluster = new TargetCluster(local, local.createAdminClient(), local.findAuthorityFile());
-    cluster.shutdownHook = shutdownHook;
-    return cluster;
+    return new TargetCluster(
+        local, null, ownsNodes, local.createAdminClient(), local.findAuthorityFile());
+  }
+
+  /** Starts the nodes of another version. All are killed on close or when the JVM exits. */
+  public static TargetCluster start(OtherInstallation installation, Path directory)
+      throws IOException, InterruptedException {
+    try {
+      installation.startCluster(directory);
+    } finally {
+      if (LocalCluster.exists(directory)) {
+        LocalCluster.open(directory).killNodesOnExit();
+      }
+    }
+    LocalCluster local = LocalCluster.open(directory);
+    return new TargetCluster(
+        local,
+        installation,
+        /* ownsNodes= */ true,
+        local.createAdminClient(),
+        local.findAuthorityFile());
   }
 
   public ClusterApi getApi() {
@@ -69,11 +102,21 @@ public final class TargetCluster implements AutoCloseable {
     return admin;
   }
 
+  public boolean isLocal() {
+    return local != null;
+  }
+
   public LocalCluster getLocalCluster() {
-    if (local == null) {
-      throw new IllegalArgumentException("node faults need a local cluster, not --url");
-    }
-    return local;
+    return requireNonNull(local, "the cluster is not local");
+  }
+
+  @Nullable OtherInstallation getOtherInstallation() {
+    return installation;
+  }
+
+  /** Returns the URLs to which players may send their tokens. They find silent ones themselves. */
+  public List<URI> getGatewayUrls() {
+    return gatewayUrls;
   }
 
   /** Returns the nodes that were running at the last refresh and have not been excluded since. */
@@ -81,26 +124,49 @@ public final class TargetCluster implements AutoCloseable {
     return runningNodes;
   }
 
-  /** Stops the sampling of a node that is about to fail. */
-  public synchronized void excludeNode(String name) {
-    runningNodes = runningNodes.stream().filter(node -> !node.name().equals(name)).toList();
+  public Node getRunningNode(String name) {
+    return runningNodes.stream()
+        .filter(node -> node.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalArgumentException("the cluster has no running node '" + name + "'"));
   }
 
-  /** Restarts the nodes that were killed, and waits until all are ready. */
+  /** Stops the benchmark's own requests to a node that is about to be paused. */
+  public synchronized void excludeSilentNode(Node node) {
+    runningNodes = runningNodes.stream().filter(other -> !other.equals(node)).toList();
+    answeringUrls = answeringUrls.stream().filter(url -> !url.equals(node.url())).toList();
+  }
+
+  /** Also stops the players' new connections to a node that is about to end. */
+  public synchronized void excludeStoppedNode(Node node) {
+    excludeSilentNode(node);
+    gatewayUrls = gatewayUrls.stream().filter(url -> !url.equals(node.url())).toList();
+  }
+
+  /** Restarts the nodes that were killed, waits until all are ready, and ends all exclusions. */
   public void restartMissingNodes() throws IOException, InterruptedException {
-    getLocalCluster().startMissingNodes();
-    refreshNodes();
+    if (installation == null) {
+      getLocalCluster().startMissingNodes();
+    } else {
+      installation.startCluster(getLocalCluster().getDirectory());
+    }
     getLocalCluster().waitUntilReady();
+    refreshNodes();
   }
 
   private synchronized void refreshNodes() throws IOException {
     List<Node> nodes = new ArrayList<>();
     if (local == null) {
       for (JsonNode node : api.getStatus().path("nodes")) {
-        if (node.path("up").booleanValue() && node.path("role").asText().equals("worker")) {
+        String url = node.path("url").asText();
+        if (node.path("up").booleanValue() && url.startsWith("http")) {
           nodes.add(
               new Node(
-                  node.path("name").asText(), true, URI.create(node.path("url").asText()), null));
+                  node.path("name").asText(),
+                  node.path("role").asText().equals("worker"),
+                  URI.create(url),
+                  null));
         }
       }
     } else {
@@ -118,21 +184,14 @@ public final class TargetCluster implements AutoCloseable {
       }
     }
     runningNodes = nodes;
-  }
-
-  private static void killNodes(LocalCluster local) {
-    try {
-      local.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    gatewayUrls = admin.getUrls().stream().distinct().toList();
+    answeringUrls = gatewayUrls;
   }
 
   @Override
-  public void close() {
-    if (shutdownHook != null) {
-      killNodes(getLocalCluster());
-      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+  public void close() throws IOException {
+    if (ownsNodes) {
+      getLocalCluster().close();
     }
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.admin.PrivateFiles;
 import dev.leasehold.admin.cluster.ClusterSize;
 import dev.leasehold.admin.cluster.LocalCluster;
+import dev.leasehold.benchmark.access.OtherInstallation;
 import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.feature.OperationReport;
 import dev.leasehold.cli.OutputOptions;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What the benchmark commands share. */
 final class BenchSupport {
@@ -26,46 +28,54 @@ final class BenchSupport {
     OperationReport run(TargetCluster cluster, Consumer<String> progress) throws IOException;
   }
 
+  /**
+   * How a local cluster is started. {@code size} and {@code usesTls} apply to a new one.
+   *
+   * @param installation null for this installation
+   */
+  record ClusterSettings(
+      ClusterSize size, boolean usesTls, @Nullable OtherInstallation installation) {}
+
   static final ObjectMapper JSON = new ObjectMapper();
 
   private BenchSupport() {}
 
   /** Runs {@code task} on a new cluster, whose files are deleted unless the task fails. */
   static int runOnTemporaryCluster(
-      ClusterSize size, boolean usesTls, Consumer<String> progress, ClusterTask task)
+      ClusterSettings settings, Consumer<String> progress, ClusterTask task)
       throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory("leasehold-bench-");
-    int exitCode = runOnLocalCluster(directory, size, usesTls, progress, task);
+    int exitCode = runOnLocalCluster(directory, settings, progress, task);
     if (exitCode == 0) {
       PrivateFiles.deleteDirectory(directory);
     }
     return exitCode;
   }
 
-  /**
-   * Runs {@code task} on the cluster in {@code directory}; {@code size} and {@code usesTls} apply
-   * to a new one.
-   */
+  /** Runs {@code task} on the cluster in {@code directory}, which is created if needed. */
   static int runOnLocalCluster(
-      Path directory,
-      ClusterSize size,
-      boolean usesTls,
-      Consumer<String> progress,
-      ClusterTask task)
+      Path directory, ClusterSettings settings, Consumer<String> progress, ClusterTask task)
+      throws IOException, InterruptedException {
+    progress.accept("Starting the nodes in " + directory);
+    try (TargetCluster cluster = startCluster(directory, settings)) {
+      return task.run(cluster);
+    }
+  }
+
+  private static TargetCluster startCluster(Path directory, ClusterSettings settings)
       throws IOException, InterruptedException {
     boolean isNew = !LocalCluster.exists(directory);
-    LocalCluster local =
-        isNew ? LocalCluster.create(directory, size, 0) : LocalCluster.open(directory);
-    if (isNew && usesTls) {
-      local.enableTls();
-    } else if (usesTls && local.findAuthorityFile() == null) {
+    if (settings.usesTls() && isNew) {
+      LocalCluster.createCertificates(directory);
+    } else if (settings.usesTls() && LocalCluster.open(directory).findAuthorityFile() == null) {
       throw new IllegalArgumentException(
           "the cluster in " + directory + " was created without --tls");
     }
-    progress.accept("Starting " + local.getNodes().size() + " nodes in " + directory);
-    try (TargetCluster cluster = TargetCluster.start(local)) {
-      return task.run(cluster);
+    if (settings.installation() != null) {
+      return TargetCluster.start(settings.installation(), directory);
     }
+    return TargetCluster.start(
+        isNew ? LocalCluster.create(directory, settings.size(), 0) : LocalCluster.open(directory));
   }
 
   /** Returns a printer of lines to standard error, each with the seconds since this call. */
@@ -86,8 +96,7 @@ final class BenchSupport {
       throws IOException, InterruptedException {
     Consumer<String> progress = createProgressPrinter(output);
     return runOnTemporaryCluster(
-        sizeOptions.toClusterSize(3),
-        /* usesTls= */ false,
+        new ClusterSettings(sizeOptions.toClusterSize(3), /* usesTls= */ false, null),
         progress,
         cluster -> {
           OperationReport report = benchmark.run(cluster, progress);

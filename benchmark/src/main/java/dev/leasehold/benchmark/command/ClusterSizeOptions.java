@@ -1,6 +1,8 @@
 package dev.leasehold.benchmark.command;
 
 import dev.leasehold.admin.cluster.ClusterSize;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -25,6 +27,17 @@ final class ClusterSizeOptions {
       paramLabel = "N",
       description = "Shards. Default: as for 'cluster up'.")
   private @Nullable Integer shardCount;
+
+  /** Returns the same size as options of {@code cluster up}, which has its own default shards. */
+  List<String> formatArguments(int defaultWorkerCount) {
+    List<String> arguments = new ArrayList<>();
+    arguments.add("--workers=" + Objects.requireNonNullElse(workerCount, defaultWorkerCount));
+    arguments.add("--stores=" + storeCount);
+    if (shardCount != null) {
+      arguments.add("--shards=" + shardCount);
+    }
+    return arguments;
+  }
 
   ClusterSize toClusterSize(int defaultWorkerCount) {
     return new ClusterSize(

@@ -10,6 +10,7 @@ import dev.leasehold.benchmark.load.ZipfDistribution;
 import dev.leasehold.benchmark.measure.ClusterSampler;
 import dev.leasehold.benchmark.measure.ClusterUsage;
 import dev.leasehold.benchmark.measure.Sample;
+import dev.leasehold.benchmark.workload.ScriptResources;
 import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.time.Duration;
@@ -86,7 +87,7 @@ public final class CounterBenchmark {
   }
 
   public OperationReport run() throws IOException {
-    ScriptResources.deployScript(api, "counter.js");
+    api.deploy(ScriptResources.readScripts(CounterBenchmark.class, "counter"));
     Parallel.forEachIndex(
         options.objectCount(),
         SETUP_CONCURRENCY,

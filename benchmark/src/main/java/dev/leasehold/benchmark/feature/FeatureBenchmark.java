@@ -7,6 +7,7 @@ import dev.leasehold.benchmark.load.Violations;
 import dev.leasehold.benchmark.measure.ClusterSampler;
 import dev.leasehold.benchmark.measure.ClusterUsage;
 import dev.leasehold.benchmark.measure.Sample;
+import dev.leasehold.benchmark.workload.ScriptResources;
 import dev.leasehold.client.LeaseholdClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -44,7 +45,7 @@ public final class FeatureBenchmark {
   /** Measures the named features at their {@code sizeCount} smallest sizes. */
   public OperationReport run(List<String> featureNames, int sizeCount) throws IOException {
     ClusterApi api = cluster.getApi();
-    ScriptResources.deployScript(api, "probe.js");
+    api.deploy(ScriptResources.readScripts(FeatureBenchmark.class, "probe"));
     List<Feature> features =
         Feature.ALL.stream().filter(feature -> featureNames.contains(feature.name())).toList();
     List<OperationReport.Row> rows = new ArrayList<>();

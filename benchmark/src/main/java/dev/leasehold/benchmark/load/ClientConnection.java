@@ -1,232 +1,249 @@
 package dev.leasehold.benchmark.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.leasehold.protocol.CallIds;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.EventLoop;
-import java.net.URI;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connection of one {@link SimulatedClient}, with the retry rules of the WebSocket protocol.
+ * The calls of one {@link SimulatedClient}, with the retry rules of the WebSocket protocol.
  *
- * <p>Commands are sent one at a time, so that the client can predict every reply. A command that
- * falls due meanwhile waits here, and its latency includes the wait.
- *
- * <p>A steady command is retried until it has a final answer. The extra commands of a burst are
- * not, or the burst would continue in this queue long after its end: one is dropped when it is
- * refused as overloaded, or has waited 1 s unsent.
+ * <p>During a burst every client resends each second without backoff, whatever the cluster answers.
+ * A command that its client's model does not depend on is abandoned after 10 s, or in a burst after
+ * 3 s. Otherwise the generator's own backlog would prolong an overload without limit. A reply that
+ * arrives later is still checked.
  */
 final class ClientConnection {
-  /** What the connections of one event loop share. */
-  record Environment(
-      EventLoop loop,
-      SocketPool pool,
-      List<URI> gatewayUrls,
-      RandomGenerator random,
-      LatencyTimeline timeline,
-      Violations violations) {}
+  /** The longest latency of a command that counts as useful during a burst. */
+  static final long BURST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** A command that has fallen due. The client chooses it only when it can be sent. */
-  private record Arrival(long dueNanos, boolean isExtra, CommandStatistics statistics) {}
+  private static final long STEADY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long RESEND_INTERVAL_MILLIS = 1000;
 
-  private record Call(Arrival arrival, Command command, long requestId, String request) {}
+  private static final class Call {
+    final Arrival arrival;
+    final Command command;
 
-  private static final long PING_AFTER_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long MAX_EXTRA_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int MIN_BACKOFF_MILLIS = 50;
-  private static final int MAX_BACKOFF_MILLIS = 2000;
-  private static final long PING_REQUEST_ID = 0;
+    /** The request's JSON text after its ID, which differs between attempts. */
+    final String requestSuffix;
 
-  private final Environment environment;
-  private final int index;
+    int pendingAttemptCount;
+    int rejectionCount;
+
+    /** Whether an attempt has ended with an unknown outcome. */
+    boolean mayHaveRun;
+
+    @Nullable JsonNode finalReply;
+    @Nullable Future<?> timer;
+
+    Call(Arrival arrival, Command command, String requestSuffix) {
+      this.arrival = arrival;
+      this.command = command;
+      this.requestSuffix = requestSuffix;
+    }
+
+    void replaceTimer(@Nullable Future<?> next) {
+      if (timer != null) {
+        timer.cancel(false);
+      }
+      timer = next;
+    }
+  }
+
+  private final ClientEnvironment environment;
   private final SimulatedClient client;
-  private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>(2);
+  private final GatewayLink link;
 
-  private int gatewayIndex;
-  private boolean isConnected;
+  /** The steady commands of a sequential client. The first one is open. */
+  private final ArrayDeque<Arrival> queuedArrivals = new ArrayDeque<>(2);
 
-  /**
-   * Commands that fell due earlier waited for a reconnection or behind a call to a failed object.
-   */
-  private long affectedUntilNanos;
+  private final Set<Call> openCalls = new LinkedHashSet<>();
 
-  private long lastActivityNanos;
-  private boolean isPingPending;
-  private int backoffMillis = MIN_BACKOFF_MILLIS;
-  private long lastRequestId = PING_REQUEST_ID;
-  private @Nullable Call call;
+  /** The attempts that the current connection has not answered. Their calls may have ended. */
+  private final Map<Long, Call> callsByRequestId = new HashMap<>();
 
-  /** Whether the current connection owes a response to {@link #call}. */
-  private boolean isAttemptPending;
+  private long lastRequestId;
+  private long connectedNanos;
 
-  /** After a second attempt, an earlier one may have been executed whatever the reply says. */
-  private int attemptCount;
+  /** Queued commands that fell due earlier waited behind a call to a failed object. */
+  private long blockedUntilNanos;
 
-  ClientConnection(Environment environment, int index, SimulatedClient client) {
+  ClientConnection(ClientEnvironment environment, int index, SimulatedClient client) {
     this.environment = environment;
-    this.index = index;
     this.client = client;
-    gatewayIndex = index % environment.gatewayUrls().size();
+    link = new GatewayLink(environment, index, client);
+    blockedUntilNanos = environment.getTimeNanos();
   }
 
   boolean isConnected() {
-    return isConnected;
+    return link.isConnected();
   }
 
   boolean isIdle() {
-    return call == null;
+    return openCalls.isEmpty() && callsByRequestId.isEmpty();
   }
 
   void connect() {
-    environment
-        .pool()
-        .connect(index, environment.gatewayUrls().get(gatewayIndex), client.getToken());
+    link.connect();
   }
 
-  void addArrival(long dueNanos, boolean isExtra, CommandStatistics statistics) {
-    arrivals.add(new Arrival(dueNanos, isExtra, statistics));
-    if (call == null) {
-      startNextCall();
+  void addArrival(Arrival arrival) {
+    if (arrival.kind() == Arrival.Kind.EXTRA) {
+      startCall(arrival, client.createExtraCommand());
+      return;
+    }
+    if (client.getMode() == SimulatedClient.Mode.SEQUENTIAL) {
+      queuedArrivals.add(arrival);
+    }
+    if (queuedArrivals.size() <= 1) {
+      startCall(arrival, client.createNextCommand());
     }
   }
 
   /** Drops the commands that were never sent, and records the time that they have waited. */
   void discardArrivals() {
-    for (Arrival arrival : arrivals) {
+    while (queuedArrivals.size() > 1) {
+      Arrival arrival = queuedArrivals.removeLast();
       arrival.statistics().countOutcome(LoadGenerator.UNSENT);
-      recordLatency(arrival, LoadGenerator.UNSENT, System.nanoTime() - arrival.dueNanos());
+      arrival
+          .statistics()
+          .recordLatency(
+              LoadGenerator.UNSENT,
+              arrival.dueNanos(),
+              environment.getTimeNanos() - arrival.dueNanos());
     }
-    arrivals.clear();
   }
 
-  /** Detects a paused gateway, which does not close its connections. */
-  void checkLiveness(long nowNanos) {
-    if (!isAttemptPending) {
-      return;
-    }
-    if (isPingPending) {
-      if (nowNanos - lastActivityNanos > PING_TIMEOUT_NANOS) {
-        environment.pool().disconnect(index);
-      }
-    } else if (nowNanos - lastActivityNanos > PING_AFTER_NANOS) {
-      isPingPending = true;
-      sendText("{\"id\":" + PING_REQUEST_ID + ",\"op\":\"ping\"}");
+  void checkLiveness() {
+    if (!callsByRequestId.isEmpty()) {
+      link.checkLiveness();
     }
   }
 
   void onConnected() {
-    isConnected = true;
-    affectedUntilNanos = System.nanoTime();
-    backoffMillis = MIN_BACKOFF_MILLIS;
-    sendAttempt();
+    link.onConnected();
+    connectedNanos = environment.getTimeNanos();
+    List.copyOf(openCalls).forEach(this::sendAttempt);
   }
 
   void onClosed() {
-    if (call != null && isAttemptPending) {
-      call.arrival().statistics().countOutcome(LoadGenerator.RETRY_PREFIX + "connection_closed");
+    for (Call call : callsByRequestId.values()) {
+      call.pendingAttemptCount = 0;
+      call.mayHaveRun = true;
+      call.arrival.statistics().countOutcome(LoadGenerator.RETRY_PREFIX + "connection_closed");
     }
-    isConnected = false;
-    isAttemptPending = false;
-    isPingPending = false;
-    int gatewayCount = environment.gatewayUrls().size();
-    gatewayIndex =
-        (gatewayIndex + 1 + environment.random().nextInt(Math.max(1, gatewayCount - 1)))
-            % gatewayCount;
-    scheduleWithBackoff(this::connect);
+    callsByRequestId.clear();
+    link.onClosed();
   }
 
-  void onReply(JsonNode reply) {
-    isPingPending = false;
-    lastActivityNanos = System.nanoTime();
-    long requestId = reply.path("id").asLong(-1);
-    if (requestId == PING_REQUEST_ID) {
+  void onMessage(JsonNode message) {
+    if (link.handleMessage(message)) {
       return;
     }
-    if (call == null || !isAttemptPending || requestId != call.requestId()) {
-      environment.violations().add("Response without a pending request: " + reply);
+    Call call = callsByRequestId.remove(message.path("id").longValue());
+    if (call == null) {
+      environment.violations().add("Response without a pending request: " + message);
       return;
     }
-    isAttemptPending = false;
-    String errorCode = reply.path("error").path("code").asText();
-    if (errorCode.equals("overloaded") && call.arrival().isExtra() && attemptCount == 1) {
-      call.arrival().statistics().countOutcome(LoadGenerator.DROPPED_OVERLOADED);
-      call = null;
-      startNextCall();
-      return;
-    }
-    switch (errorCode) {
-      case "unavailable", "overloaded", "outcome_unknown" -> {
-        call.arrival().statistics().countOutcome(LoadGenerator.RETRY_PREFIX + errorCode);
-        if (reply.path("error").path("reason").asText().equals("gateway_unavailable")) {
-          environment.pool().disconnect(index);
-        } else {
-          scheduleWithBackoff(this::sendAttempt);
-        }
-      }
-      default -> completeCall(call, reply);
+    call.pendingAttemptCount--;
+    if (GatewayLink.isRetryableError(message)) {
+      handleRejection(call, message.path("error"));
+    } else {
+      checkReply(call, message);
+      endCall(call, call.command.method(), message);
     }
   }
 
-  private void completeCall(Call completed, JsonNode reply) {
-    Arrival arrival = completed.arrival();
-    Command command = completed.command();
-    long latencyNanos = lastActivityNanos - arrival.dueNanos();
-    recordLatency(arrival, command.method(), latencyNanos);
-    if (arrival.statistics().reachesFailedObject(command, reply)) {
-      affectedUntilNanos = lastActivityNanos;
-    } else if (affectedUntilNanos - arrival.dueNanos() < 0) {
-      arrival.statistics().recordUnaffected(latencyNanos);
+  private void handleRejection(Call call, JsonNode error) {
+    String code = error.path("code").asText();
+    call.mayHaveRun |= code.equals("outcome_unknown");
+    call.arrival.statistics().countOutcome(LoadGenerator.RETRY_PREFIX + code);
+    if (error.path("reason").asText().equals("gateway_unavailable")) {
+      link.disconnect();
+    } else if (!call.arrival.isInBurst()
+        && call.pendingAttemptCount == 0
+        && openCalls.contains(call)) {
+      scheduleAttempt(call, Backoff.drawDelayMillis(call.rejectionCount++, environment.random()));
     }
+  }
+
+  private void checkReply(Call call, JsonNode reply) {
+    Command command = call.command;
+    JsonNode earlierReply = call.finalReply;
+    call.finalReply = reply;
     String reason = reply.path("error").path("reason").asText();
-    if (command.allowedRefusals().contains(reason)) {
-      arrival.statistics().countOutcome(LoadGenerator.REFUSED_PREFIX + reason);
+    if (earlierReply != null) {
+      if (!command.isQuery() && !earlierReply.path("result").equals(reply.path("result"))) {
+        reportWrongReply(command, reply + " after " + earlierReply);
+      }
+    } else if (command.allowedRefusals().contains(reason)) {
+      call.arrival.statistics().countOutcome(LoadGenerator.REFUSED_PREFIX + reason);
     } else if (!reply.has("result") || !command.resultCheck().test(reply.get("result"))) {
-      environment
-          .violations()
-          .add(
-              command.object()
-                  + " "
-                  + command.method()
-                  + " "
-                  + command.arguments()
-                  + " returned "
-                  + reply);
+      reportWrongReply(command, reply.toString());
     }
-    call = null;
-    backoffMillis = MIN_BACKOFF_MILLIS;
-    startNextCall();
   }
 
-  private void recordLatency(Arrival arrival, String method, long latencyNanos) {
-    arrival.statistics().recordLatency(method, latencyNanos);
-    environment.timeline().recordLatency(arrival.dueNanos(), latencyNanos);
+  private void reportWrongReply(Command command, String reply) {
+    environment
+        .violations()
+        .add(
+            "%s %s returned %s for %s"
+                .formatted(command.object(), command.method(), reply, command.arguments()));
   }
 
-  private void startNextCall() {
-    Arrival arrival = arrivals.poll();
-    while (arrival != null
-        && arrival.isExtra()
-        && System.nanoTime() - arrival.dueNanos() > MAX_EXTRA_WAIT_NANOS) {
-      arrival.statistics().countOutcome(LoadGenerator.DROPPED_LATE);
-      arrival = arrivals.poll();
-    }
-    if (arrival == null) {
+  /** Records the latency under {@code label}, unless the call has ended before. */
+  private void endCall(Call call, String label, JsonNode reply) {
+    if (!openCalls.remove(call)) {
       return;
     }
-    Command command = client.createNextCommand();
-    long requestId = ++lastRequestId;
-    String callIdField = command.isQuery() ? "" : ",\"callId\":\"" + createCallId() + '"';
-    String request =
-        "{\"id\":"
-            + requestId
-            + ",\"op\":\"call\",\"object\":\""
+    call.replaceTimer(null);
+    long dueNanos = call.arrival.dueNanos();
+    long nowNanos = environment.getTimeNanos();
+    long latencyNanos = nowNanos - dueNanos;
+    boolean hasReconnected = !link.isConnected() || connectedNanos - dueNanos > 0;
+    boolean isQueued = !queuedArrivals.isEmpty() && call.arrival.kind() != Arrival.Kind.EXTRA;
+    CommandStatistics statistics = call.arrival.statistics();
+    statistics.recordLatency(label, dueNanos, latencyNanos);
+    statistics.recordIfHot(call.command, latencyNanos);
+    if (!statistics.reachesFailedObject(call.command, reply)) {
+      if (!hasReconnected && dueNanos - blockedUntilNanos >= 0) {
+        statistics.recordUnaffected(latencyNanos);
+      }
+    } else if (isQueued) {
+      blockedUntilNanos = nowNanos;
+    }
+    CommandStatistics currentStatistics = environment.currentStatistics().get();
+    // A stalled command may have fallen due before the fault's phase, or end after it.
+    statistics.getRecoveryMeter().recordCommandEnd(dueNanos, nowNanos, hasReconnected);
+    currentStatistics.getRecoveryMeter().recordCommandEnd(dueNanos, nowNanos, hasReconnected);
+    if (!reply.isMissingNode() && latencyNanos <= BURST_TIMEOUT_NANOS) {
+      currentStatistics.countOutcome(LoadGenerator.ANSWERED_IN_TIME);
+    }
+    if (isQueued) {
+      queuedArrivals.remove();
+      if (!queuedArrivals.isEmpty()) {
+        startCall(queuedArrivals.element(), client.createNextCommand());
+      }
+    }
+  }
+
+  private void startCall(Arrival arrival, Command command) {
+    String callIdField =
+        command.isQuery()
+            ? ""
+            : ",\"callId\":\""
+                + CallIds.createUuidV7(System.currentTimeMillis(), environment.random())
+                + '"';
+    String requestSuffix =
+        ",\"op\":\"call\",\"object\":\""
             + command.object()
             + "\",\"method\":\""
             + command.method()
@@ -234,33 +251,42 @@ final class ClientConnection {
             + command.arguments()
             + callIdField
             + '}';
-    call = new Call(arrival, command, requestId, request);
-    attemptCount = 0;
-    sendAttempt();
+    var call = new Call(arrival, command, requestSuffix);
+    openCalls.add(call);
+    sendAttempt(call);
   }
 
-  private String createCallId() {
-    return CallIds.createUuidV7(System.currentTimeMillis(), environment.random());
-  }
-
-  private void sendAttempt() {
-    if (call != null && isConnected && !isAttemptPending) {
-      isAttemptPending = true;
-      attemptCount++;
-      sendText(call.request());
+  private void sendAttempt(Call call) {
+    if (link.isConnected()) {
+      callsByRequestId.put(++lastRequestId, call);
+      if (call.pendingAttemptCount++ > 0) {
+        call.arrival.statistics().countOutcome(LoadGenerator.RETRY_PREFIX + "no_reply");
+      }
+      link.sendText("{\"id\":" + lastRequestId + call.requestSuffix);
+    }
+    if (call.arrival.isInBurst() || client.getMode() == SimulatedClient.Mode.RESENDING) {
+      scheduleAttempt(call, RESEND_INTERVAL_MILLIS);
+    } else {
+      call.replaceTimer(null);
     }
   }
 
-  private void sendText(String text) {
-    lastActivityNanos = System.nanoTime();
-    environment.pool().send(index, ByteBufUtil.writeUtf8(ByteBufAllocator.DEFAULT, text));
+  private void scheduleAttempt(Call call, long delayMillis) {
+    call.replaceTimer(environment.scheduleAction(() -> resendOrAbandon(call), delayMillis));
   }
 
-  private void scheduleWithBackoff(Runnable action) {
-    int delayMillis = environment.random().nextInt(backoffMillis / 2, backoffMillis + 1);
-    backoffMillis = Math.min(MAX_BACKOFF_MILLIS, backoffMillis * 2);
-    if (!environment.loop().isShuttingDown()) {
-      environment.loop().schedule(action, delayMillis, TimeUnit.MILLISECONDS);
+  private void resendOrAbandon(Call call) {
+    long timeoutNanos = call.arrival.isInBurst() ? BURST_TIMEOUT_NANOS : STEADY_TIMEOUT_NANOS;
+    Runnable onNotExecuted = call.command.onNotExecuted();
+    if (onNotExecuted == null
+        || environment.getTimeNanos() - call.arrival.dueNanos() < timeoutNanos) {
+      sendAttempt(call);
+      return;
     }
+    if (call.pendingAttemptCount == 0 && !call.mayHaveRun) {
+      onNotExecuted.run();
+    }
+    call.arrival.statistics().countOutcome(LoadGenerator.ABANDONED);
+    endCall(call, LoadGenerator.ABANDONED, MissingNode.getInstance());
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client call, with the means to check its reply.
@@ -13,6 +14,8 @@ import java.util.function.Predicate;
  * @param relatedObjects the objects besides {@code object} that the call is known to reach
  * @param allowedRefusals the reasons with which a correct world may refuse the call
  * @param resultCheck returns whether a result is correct, and applies it to the client's model
+ * @param onNotExecuted runs if the client abandons the call after the cluster has rejected every
+ *     attempt. Null if the model needs the final reply, so that the call is never abandoned
  */
 public record Command(
     String object,
@@ -21,4 +24,21 @@ public record Command(
     boolean isQuery,
     List<String> relatedObjects,
     Set<String> allowedRefusals,
-    Predicate<JsonNode> resultCheck) {}
+    Predicate<JsonNode> resultCheck,
+    @Nullable Runnable onNotExecuted) {
+
+  /** Creates a query, which no model depends on and which may not be refused. */
+  public static Command createQuery(
+      String object,
+      String method,
+      String arguments,
+      List<String> relatedObjects,
+      Predicate<JsonNode> resultCheck) {
+    return new Command(
+        object, method, arguments, true, relatedObjects, Set.of(), resultCheck, () -> {});
+  }
+
+  boolean reachesObject(String objectId) {
+    return object.equals(objectId) || relatedObjects.contains(objectId);
+  }
+}

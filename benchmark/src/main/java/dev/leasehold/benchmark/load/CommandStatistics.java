@@ -2,23 +2,67 @@ package dev.leasehold.benchmark.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The outcomes of the commands that fell due during one phase of a run. Thread-safe. */
 public final class CommandStatistics {
   private final Map<String, LatencySummary.Recorder> recordersByMethod = new ConcurrentHashMap<>();
   private final LatencySummary.Recorder unaffectedRecorder = new LatencySummary.Recorder();
   private final Map<String, LongAdder> outcomeCounts = new ConcurrentHashMap<>();
+  private final LatencySummary.Recorder hotObjectRecorder = new LatencySummary.Recorder();
+  private final LatencySummary.Recorder eventRecorder = new LatencySummary.Recorder();
+  private final LatencySummary.Recorder adminRecorder = new LatencySummary.Recorder();
+  private final LatencySummary.Recorder generatorRecorder = new LatencySummary.Recorder();
+  private final RecoveryMeter recoveryMeter = new RecoveryMeter();
+  private final @Nullable String hotObject;
   private final Set<String> failedObjects;
+  private final List<LatencyTimeline> timelines;
 
-  /** Takes the objects on the worker that fails during the phase; none in other phases. */
-  public CommandStatistics(Set<String> failedObjects) {
+  /** For commands that are checked but not reported. */
+  CommandStatistics() {
+    this(null, Set.of(), List.of());
+  }
+
+  /**
+   * Creates the statistics of a phase.
+   *
+   * @param failedObjects the objects on the workers that fail during the phase
+   * @param timelines also receive the latency of every command
+   */
+  public CommandStatistics(
+      @Nullable String hotObject, Set<String> failedObjects, List<LatencyTimeline> timelines) {
+    this.hotObject = hotObject;
     this.failedObjects = failedObjects;
+    this.timelines = timelines;
+  }
+
+  public RecoveryMeter getRecoveryMeter() {
+    return recoveryMeter;
+  }
+
+  public LatencySummary summarizeHotObject() {
+    return hotObjectRecorder.summarize();
+  }
+
+  /** Summarizes the times from sending a command until each subscriber had its event. */
+  public LatencySummary summarizeEvents() {
+    return eventRecorder.summarize();
+  }
+
+  public LatencySummary summarizeAdminRequests() {
+    return adminRecorder.summarize();
+  }
+
+  /** Summarizes the time that the generator and its relays add to a command. */
+  public LatencySummary summarizeGeneratorDelay() {
+    return generatorRecorder.summarize();
   }
 
   /** Summarizes the commands whose method matches {@code methodFilter}. */
@@ -44,18 +88,39 @@ public final class CommandStatistics {
     return unaffectedRecorder.summarize();
   }
 
-  /** Returns the counts of refusals by reason, of retries by cause, and of unsent commands. */
+  /** Returns the counts of the outcomes that {@link LoadGenerator} defines. */
   public Map<String, Long> getOutcomeCounts() {
     Map<String, Long> counts = new TreeMap<>();
     outcomeCounts.forEach((outcome, count) -> counts.put(outcome, count.sum()));
     return counts;
   }
 
-  void countOutcome(String outcome) {
+  public void countOutcome(String outcome) {
     outcomeCounts.computeIfAbsent(outcome, _ -> new LongAdder()).increment();
   }
 
-  void recordLatency(String method, long latencyNanos) {
+  public void recordAdminRequest(long latencyNanos) {
+    adminRecorder.recordNanos(latencyNanos);
+  }
+
+  void recordEvent(long latencyNanos) {
+    eventRecorder.recordNanos(latencyNanos);
+  }
+
+  void recordGeneratorDelay(long delayNanos) {
+    generatorRecorder.recordNanos(delayNanos);
+  }
+
+  void recordIfHot(Command command, long latencyNanos) {
+    if (hotObject != null && command.reachesObject(hotObject)) {
+      hotObjectRecorder.recordNanos(latencyNanos);
+    }
+  }
+
+  void recordLatency(String method, long dueNanos, long latencyNanos) {
+    for (LatencyTimeline timeline : timelines) {
+      timeline.recordLatency(dueNanos, latencyNanos);
+    }
     recordersByMethod
         .computeIfAbsent(method, _ -> new LatencySummary.Recorder())
         .recordNanos(latencyNanos);

@@ -1,5 +1,7 @@
 package dev.leasehold.benchmark.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -11,7 +13,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -21,57 +25,82 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConnectionGroup implements SocketPool.Listener {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final int CONCURRENT_HANDSHAKE_COUNT = 32;
-  private static final long LIVENESS_INTERVAL_MILLIS = 250;
 
   /** At high rates, commands are sent in batches to save CPU. Their latency includes the wait. */
-  private static final long BATCH_INTERVAL_NANOS = 1_000_000;
+  private static final long BATCH_INTERVAL_NANOS = 400_000;
+
+  /** A generator that is further behind than this skips a burst's extra commands, and says so. */
+  private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final EventLoop loop;
   private final RandomGenerator arrivalRandom;
-  private final Violations violations;
   private final List<ClientConnection> connections = new ArrayList<>();
-  private int startedConnectionCount;
+  private final ClientEnvironment environment;
+  private CommandStatistics statistics = new CommandStatistics();
   private int nextConnectionIndex;
   private long nextDueNanos;
   private @Nullable Future<?> arrivalTimer;
 
-  ConnectionGroup(EventLoop loop, RandomGenerator arrivalRandom, Violations violations) {
+  /** When the outstanding echo was due to be sent. In the future between two echoes. */
+  private long echoDueNanos;
+
+  ConnectionGroup(
+      EventLoop loop,
+      LongSupplier nanoClock,
+      SocketPool.Factory poolFactory,
+      Supplier<List<URI>> gatewayUrls,
+      RandomGenerator arrivalRandom,
+      Violations violations)
+      throws IOException, InterruptedException {
     this.loop = loop;
     this.arrivalRandom = arrivalRandom;
-    this.violations = violations;
+    // Call IDs come from the environment's source, so it must differ between runs with one seed.
+    environment =
+        new ClientEnvironment(
+            loop,
+            nanoClock,
+            poolFactory.createPool(loop, this),
+            new HandshakeQueue(),
+            gatewayUrls,
+            new SplittableRandom(),
+            () -> statistics,
+            violations);
   }
 
-  void connectClients(
-      List<? extends SimulatedClient> clients,
-      SocketPool pool,
-      List<URI> gatewayUrls,
-      LatencyTimeline timeline) {
-    // Call IDs come from this source, so it must differ between runs with one seed.
-    var environment =
-        new ClientConnection.Environment(
-            loop, pool, gatewayUrls, new SplittableRandom(), timeline, violations);
-    for (SimulatedClient client : clients) {
-      connections.add(new ClientConnection(environment, connections.size(), client));
-    }
-    for (int count = 0; count < CONCURRENT_HANDSHAKE_COUNT; count++) {
-      loop.execute(this::startNextConnection);
-    }
-    loop.scheduleWithFixedDelay(
-        this::checkLiveness, 0, LIVENESS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-  }
-
-  void setLoad(double commandsPerSecond, int burstFactor, CommandStatistics statistics) {
+  void connectClients(List<? extends SimulatedClient> clients) {
     loop.execute(
         () -> {
+          for (SimulatedClient client : clients) {
+            connections.add(new ClientConnection(environment, connections.size(), client));
+          }
+          connections.forEach(ClientConnection::connect);
+          scheduleEcho();
+        });
+  }
+
+  void setLoad(double commandsPerSecond, double burstFactor, CommandStatistics phaseStatistics) {
+    loop.execute(
+        () -> {
+          statistics = phaseStatistics;
           if (arrivalTimer == null) {
-            nextDueNanos = System.nanoTime();
+            nextDueNanos = environment.getTimeNanos();
           } else {
             arrivalTimer.cancel(false);
             arrivalTimer = null;
           }
           if (commandsPerSecond > 0) {
-            generateArrivals(1e9 / commandsPerSecond / burstFactor, burstFactor, statistics);
+            generateArrivals(1e9 / commandsPerSecond / burstFactor, burstFactor);
+          }
+        });
+  }
+
+  /** Makes {@code commandCount} commands fall due now. */
+  void addArrivals(int commandCount) {
+    long dueNanos = environment.getTimeNanos();
+    loop.execute(
+        () -> {
+          for (int count = 0; count < commandCount; count++) {
+            addArrival(dueNanos, Arrival.Kind.STEADY);
           }
         });
   }
@@ -86,49 +115,64 @@ final class ConnectionGroup implements SocketPool.Listener {
         .getNow();
   }
 
-  private void startNextConnection() {
-    if (startedConnectionCount < connections.size()) {
-      connections.get(startedConnectionCount++).connect();
-    }
-  }
-
-  private void generateArrivals(
-      double meanIntervalNanos, int burstFactor, CommandStatistics statistics) {
-    long nowNanos = System.nanoTime();
+  private void generateArrivals(double meanIntervalNanos, double burstFactor) {
+    long nowNanos = environment.getTimeNanos();
     while (nextDueNanos - nowNanos <= 0) {
-      boolean isExtra = burstFactor > 1 && arrivalRandom.nextInt(burstFactor) > 0;
-      connections.get(nextConnectionIndex).addArrival(nextDueNanos, isExtra, statistics);
-      nextConnectionIndex = (nextConnectionIndex + 1) % connections.size();
+      if (burstFactor == 1) {
+        addArrival(nextDueNanos, Arrival.Kind.STEADY);
+      } else if (arrivalRandom.nextDouble(burstFactor) < 1) {
+        addArrival(nextDueNanos, Arrival.Kind.BURST);
+      } else if (Math.max(nowNanos - nextDueNanos, nowNanos - echoDueNanos) < MAX_LAG_NANOS) {
+        addArrival(nextDueNanos, Arrival.Kind.EXTRA);
+      } else {
+        statistics.countOutcome(LoadGenerator.SKIPPED);
+      }
       nextDueNanos += (long) (arrivalRandom.nextExponential() * meanIntervalNanos);
     }
     arrivalTimer =
         loop.schedule(
-            () -> generateArrivals(meanIntervalNanos, burstFactor, statistics),
+            () -> generateArrivals(meanIntervalNanos, burstFactor),
             Math.max(
-                nextDueNanos - System.nanoTime(),
-                meanIntervalNanos < BATCH_INTERVAL_NANOS / 5.0 ? BATCH_INTERVAL_NANOS : 0),
+                nextDueNanos - environment.getTimeNanos(),
+                meanIntervalNanos < BATCH_INTERVAL_NANOS ? BATCH_INTERVAL_NANOS : 0),
             TimeUnit.NANOSECONDS);
   }
 
-  private void checkLiveness() {
-    long nowNanos = System.nanoTime();
-    for (ClientConnection connection : connections) {
-      connection.checkLiveness(nowNanos);
-    }
+  private void addArrival(long dueNanos, Arrival.Kind kind) {
+    connections.get(nextConnectionIndex).addArrival(new Arrival(dueNanos, kind, statistics));
+    nextConnectionIndex = (nextConnectionIndex + 1) % connections.size();
+  }
+
+  private void scheduleEcho() {
+    echoDueNanos =
+        environment.getTimeNanos()
+            + TimeUnit.MILLISECONDS.toNanos(GatewayLink.LIVENESS_INTERVAL_MILLIS);
+    environment.scheduleAction(
+        environment.pool()::requestEcho, GatewayLink.LIVENESS_INTERVAL_MILLIS);
+  }
+
+  /** Only an echo shows that the sockets are being read, so only an echo advances the timeouts. */
+  @Override
+  public void onEcho() {
+    statistics.recordGeneratorDelay(environment.getTimeNanos() - echoDueNanos);
+    connections.forEach(ClientConnection::checkLiveness);
+    scheduleEcho();
   }
 
   @Override
   public void onConnected(int index) {
     connections.get(index).onConnected();
-    startNextConnection();
   }
 
   @Override
   public void onMessage(int index, ByteBuf message) {
+    byte[] json = ByteBufUtil.getBytes(message);
     try {
-      connections.get(index).onReply(JSON.readTree(ByteBufUtil.getBytes(message)));
-    } catch (IOException e) {
-      violations.add("Response is not JSON: " + e.getMessage());
+      connections.get(index).onMessage(JSON.readTree(json));
+    } catch (IOException | RuntimeException e) {
+      environment
+          .violations()
+          .add("Cannot check the message " + new String(json, UTF_8) + ": " + e);
     }
   }
 

@@ -105,6 +105,11 @@ final class DirectSocketPool implements SocketPool {
     }
   }
 
+  @Override
+  public void requestEcho() {
+    loop.execute(listener::onEcho);
+  }
+
   private final class FrameHandler extends SimpleChannelInboundHandler<TextWebSocketFrame> {
     private final int index;
 

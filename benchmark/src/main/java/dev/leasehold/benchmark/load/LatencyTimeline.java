@@ -1,27 +1,29 @@
 package dev.leasehold.benchmark.load;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 
-/** Command latencies, grouped by the second in which each command fell due. Thread-safe. */
+/** Command latencies, grouped by the interval in which each command fell due. Thread-safe. */
 public final class LatencyTimeline {
   private final long originNanos;
-  private final Map<Long, LatencySummary.Recorder> recordersBySecond = new ConcurrentHashMap<>();
+  private final long intervalNanos;
+  private final Map<Long, LatencySummary.Recorder> recordersByIndex = new ConcurrentHashMap<>();
 
-  public LatencyTimeline(long originNanos) {
+  public LatencyTimeline(long originNanos, Duration interval) {
     this.originNanos = originNanos;
+    intervalNanos = interval.toNanos();
   }
 
-  public LatencySummary summarizeSecond(long second) {
-    return getRecorder(second).summarize();
+  public LatencySummary summarizeInterval(long index) {
+    return getRecorder(index).summarize();
   }
 
   void recordLatency(long dueNanos, long latencyNanos) {
-    getRecorder(TimeUnit.NANOSECONDS.toSeconds(dueNanos - originNanos)).recordNanos(latencyNanos);
+    getRecorder((dueNanos - originNanos) / intervalNanos).recordNanos(latencyNanos);
   }
 
-  private LatencySummary.Recorder getRecorder(long second) {
-    return recordersBySecond.computeIfAbsent(second, _ -> new LatencySummary.Recorder());
+  private LatencySummary.Recorder getRecorder(long index) {
+    return recordersByIndex.computeIfAbsent(index, _ -> new LatencySummary.Recorder());
   }
 }

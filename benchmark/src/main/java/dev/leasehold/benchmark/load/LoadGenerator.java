@@ -1,119 +1,119 @@
 package dev.leasehold.benchmark.load;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import dev.leasehold.transport.machine.Polling;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.URI;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /** An open-loop load generator with one WebSocket connection per client. */
 public final class LoadGenerator implements AutoCloseable {
   /** The outcome, and the method name, of commands that were still queued when the run ended. */
   public static final String UNSENT = "unsent";
 
+  /** The outcome, and the method name, of commands that timed out without a final reply. */
+  public static final String ABANDONED = "abandoned";
+
+  /** The outcome of a burst's extra commands that the generator was too slow to send. */
+  public static final String SKIPPED = "skipped";
+
+  /** Counts the final replies within 3 s, in the phase in which they arrived. */
+  public static final String ANSWERED_IN_TIME = "answered_in_time";
+
+  /** Counts the gaps that subscribers received. */
+  public static final String EVENT_GAP = "event_gap";
+
+  /** Counts the connections that clients closed because their gateway was silent. */
+  public static final String SILENT_GATEWAY = "silent_gateway";
+
   /** Precedes the reason in the outcome of a refused command. */
   public static final String REFUSED_PREFIX = "refused:";
 
-  /** Precedes the cause in the outcome of an attempt that was repeated. */
+  /** Precedes the cause in the outcome of an attempt without a final reply. */
   public static final String RETRY_PREFIX = "retry:";
 
-  /** The outcome of a burst's extra command that the cluster refused. */
-  public static final String DROPPED_OVERLOADED = "dropped:overloaded";
-
-  /**
-   * The outcome of a burst's extra command that waited too long behind its client's earlier ones.
-   */
-  public static final String DROPPED_LATE = "dropped:late";
-
-  private static final int MAX_CONNECTIONS_PER_THREAD = 10_000;
-  private static final int RESERVED_DESCRIPTOR_COUNT = 2000;
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(90);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration QUEUE_DRAIN_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration REPLY_TIMEOUT = Duration.ofMinutes(2);
 
+  private final SocketProvider sockets;
   private final EventLoopGroup loops;
   private final List<ConnectionGroup> groups = new ArrayList<>();
-  private final List<? extends SimulatedClient> clients;
-  private final List<ProcessHandle> processes = new ArrayList<>(List.of(ProcessHandle.current()));
-  private final int threadCount;
-  private final Violations violations;
 
-  public LoadGenerator(List<? extends SimulatedClient> clients, Violations violations) {
-    this.clients = clients;
-    this.violations = violations;
-    threadCount = Math.ceilDiv(clients.size(), MAX_CONNECTIONS_PER_THREAD);
-    loops = NettySupport.createGroup(threadCount);
+  public LoadGenerator(SocketProvider sockets) {
+    this.sockets = sockets;
+    loops = NettySupport.createGroup(sockets.getPoolCount());
   }
 
-  /** Returns once every client is connected. */
+  /**
+   * Returns once every client is connected.
+   *
+   * @param gatewayUrls is asked before each connection for the distinct gateways that may be used
+   */
   public void connectClients(
-      List<URI> gatewayUrls, @Nullable Path authorityFile, LatencyTimeline timeline, long seed)
-      throws IOException {
-    boolean needsRelays =
-        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-            && system.getMaxFileDescriptorCount()
-                < (long) clients.size() + RESERVED_DESCRIPTOR_COUNT;
+      List<? extends SimulatedClient> clients,
+      Supplier<List<URI>> gatewayUrls,
+      long seed,
+      Violations violations)
+      throws IOException, InterruptedException {
     var random = new SplittableRandom(seed);
-    for (int index = 0; index < threadCount; index++) {
-      EventLoop loop = loops.next();
-      var group = new ConnectionGroup(loop, random.split(), violations);
+    int groupCount = Math.min(sockets.getPoolCount(), clients.size());
+    for (int index = 0; index < groupCount; index++) {
+      var group =
+          new ConnectionGroup(
+              loops.next(),
+              System::nanoTime,
+              sockets::createPool,
+              gatewayUrls,
+              random.split(),
+              violations);
       groups.add(group);
       group.connectClients(
           clients.subList(
-              clients.size() * index / threadCount, clients.size() * (index + 1) / threadCount),
-          needsRelays
-              ? new RelayedSocketPool(loop, authorityFile, group, processes::add)
-              : new DirectSocketPool(loop, authorityFile, group),
-          gatewayUrls,
-          timeline);
+              clients.size() * index / groupCount, clients.size() * (index + 1) / groupCount));
     }
     Polling.requireWithin(
         CONNECT_TIMEOUT,
         "all clients to connect",
-        () -> countConnections(ClientConnection::isConnected) == clients.size());
+        () -> matchesAllConnections(ClientConnection::isConnected));
   }
 
-  /** Returns this process and its socket relays. */
-  public List<ProcessHandle> listProcesses() {
-    return List.copyOf(processes);
-  }
-
-  /** Sets the rate, and where the commands that fall due from now on are recorded. */
-  public void setLoad(double commandsPerSecond, CommandStatistics statistics) {
-    setBurstLoad(commandsPerSecond, 1, statistics);
-  }
-
-  /** Like {@link #setLoad}, with extra commands that raise the rate by {@code burstFactor}. */
-  public void setBurstLoad(
-      double commandsPerSecond, int burstFactor, CommandStatistics statistics) {
+  /**
+   * Sets the rate, and where the commands that fall due from now on are recorded. A {@code
+   * burstFactor} above 1 multiplies the rate by adding extra commands.
+   */
+  public void setLoad(double commandsPerSecond, double burstFactor, CommandStatistics statistics) {
     groups.forEach(
-        group -> group.setLoad(commandsPerSecond / threadCount, burstFactor, statistics));
+        group -> group.setLoad(commandsPerSecond / groups.size(), burstFactor, statistics));
   }
 
-  /** Stops the load and waits for the final reply of every command that was sent. */
+  /** Sends {@code commandCount} commands now, through the clients of the first thread. */
+  void sendCommands(int commandCount) {
+    groups.getFirst().addArrivals(commandCount);
+  }
+
+  /** Stops the load and waits for the response to every attempt that was sent. */
   public void drainCommands() {
-    setLoad(0, new CommandStatistics(Set.of()));
-    Polling.Condition<RuntimeException> isDrained =
-        () -> countConnections(ClientConnection::isIdle) == clients.size();
-    if (!Polling.waitUntil(QUEUE_DRAIN_TIMEOUT, isDrained)) {
+    setLoad(0, 1, new CommandStatistics());
+    if (!Polling.waitUntil(
+        QUEUE_DRAIN_TIMEOUT, () -> matchesAllConnections(ClientConnection::isIdle))) {
       groups.forEach(ConnectionGroup::discardArrivals);
-      Polling.requireWithin(REPLY_TIMEOUT, "the replies to the last commands", isDrained);
+      Polling.requireWithin(
+          REPLY_TIMEOUT,
+          "the replies to the last commands",
+          () -> matchesAllConnections(ClientConnection::isIdle));
     }
   }
 
-  private long countConnections(Predicate<ClientConnection> filter) {
-    return groups.stream().mapToLong(group -> group.countConnections(filter)).sum();
+  private boolean matchesAllConnections(Predicate<ClientConnection> filter) {
+    sockets.requireConnectedRelays();
+    return groups.stream().allMatch(group -> group.countConnections(filter.negate()) == 0);
   }
 
   @Override

@@ -1,43 +1,32 @@
 package dev.leasehold.benchmark.load;
 
+import dev.leasehold.admin.concurrent.TaskGroup;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
-/** Runs blocking tasks on virtual threads. */
+/** A {@link TaskGroup} of virtual threads, for tasks and callers without checked exceptions. */
 public final class Parallel {
+  /** Above the longest measurement, which is one task. Requests have their own timeouts. */
+  private static final Duration TIMEOUT = Duration.ofDays(2);
+
   private Parallel() {}
 
   /**
-   * Runs {@code task} for each index below {@code count}. A failure skips the rest and is rethrown.
+   * Runs {@code task} for each index below {@code count}. A failure ends the rest and is rethrown.
    */
   public static void forEachIndex(int count, int concurrency, IntConsumer task) {
-    var nextIndex = new AtomicLong();
-    Runnable runTasks =
-        () -> {
-          try {
-            for (long index = nextIndex.getAndIncrement();
-                index < count;
-                index = nextIndex.getAndIncrement()) {
-              task.accept((int) index);
-            }
-          } finally {
-            nextIndex.set(count);
-          }
-        };
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      Stream.generate(() -> CompletableFuture.runAsync(runTasks, executor))
-          .limit(Math.min(count, concurrency))
-          .toList()
-          .forEach(CompletableFuture::join);
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    try (TaskGroup group = TaskGroup.createVirtual(concurrency, TIMEOUT)) {
+      group.runForEach(IntStream.range(0, count).boxed().toList(), task::accept);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("The benchmark was interrupted", e);
     }
   }
 

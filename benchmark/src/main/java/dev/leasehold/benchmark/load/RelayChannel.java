@@ -9,15 +9,16 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
 
 /**
- * The loopback connection between the load generator and a {@link SocketRelay}. A frame is a
- * length, a kind, a connection index and a payload. Both ends run from one class path.
+ * The connection between the load generator and a {@link SocketRelay}. A frame is a length, a kind,
+ * a connection index and a payload. Both ends must run the same version.
  */
 final class RelayChannel {
   /** Toward the relay a request, and from it the corresponding event. */
   enum Kind {
     CONNECT,
     MESSAGE,
-    CLOSE
+    CLOSE,
+    ECHO
   }
 
   /** Receives frames. {@code payload} is valid only during the call. */

@@ -2,64 +2,16 @@ package dev.leasehold.benchmark.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.leasehold.admin.cluster.JvmOptions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.EventLoop;
-import java.io.IOException;
-import java.net.InetAddress;
 import java.net.URI;
-import java.nio.file.Path;
-import java.util.Objects;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/**
- * A pool whose sockets belong to a {@link SocketRelay} process, for runs with more connections than
- * one process has file descriptors. Measured latencies include the extra loopback round trip.
- */
+/** A pool whose sockets belong to a {@link SocketRelay}. Latencies include the round trip to it. */
 final class RelayedSocketPool implements SocketPool {
   private final RelayChannel relay;
 
-  /** Starts the process, which ends when {@code loop} shuts down. */
-  RelayedSocketPool(
-      EventLoop loop,
-      @Nullable Path authorityFile,
-      Listener listener,
-      Consumer<ProcessHandle> onStarted)
-      throws IOException {
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx1g",
-                "-XX:+UseZGC",
-                JvmOptions.formatFileOption("node.options"),
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-cp",
-                System.getProperty("java.class.path"),
-                SocketRelay.class.getName(),
-                Objects.toString(authorityFile, ""))
-            .redirectError(ProcessBuilder.Redirect.INHERIT)
-            .start();
-    onStarted.accept(process.toHandle());
-    String port =
-        process
-            .inputReader(UTF_8)
-            .lines()
-            .filter(line -> line.matches("\\d+"))
-            .findFirst()
-            .orElseThrow(
-                () -> new IOException("The socket relay exited before it printed its port"));
-    Channel channel =
-        NettySupport.createBootstrap(loop)
-            .handler(new ChannelInboundHandlerAdapter())
-            .connect(InetAddress.getLoopbackAddress(), Integer.parseInt(port))
-            .syncUninterruptibly()
-            .channel();
-    channel.closeFuture().addListener(_ -> process.destroy());
+  RelayedSocketPool(Channel channel, Listener listener) {
     relay =
         new RelayChannel(
             channel,
@@ -68,6 +20,7 @@ final class RelayedSocketPool implements SocketPool {
                 case CONNECT -> listener.onConnected(index);
                 case MESSAGE -> listener.onMessage(index, payload);
                 case CLOSE -> listener.onClosed(index);
+                case ECHO -> listener.onEcho();
               }
             });
   }
@@ -82,6 +35,11 @@ final class RelayedSocketPool implements SocketPool {
   public void send(int index, ByteBuf message) {
     relay.sendFrame(RelayChannel.Kind.MESSAGE, index, message);
     message.release();
+  }
+
+  @Override
+  public void requestEcho() {
+    relay.sendFrame(RelayChannel.Kind.ECHO, 0);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package dev.leasehold.benchmark.load;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
 import java.net.URI;
 
 /** Numbered WebSocket connections that are used from, and report on, one event loop. */
@@ -13,7 +15,18 @@ interface SocketPool {
     void onMessage(int index, ByteBuf message);
 
     void onClosed(int index);
+
+    void onEcho();
   }
+
+  /** Creates a pool that reports to {@code listener} on {@code loop}. */
+  interface Factory {
+    SocketPool createPool(EventLoop loop, Listener listener)
+        throws IOException, InterruptedException;
+  }
+
+  /** Causes one {@link Listener#onEcho}, which passes through the same queues as a message. */
+  void requestEcho();
 
   void connect(int index, URI gatewayUrl, String token);
 

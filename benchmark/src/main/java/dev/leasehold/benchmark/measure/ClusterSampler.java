@@ -2,13 +2,13 @@ package dev.leasehold.benchmark.measure;
 
 import dev.leasehold.admin.client.HttpClients;
 import dev.leasehold.benchmark.access.TargetCluster;
-import java.io.IOException;
+import java.io.File;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
- * Reads workers' metrics and the operating system's process statistics. The last readings of ended
+ * Reads nodes' metrics and the operating system's process statistics. The last readings of ended
  * processes stay in the sums, so cumulative quantities never decrease. Thread-safe.
  */
 public final class ClusterSampler {
@@ -44,14 +44,30 @@ public final class ClusterSampler {
   public synchronized Sample takeSample() {
     Sample total = takeResourceSample();
     Set<TargetCluster.Node> nodes = new HashSet<>(cluster.getRunningNodes());
-    nodes.stream()
-        .filter(TargetCluster.Node::isWorker)
-        .map(this::scrapeMetrics)
-        .toList()
-        .forEach(CompletableFuture::join);
+    nodes.stream().map(this::scrapeMetrics).toList().forEach(CompletableFuture::join);
     metricsByNode.forEach((node, sample) -> total.addSample(sample, nodes.contains(node)));
     metricsBeforeRestarts.forEach(sample -> total.addSample(sample, false));
+    if (cluster.isLocal()) {
+      total.addValue(
+          Quantity.DISK_USED_BYTES,
+          (double) sumFileSizes(cluster.getLocalCluster().getDirectory().toFile()));
+    }
     return total;
+  }
+
+  /** A node on another machine counts as one thread named "process". */
+  public synchronized ThreadSample takeThreadSample() {
+    takeSample();
+    Map<TargetCluster.Node, Map<String, ProcFiles.ThreadTime>> timesByNode = new HashMap<>();
+    for (TargetCluster.Node node : cluster.getRunningNodes()) {
+      double reportedSeconds = metricsByNode.getOrDefault(node, new Sample()).reportedCpuSeconds;
+      timesByNode.put(
+          node,
+          node.process() == null
+              ? Map.of("", new ProcFiles.ThreadTime("process", reportedSeconds))
+              : ProcFiles.readThreadTimes(node.process().pid()));
+    }
+    return new ThreadSample(timesByNode);
   }
 
   /** Reads only the operating system's statistics, which costs the nodes nothing. */
@@ -64,30 +80,42 @@ public final class ClusterSampler {
     }
     generatorProcesses.forEach(
         process -> readCpuTime(process, Quantity.GENERATOR_CPU_SECONDS, new Sample()));
-    total.addValue(Quantity.LOOPBACK_BYTES, readProcField("net/dev", "lo:"));
+    total.addValue(Quantity.LOOPBACK_BYTES, ProcFiles.readField("net/dev", "lo:", 0));
+    total.addValue(Quantity.IDLE_SECONDS, ProcFiles.readMachineSeconds(ProcFiles.IDLE_FIELD_INDEX));
+    total.addValue(
+        Quantity.STEAL_SECONDS, ProcFiles.readMachineSeconds(ProcFiles.STEAL_FIELD_INDEX));
     resourcesByProcess.forEach((process, sample) -> total.addSample(sample, process.isAlive()));
     return total;
   }
 
-  /** A worker that does not answer, as during its start, keeps its previous readings. */
+  /** A node that does not answer, as during its start, keeps its previous readings. */
   private CompletableFuture<?> scrapeMetrics(TargetCluster.Node node) {
     HttpRequest request =
-        HttpRequest.newBuilder(node.url().resolve("/metrics"))
-            .header("Authorization", "Bearer " + cluster.getApi().getToken())
-            .timeout(SCRAPE_TIMEOUT)
-            .build();
+        HttpRequest.newBuilder(node.url().resolve("/metrics")).timeout(SCRAPE_TIMEOUT).build();
     return http.sendAsync(request, BodyHandlers.ofString())
         .handle(
             (response, _) ->
                 response != null && response.statusCode() == 200
                     ? metricsByNode.merge(
-                        node, Sample.parseMetrics(response.body()), this::replaceMetrics)
+                        node, parseMetrics(node, response.body()), this::replaceMetrics)
                     : null);
   }
 
-  /** Keeps the counters of a worker that someone else restarted, which begin at 0 again. */
+  private static Sample parseMetrics(TargetCluster.Node node, String text) {
+    Sample sample = Sample.parseMetrics(text, node.isWorker());
+    if (node.process() == null) {
+      sample.addValue(selectCpuQuantity(node.isWorker()), sample.reportedCpuSeconds);
+    }
+    return sample;
+  }
+
+  private static Quantity selectCpuQuantity(boolean isWorker) {
+    return isWorker ? Quantity.WORKER_CPU_SECONDS : Quantity.STORE_CPU_SECONDS;
+  }
+
+  /** Keeps the counters of a node that someone else restarted, which begin at 0 again. */
   private Sample replaceMetrics(Sample previous, Sample current) {
-    if (current.getValue(Quantity.TURNS) < previous.getValue(Quantity.TURNS)) {
+    if (current.reportedCpuSeconds < previous.reportedCpuSeconds) {
       metricsBeforeRestarts.add(previous);
     }
     return current;
@@ -97,11 +125,10 @@ public final class ClusterSampler {
     var sample = new Sample();
     sample.addValue(
         isWorker ? Quantity.WORKER_RESIDENT_BYTES : Quantity.STORE_RESIDENT_BYTES,
-        1024 * readProcField(process.pid() + "/status", "VmRSS:"));
+        1024 * ProcFiles.readField(process.pid() + "/status", "VmRSS:", 0));
     sample.addValue(
-        Quantity.DISK_WRITE_BYTES, readProcField(process.pid() + "/io", "write_bytes:"));
-    readCpuTime(
-        process, isWorker ? Quantity.WORKER_CPU_SECONDS : Quantity.STORE_CPU_SECONDS, sample);
+        Quantity.DISK_WRITE_BYTES, ProcFiles.readField(process.pid() + "/io", "write_bytes:", 0));
+    readCpuTime(process, selectCpuQuantity(isWorker), sample);
   }
 
   /** Completes {@code sample} and saves it, unless the process has ended meanwhile. */
@@ -116,17 +143,11 @@ public final class ClusterSampler {
             });
   }
 
-  /** Returns the number after {@code label} in a file under /proc, or 0 if there is none. */
-  private static double readProcField(String file, String label) {
-    try {
-      for (String line : Files.readAllLines(Path.of("/proc", file))) {
-        if (line.stripLeading().startsWith(label)) {
-          return Double.parseDouble(line.substring(line.indexOf(':') + 1).strip().split(" ", 2)[0]);
-        }
-      }
-      return 0;
-    } catch (IOException _) {
-      return 0;
-    }
+  /** Uses {@link File}, which takes a file that is deleted meanwhile for an empty one. */
+  private static long sumFileSizes(File file) {
+    File[] children = file.listFiles();
+    return children == null
+        ? file.length()
+        : Arrays.stream(children).mapToLong(ClusterSampler::sumFileSizes).sum();
   }
 }

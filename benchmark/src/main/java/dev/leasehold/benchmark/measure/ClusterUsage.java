@@ -1,15 +1,18 @@
 package dev.leasehold.benchmark.measure;
 
 import dev.leasehold.benchmark.load.LatencySummary;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 
 /**
  * The work and resource use of a cluster between two samples. Tick lateness is the upper bound of a
- * histogram bucket. Memory is the resident set at the end. Resource figures are 0 for a remote
- * cluster, and those other than CPU also outside Linux.
+ * histogram bucket. Memory is the resident set at the end. Resource figures other than CPU are 0
+ * for a remote cluster and outside Linux.
  *
+ * @param stealCores what the host withheld from the machine that runs the benchmark
+ * @param hopMicrosByStage the mean of each stage that the nodes time
  * @param networkMegabytesPerSecond all loopback traffic of the machine, clients included
  */
 public record ClusterUsage(
@@ -23,10 +26,15 @@ public record ClusterUsage(
     double workerCores,
     double storeCores,
     double generatorCores,
+    double idleCores,
+    double stealCores,
     double workerGibibytes,
     double storeGibibytes,
+    double diskGibibytes,
     double diskWriteMegabytesPerSecond,
-    double networkMegabytesPerSecond) {
+    double networkMegabytesPerSecond,
+    Map<String, Double> framesPerTurn,
+    Map<String, Double> hopMicrosByStage) {
   private static final double GIBIBYTE = 1 << 30;
 
   public static ClusterUsage computeBetween(Sample start, Sample end) {
@@ -44,10 +52,21 @@ public record ClusterUsage(
         change.applyAsDouble(Quantity.WORKER_CPU_SECONDS) / seconds,
         change.applyAsDouble(Quantity.STORE_CPU_SECONDS) / seconds,
         change.applyAsDouble(Quantity.GENERATOR_CPU_SECONDS) / seconds,
+        change.applyAsDouble(Quantity.IDLE_SECONDS) / seconds,
+        change.applyAsDouble(Quantity.STEAL_SECONDS) / seconds,
         end.getValue(Quantity.WORKER_RESIDENT_BYTES) / GIBIBYTE,
         end.getValue(Quantity.STORE_RESIDENT_BYTES) / GIBIBYTE,
+        end.getValue(Quantity.DISK_USED_BYTES) / GIBIBYTE,
         change.applyAsDouble(Quantity.DISK_WRITE_BYTES) / 1e6 / seconds,
-        change.applyAsDouble(Quantity.LOOPBACK_BYTES) / 1e6 / seconds);
+        change.applyAsDouble(Quantity.LOOPBACK_BYTES) / 1e6 / seconds,
+        divideChanges(
+            start.frameCounts, end.frameCounts, _ -> change.applyAsDouble(Quantity.TURNS)),
+        divideChanges(
+            start.hopSeconds,
+            end.hopSeconds,
+            stage ->
+                (end.hopCounts.getOrDefault(stage, 0.0) - start.hopCounts.getOrDefault(stage, 0.0))
+                    / 1e6));
   }
 
   /** Returns the CPU of workers and store nodes, without the load generator. */
@@ -57,6 +76,18 @@ public record ClusterUsage(
 
   public double sumGibibytes() {
     return workerGibibytes + storeGibibytes;
+  }
+
+  /**
+   * Divides each total's change by its {@code divisor}, and leaves out those whose divisor is 0.
+   */
+  private static Map<String, Double> divideChanges(
+      Map<String, Double> start, Map<String, Double> end, ToDoubleFunction<String> divisor) {
+    Map<String, Double> quotients = new TreeMap<>(end);
+    quotients.keySet().removeIf(key -> divisor.applyAsDouble(key) <= 0);
+    quotients.replaceAll(
+        (key, total) -> (total - start.getOrDefault(key, 0.0)) / divisor.applyAsDouble(key));
+    return quotients;
   }
 
   private static LatencySummary summarizeLateness(Sample start, Sample end) {

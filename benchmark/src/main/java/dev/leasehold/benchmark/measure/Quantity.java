@@ -13,12 +13,15 @@ public enum Quantity {
   WORKER_CPU_SECONDS(null, false),
   STORE_CPU_SECONDS(null, false),
   GENERATOR_CPU_SECONDS(null, false),
+  IDLE_SECONDS(null, false),
+  STEAL_SECONDS(null, false),
   WORKER_RESIDENT_BYTES(null, true),
   STORE_RESIDENT_BYTES(null, true),
+  DISK_USED_BYTES(null, true),
   DISK_WRITE_BYTES(null, false),
   LOOPBACK_BYTES(null, false);
 
-  /** The name in a worker's metrics, or null if the operating system reports the quantity. */
+  /** The name in a worker's metrics, or null if the quantity has another source. */
   final @Nullable String metricName;
 
   /** A gauge counts only while its process runs. The other quantities are cumulative. */

@@ -7,8 +7,6 @@ import java.util.TreeMap;
 
 /** Readings of one process, or their sum over the cluster, at one time. */
 public final class Sample {
-  private static final String LATENESS_BUCKET_METRIC = "leasehold_tick_lateness_seconds_bucket";
-  private static final String LAST_RECOVERY_METRIC = "leasehold_recovery_last_millis";
 
   final long timeNanos = System.nanoTime();
   final Map<Quantity, Double> values = new EnumMap<>(Quantity.class);
@@ -16,22 +14,28 @@ public final class Sample {
   /** Cumulative tick counts by upper bound of lateness, in seconds. */
   final NavigableMap<Double, Double> latenessBuckets = new TreeMap<>();
 
-  private long lastRecoveryMillis;
+  /** Frames between workers and shards, by the counting node's role and the direction. */
+  final Map<String, Double> frameCounts = new TreeMap<>();
 
-  /** Reads a worker's metrics in the Prometheus text format, summing over labels. */
-  static Sample parseMetrics(String text) {
+  /** The totals of each stage of a hop, by the timing node's role and the stage. */
+  final Map<String, Double> hopSeconds = new TreeMap<>();
+
+  final Map<String, Double> hopCounts = new TreeMap<>();
+
+  /** The CPU time that one process has reported in its metrics. */
+  double reportedCpuSeconds;
+
+  /** Reads a node's metrics in the Prometheus text format, summing over labels. */
+  static Sample parseMetrics(String text, boolean isWorker) {
     var sample = new Sample();
-    text.lines().filter(line -> line.startsWith("leasehold_")).forEach(sample::addMetric);
+    text.lines()
+        .filter(line -> line.startsWith("leasehold_") || line.startsWith("process_"))
+        .forEach(line -> sample.addMetric(line, isWorker ? "worker" : "store"));
     return sample;
   }
 
   public double getValue(Quantity quantity) {
     return values.getOrDefault(quantity, 0.0);
-  }
-
-  /** Returns the wall-clock time at which a ticking object last became ready to run. */
-  public long getLastRecoveryMillis() {
-    return lastRecoveryMillis;
   }
 
   void addValue(Quantity quantity, double value) {
@@ -45,25 +49,47 @@ public final class Sample {
             addValue(quantity, value);
           }
         });
-    other.latenessBuckets.forEach(
-        (bound, count) -> latenessBuckets.merge(bound, count, Double::sum));
-    lastRecoveryMillis = Math.max(lastRecoveryMillis, other.lastRecoveryMillis);
+    addTotals(latenessBuckets, other.latenessBuckets);
+    addTotals(frameCounts, other.frameCounts);
+    addTotals(hopSeconds, other.hopSeconds);
+    addTotals(hopCounts, other.hopCounts);
   }
 
-  private void addMetric(String line) {
+  private static <K> void addTotals(Map<K, Double> totals, Map<K, Double> addends) {
+    addends.forEach((key, value) -> totals.merge(key, value, Double::sum));
+  }
+
+  private void addMetric(String line, String role) {
     String name = line.substring(0, line.contains("{") ? line.indexOf('{') : line.indexOf(' '));
-    String value = line.substring(line.lastIndexOf(' ') + 1);
-    if (name.equals(LATENESS_BUCKET_METRIC)) {
-      int start = line.lastIndexOf("le=\"") + "le=\"".length();
-      String bound = line.substring(start, line.indexOf('"', start)).replace("+Inf", "Infinity");
-      latenessBuckets.merge(Double.valueOf(bound), Double.valueOf(value), Double::sum);
-    } else if (name.equals(LAST_RECOVERY_METRIC)) {
-      lastRecoveryMillis = Math.max(lastRecoveryMillis, (long) Double.parseDouble(value));
-    }
-    for (Quantity quantity : Quantity.values()) {
-      if (name.equals(quantity.metricName)) {
-        addValue(quantity, Double.parseDouble(value));
+    double value = parseNumber(line.substring(line.lastIndexOf(' ') + 1));
+    switch (name) {
+      case "process_cpu_seconds_total" -> reportedCpuSeconds = value;
+      case "leasehold_tick_lateness_seconds_bucket" ->
+          latenessBuckets.merge(parseNumber(getLabel(line, "le")), value, Double::sum);
+      case "leasehold_shard_frames_received_total" ->
+          frameCounts.merge(role + " received", value, Double::sum);
+      case "leasehold_shard_frames_sent_total" ->
+          frameCounts.merge(role + " sent", value, Double::sum);
+      case "leasehold_hop_seconds_sum" ->
+          hopSeconds.merge(role + " " + getLabel(line, "stage"), value, Double::sum);
+      case "leasehold_hop_seconds_count" ->
+          hopCounts.merge(role + " " + getLabel(line, "stage"), value, Double::sum);
+      default -> {
+        for (Quantity quantity : Quantity.values()) {
+          if (name.equals(quantity.metricName)) {
+            addValue(quantity, value);
+          }
+        }
       }
     }
+  }
+
+  private static double parseNumber(String text) {
+    return Double.parseDouble(text.replace("Inf", "Infinity"));
+  }
+
+  private static String getLabel(String line, String name) {
+    int start = line.lastIndexOf(name + "=\"") + name.length() + 2;
+    return line.substring(start, line.indexOf('"', start));
   }
 }

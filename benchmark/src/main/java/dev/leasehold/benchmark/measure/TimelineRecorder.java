@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.benchmark.load.LatencySummary;
 import dev.leasehold.benchmark.load.LatencyTimeline;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -18,7 +19,7 @@ public final class TimelineRecorder implements AutoCloseable {
   public record Point(long second, LatencySummary commands, ClusterUsage usage) {}
 
   private final long originNanos = System.nanoTime();
-  private final LatencyTimeline latencies = new LatencyTimeline(originNanos);
+  private final LatencyTimeline latencies = new LatencyTimeline(originNanos, Duration.ofSeconds(1));
   private final NavigableMap<Long, Sample> samplesBySecond = new ConcurrentSkipListMap<>();
   private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
 
@@ -48,7 +49,9 @@ public final class TimelineRecorder implements AutoCloseable {
       Sample end = requireNonNull(samplesBySecond.higherEntry(second)).getValue();
       points.add(
           new Point(
-              second, latencies.summarizeSecond(second), ClusterUsage.computeBetween(start, end)));
+              second,
+              latencies.summarizeInterval(second),
+              ClusterUsage.computeBetween(start, end)));
     }
     return points;
   }

@@ -1,6 +1,7 @@
 package dev.leasehold.benchmark.world;
 
 import dev.leasehold.benchmark.load.ZipfDistribution;
+import dev.leasehold.benchmark.workload.Workload;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
@@ -28,7 +29,7 @@ final class AuctionModel {
     bids = new int[itemCount];
     itemsByRank = new int[itemCount];
     ranks = new int[itemCount];
-    popularity = new ZipfDistribution(layout.getListingCount(), WorldLayout.ZIPF_EXPONENT);
+    popularity = new ZipfDistribution(layout.getListingCount(), Workload.ZIPF_EXPONENT);
     bidsByItem.forEach(
         (id, bid) -> {
           int item = WorldLayout.parseIndex(id);

@@ -8,6 +8,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.benchmark.load.Command;
 import dev.leasehold.benchmark.load.SimulatedClient;
 import dev.leasehold.benchmark.load.Violations;
+import dev.leasehold.benchmark.workload.ObjectSnapshot;
+import dev.leasehold.benchmark.workload.Workload;
+import dev.leasehold.benchmark.workload.WorldSnapshot;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,12 +20,9 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses a player's commands, and predicts their replies from a model of that player. */
-public final class SimulatedPlayer implements SimulatedClient {
-  /** The methods of the commands that each make one call to the auction house. */
-  public static final Set<String> AUCTION_METHODS = Set.of("search", "list", "bid", "buyOut");
-
+final class SimulatedPlayer implements SimulatedClient {
   /** One command in eight goes to the auction house: 5,000 of 40,000 a second at scale 1. */
-  static final double AUCTION_PERCENTAGE = 12.5;
+  private static final double AUCTION_PERCENTAGE = Workload.PEAK_PERCENTAGE;
 
   private static final int UNARMED_DAMAGE = 4;
   private static final int DAGGER_DAMAGE = 7;
@@ -43,14 +43,16 @@ public final class SimulatedPlayer implements SimulatedClient {
   private long y;
   private long stepCount;
   private long damageDealt;
+  private long acknowledgedGestureCount;
+  private long issuedGestureCount;
   private boolean hasOpenedDoor;
   private @Nullable String itemOnFloor;
 
-  public SimulatedPlayer(WorldModel world, int index, String token, RandomGenerator random) {
+  SimulatedPlayer(WorldModel world, int index, String token, RandomGenerator random) {
     this.world = world;
     this.token = token;
     this.random = random;
-    id = WorldLayout.formatPlayerId(index);
+    id = Workload.formatPlayerId(index);
     dagger = WorldLayout.formatDaggerId(index);
     homeRoom = world.layout.getHomeRoom(index);
     ObjectSnapshot initial = world.initialSnapshot.getObject(id);
@@ -60,11 +62,28 @@ public final class SimulatedPlayer implements SimulatedClient {
     y = initial.getCounter("y");
     stepCount = initial.getCounter("stepCount");
     damageDealt = initial.getCounter("damageDealt");
+    acknowledgedGestureCount = initial.getCounter("gestureCount");
+    issuedGestureCount = acknowledgedGestureCount;
   }
 
   @Override
   public String getToken() {
     return token;
+  }
+
+  @Override
+  public Mode getMode() {
+    return Mode.SEQUENTIAL;
+  }
+
+  /** Keeps about the usual shares of auction commands, other queries, and writes. */
+  @Override
+  public Command createExtraCommand() {
+    double percentile = random.nextDouble(100);
+    if (percentile < AUCTION_PERCENTAGE) {
+      return createSearch();
+    }
+    return percentile < 40 ? createConcurrentLook() : createGesture();
   }
 
   @Override
@@ -106,16 +125,48 @@ public final class SimulatedPlayer implements SimulatedClient {
     violations.checkEqual(id + " room", getRoomId(), actual.room());
     violations.checkEqual(id + " stepCount", stepCount, actual.getCounter("stepCount"));
     violations.checkEqual(id + " damageDealt", damageDealt, actual.getCounter("damageDealt"));
+    violations.checkInRange(
+        id + " gestureCount",
+        acknowledgedGestureCount,
+        issuedGestureCount,
+        actual.getCounter("gestureCount"));
   }
 
-  private Command createLook() {
+  private Command createGesture() {
+    long minCount = acknowledgedGestureCount + 1;
+    issuedGestureCount++;
     return new Command(
+        id,
+        "gesture",
+        "{}",
+        false,
+        List.of(getRoomId()),
+        Set.of(),
+        result -> {
+          acknowledgedGestureCount++;
+          return result.longValue() >= minCount && result.longValue() <= issuedGestureCount;
+        },
+        () -> issuedGestureCount--);
+  }
+
+  /** The player may be changing rooms meanwhile, but it never leaves its district. */
+  private Command createConcurrentLook() {
+    return Command.createQuery(
         id,
         "look",
         "{}",
-        true,
         List.of(getRoomId()),
-        Set.of(),
+        result ->
+            WorldLayout.parseIndex(result.path("id").asText()) / ROOMS_PER_DISTRICT
+                == homeRoom / ROOMS_PER_DISTRICT);
+  }
+
+  private Command createLook() {
+    return Command.createQuery(
+        id,
+        "look",
+        "{}",
+        List.of(getRoomId()),
         result -> {
           JsonNode items = result.path("items");
           itemOnFloor =
@@ -138,13 +189,11 @@ public final class SimulatedPlayer implements SimulatedClient {
   }
 
   private Command createStatusQuery() {
-    return new Command(
+    return Command.createQuery(
         id,
         "getStatus",
         "{}",
-        true,
         List.of(),
-        Set.of(),
         result -> {
           List<String> items = result.path("items").valueStream().map(JsonNode::asText).toList();
           return items.size() == inventory.size()
@@ -193,6 +242,9 @@ public final class SimulatedPlayer implements SimulatedClient {
         Set.of("no_target", "not_here"),
         result -> {
           damageDealt += inventory.contains(dagger) ? DAGGER_DAMAGE : UNARMED_DAMAGE;
+          if (result.path("health").asLong(-1) == 0) {
+            world.recordDeath(result.path("target").asText());
+          }
           return result.path("damageDealt").longValue() == damageDealt;
         });
   }
@@ -270,13 +322,11 @@ public final class SimulatedPlayer implements SimulatedClient {
   private Command createSearch() {
     String kind = WorldLayout.AUCTION_KINDS.get(random.nextInt(WorldLayout.AUCTION_KINDS.size()));
     int minPrice = random.nextInt(1000, 8000);
-    return new Command(
+    return Command.createQuery(
         AUCTION_HOUSE,
         "search",
         "{\"kind\":\"" + kind + "\",\"minPrice\":" + minPrice + "}",
-        true,
         List.of(),
-        Set.of(),
         result -> {
           int previousPrice = minPrice;
           for (JsonNode offer : result) {
@@ -373,7 +423,8 @@ public final class SimulatedPlayer implements SimulatedClient {
       List<String> relatedObjects,
       Set<String> allowedRefusals,
       Predicate<JsonNode> resultCheck) {
-    return new Command(id, method, arguments, false, relatedObjects, allowedRefusals, resultCheck);
+    return new Command(
+        id, method, arguments, false, relatedObjects, allowedRefusals, resultCheck, null);
   }
 
   private static String formatArguments(String item, String otherFields) {

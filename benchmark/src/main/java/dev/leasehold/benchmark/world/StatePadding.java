@@ -6,12 +6,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
-/** Pads state with a history of text entries, to a JSON size with median 1.5 KB and p99 32 KB. */
+/** Pads state with a history of text entries. */
 final class StatePadding {
-  /** Points of the size distribution, between which it is interpolated geometrically. */
-  private static final double[] QUANTILES = {0, 0.25, 0.5, 0.9, 0.98, 0.99, 1};
-
-  private static final double[] SIZES = {200, 600, 1500, 3000, 8000, 32_000, 48_000};
   private static final int MAX_TEXT_LENGTH = 280;
   private static final int FIELD_OVERHEAD = ",\"history\":[]".length();
   private static final int ENTRY_OVERHEAD = "{\"day\":1000,\"text\":\"\"},".length();
@@ -19,8 +15,8 @@ final class StatePadding {
 
   private StatePadding() {}
 
-  static void addHistory(ObjectNode state, RandomGenerator random) {
-    int remaining = drawSize(random) - state.toString().length() - FIELD_OVERHEAD;
+  static void addHistory(ObjectNode state, int byteCount, RandomGenerator random) {
+    int remaining = byteCount - FIELD_OVERHEAD;
     ArrayNode history = state.putArray("history");
     while (remaining > ENTRY_OVERHEAD) {
       int length = Math.min(MAX_TEXT_LENGTH, remaining - ENTRY_OVERHEAD);
@@ -36,16 +32,6 @@ final class StatePadding {
   static String drawText(int length, RandomGenerator random) {
     int offset = random.nextInt(CORPUS.length() - length);
     return CORPUS.substring(offset, offset + length);
-  }
-
-  private static int drawSize(RandomGenerator random) {
-    double quantile = random.nextDouble();
-    int upper = 1;
-    while (QUANTILES[upper] < quantile) {
-      upper++;
-    }
-    double fraction = (quantile - QUANTILES[upper - 1]) / (QUANTILES[upper] - QUANTILES[upper - 1]);
-    return (int) (SIZES[upper - 1] * Math.pow(SIZES[upper] / SIZES[upper - 1], fraction));
   }
 
   private static String createCorpus() {

@@ -1,22 +1,22 @@
 package dev.leasehold.benchmark.world;
 
+import static dev.leasehold.benchmark.workload.ImportChunk.createCounters;
 import static dev.leasehold.benchmark.world.WorldLayout.ROOMS_PER_DISTRICT;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.benchmark.load.ZipfDistribution;
-import java.io.ByteArrayOutputStream;
-import java.util.ArrayList;
+import dev.leasehold.benchmark.workload.ImportChunk;
+import dev.leasehold.benchmark.workload.Workload;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -24,30 +24,29 @@ import java.util.stream.IntStream;
  * Produces the world of a {@link WorldLayout} in the import format. The output comes in chunks that
  * can be generated in any order and on any thread; an item is in the same chunk as its holder.
  */
-public final class WorldGenerator {
+final class WorldGenerator {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
   private static final int DORMANT_CHUNK_SIZE = 50;
   private static final int DORMANT_OBJECTS_PER_PLAYER = 10;
   private static final int TERRAIN_BYTES = 3_000_000;
-  private static final long STARTING_GOLD = 1_000_000_000;
   private static final long LISTING_END_TIME_MILLIS = 4_102_444_800_000L; // The year 2100.
 
   private final WorldLayout layout;
   private final ZipfDistribution chiefDistribution;
 
-  public WorldGenerator(WorldLayout layout) {
+  WorldGenerator(WorldLayout layout) {
     this.layout = layout;
-    chiefDistribution = new ZipfDistribution(layout.getOrcCount(), WorldLayout.ZIPF_EXPONENT);
+    chiefDistribution = new ZipfDistribution(layout.getOrcCount(), Workload.ZIPF_EXPONENT);
   }
 
-  public int getChunkCount() {
+  int getChunkCount() {
     return 1
         + layout.getDistrictCount()
         + Math.ceilDiv(layout.getDormantCount(), DORMANT_CHUNK_SIZE);
   }
 
   /** Returns JSON Lines that depend only on the layout and {@code chunkIndex}. */
-  public byte[] generateChunk(int chunkIndex) {
+  byte[] generateChunk(int chunkIndex) {
     var chunk = new Chunk(new SplittableRandom(chunkIndex).split());
     if (chunkIndex == 0) {
       chunk.addZones();
@@ -57,15 +56,7 @@ public final class WorldGenerator {
     } else {
       chunk.addDormantObjects((chunkIndex - 1 - layout.getDistrictCount()) * DORMANT_CHUNK_SIZE);
     }
-    return chunk.encodeLines();
-  }
-
-  private static ObjectNode createCounters(String... names) {
-    ObjectNode state = NODES.objectNode();
-    for (String name : names) {
-      state.put(name, 0);
-    }
-    return state;
+    return chunk.lines.encodeLines();
   }
 
   private static ObjectNode encodeSortedMap(NavigableMap<String, JsonNode> map) {
@@ -77,20 +68,11 @@ public final class WorldGenerator {
 
   private final class Chunk {
     private final RandomGenerator random;
-    private final List<ObjectNode> lines = new ArrayList<>();
-    private boolean padsState = true;
+    private final ImportChunk lines;
 
     Chunk(RandomGenerator random) {
       this.random = random;
-    }
-
-    byte[] encodeLines() {
-      var output = new ByteArrayOutputStream();
-      for (ObjectNode line : lines) {
-        output.writeBytes(line.toString().getBytes(UTF_8));
-        output.write('\n');
-      }
-      return output.toByteArray();
+      lines = new ImportChunk(random, StatePadding::addHistory);
     }
 
     void addZones() {
@@ -99,7 +81,7 @@ public final class WorldGenerator {
         random.nextBytes(terrain);
         ObjectNode state = NODES.objectNode().put("isPopulated", true);
         state.putObject("snowDepths").put("$bytes", Base64.getEncoder().encodeToString(terrain));
-        addTickingObject("zone/" + zone, state);
+        lines.addTickingObject("zone/" + zone, state);
       }
     }
 
@@ -109,7 +91,7 @@ public final class WorldGenerator {
       for (int serialNumber = 0; serialNumber < layout.getListingCount(); serialNumber++) {
         String item = WorldLayout.formatAuctionItemId(serialNumber);
         int buyout = WorldLayout.getBuyout(serialNumber);
-        String seller = WorldLayout.formatPlayerId(random.nextInt(layout.getPlayerCount()));
+        String seller = Workload.formatPlayerId(random.nextInt(layout.getPlayerCount()));
         listings.put(
             item,
             NODES
@@ -126,16 +108,17 @@ public final class WorldGenerator {
       ObjectNode state = createCounters("tradeCount").put("expiryCursor", "");
       state.set("listings", encodeSortedMap(listings));
       state.set("priceIndex", encodeSortedMap(priceIndex));
-      addTickingObject(WorldLayout.AUCTION_HOUSE, state);
+      lines.addTickingObject(WorldLayout.AUCTION_HOUSE, state);
       listings.keySet().forEach(item -> addItem(item, WorldLayout.AUCTION_HOUSE));
     }
 
     void addDistrict(int district) {
       ObjectNode shop = createCounters("minStock", "craftedCount", "tradeCount");
       shop.putObject("catalog").put("dagger", WorldLayout.DAGGER_PRICE);
-      addTickingObject(WorldLayout.formatShopId(district), shop)
+      lines
+          .addTickingObject(WorldLayout.formatShopId(district), shop)
           .putObject("balances")
-          .put("gold", STARTING_GOLD);
+          .put("gold", ImportChunk.STARTING_GOLD);
       int[] rooms =
           IntStream.range(0, ROOMS_PER_DISTRICT)
               .map(position -> district * ROOMS_PER_DISTRICT + position)
@@ -149,7 +132,7 @@ public final class WorldGenerator {
           occupants.put("orc/" + orc, addOrc(orc, room, orcHealth));
         }
         for (int player : layout.getResidents(room)) {
-          occupants.put(WorldLayout.formatPlayerId(player), addPlayer(player, room));
+          occupants.put(Workload.formatPlayerId(player), addPlayer(player, room));
         }
         addRoom(room, occupants);
       }
@@ -158,22 +141,23 @@ public final class WorldGenerator {
     void addDormantObjects(int firstIndex) {
       int endIndex = Math.min(layout.getDormantCount(), firstIndex + DORMANT_CHUNK_SIZE);
       for (int index = firstIndex; index < endIndex; index++) {
-        padsState = index < layout.getDormantCount() - layout.getSmallObjectCount();
+        BiFunction<String, ObjectNode, ObjectNode> addLine =
+            index < layout.getDormantCount() - layout.getSmallObjectCount()
+                ? lines::addObject
+                : lines::addUnpaddedObject;
         String player = "player/offline-" + index / DORMANT_OBJECTS_PER_PLAYER;
         if (index % DORMANT_OBJECTS_PER_PLAYER == 0) {
-          addObject(
-                  player,
-                  createCreature(createOccupant("Sleeper " + index), 0, 100).put("isOnline", false))
-              .put("ticking", false);
+          ObjectNode state = createCreature(createOccupant("Sleeper " + index), 0, 100);
+          addLine.apply(player, state.put("isOnline", false)).put("ticking", false);
         } else {
-          addItem("item/relic-" + index, player);
+          addLine.apply("item/relic-" + index, createItem()).put("holder", player);
         }
       }
     }
 
     private void addRoom(int room, NavigableMap<String, JsonNode> occupants) {
       ObjectNode state =
-          createCounters("messageCount", "stepCount", "noise")
+          createCounters("messageCount", "stepCount", "noise", "gestureCount")
               .put("name", "Room " + room)
               .put("description", StatePadding.drawText(60, random))
               .put(
@@ -193,7 +177,7 @@ public final class WorldGenerator {
         String door = WorldLayout.findDoor(room, isEast);
         if (door != null) {
           exit.put("door", door);
-          addObject(
+          lines.addObject(
               door,
               NODES
                   .objectNode()
@@ -201,13 +185,13 @@ public final class WorldGenerator {
                   .put("isOpen", false));
         }
       }
-      addTickingObject(WorldLayout.formatRoomId(room), state);
+      lines.addTickingObject(WorldLayout.formatRoomId(room), state);
     }
 
     /** Returns the orc's entry for its room. */
     private ObjectNode addOrc(int orc, int room, int health) {
       ObjectNode occupant = createOccupant("Orc " + orc);
-      addTickingObject(
+      lines.addTickingObject(
           "orc/" + orc,
           createCreature(occupant, room, health)
               .put("maxHealth", health)
@@ -220,11 +204,13 @@ public final class WorldGenerator {
 
     /** Returns the player's entry for its room. */
     private ObjectNode addPlayer(int player, int room) {
-      String id = WorldLayout.formatPlayerId(player);
+      String id = Workload.formatPlayerId(player);
       ObjectNode occupant = createOccupant("Player " + player);
-      addTickingObject(id, createCreature(occupant, room, 100).put("isOnline", true))
+      lines
+          .addTickingObject(
+              id, createCreature(occupant, room, 100).put("isOnline", true).put("gestureCount", 0))
           .putObject("balances")
-          .put("gold", STARTING_GOLD);
+          .put("gold", ImportChunk.STARTING_GOLD);
       addItem(WorldLayout.COIN_PREFIX + player, id);
       addItem(
           WorldLayout.formatDaggerId(player), WorldLayout.formatShopId(room / ROOMS_PER_DISTRICT));
@@ -250,23 +236,11 @@ public final class WorldGenerator {
     }
 
     private void addItem(String id, String holder) {
-      addObject(id, NODES.objectNode().put("description", StatePadding.drawText(40, random)))
-          .put("holder", holder);
+      lines.addObject(id, createItem()).put("holder", holder);
     }
 
-    private ObjectNode addTickingObject(String id, ObjectNode state) {
-      // Ages differ so that actions taken at every nth tick are spread over time.
-      int age = random.nextInt(1000);
-      return addObject(id, state.put("age", age)).put("ticking", true).put("tickNumber", age);
-    }
-
-    private ObjectNode addObject(String id, ObjectNode state) {
-      if (padsState) {
-        StatePadding.addHistory(state, random);
-      }
-      ObjectNode line = NODES.objectNode().put("id", id).put("stateVersion", 1).set("state", state);
-      lines.add(line);
-      return line;
+    private ObjectNode createItem() {
+      return NODES.objectNode().put("description", StatePadding.drawText(40, random));
     }
   }
 }

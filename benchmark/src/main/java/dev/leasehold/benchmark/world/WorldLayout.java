@@ -1,6 +1,7 @@
 package dev.leasehold.benchmark.world;
 
 import dev.leasehold.benchmark.load.ZipfDistribution;
+import dev.leasehold.benchmark.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -14,10 +15,9 @@ import org.jspecify.annotations.Nullable;
  * between the second and third. Orcs are spread evenly. Players' home rooms follow a Zipf
  * distribution, so at scale 1 the busiest room has about 2,000 players.
  */
-public final class WorldLayout {
-  public static final String AUCTION_HOUSE = "auction/main";
+final class WorldLayout {
+  static final String AUCTION_HOUSE = "auction/main";
 
-  static final double ZIPF_EXPONENT = 0.9;
   static final int ROOMS_PER_DISTRICT = 4;
   static final int GRID_SIZE = 12;
   static final int DAGGER_PRICE = 16;
@@ -35,17 +35,13 @@ public final class WorldLayout {
   private final int[] homeRooms;
   private final List<List<Integer>> residentsByRoom = new ArrayList<>();
 
-  WorldLayout(double scale, int storedObjectCount) {
-    this(scale, storedObjectCount, 0);
-  }
-
   /**
    * Creates the layout for {@code scale}.
    *
    * @param storedObjectCount is raised if the active part of the world alone exceeds it
    * @param smallObjectCount further dormant objects, whose state is not padded
    */
-  public WorldLayout(double scale, int storedObjectCount, int smallObjectCount) {
+  WorldLayout(double scale, int storedObjectCount, int smallObjectCount) {
     this.smallObjectCount = smallObjectCount;
     playerCount = (int) Math.max(4, Math.round(40_000 * scale));
     districtCount = (int) Math.max(1, Math.round(7_500 * scale));
@@ -58,7 +54,7 @@ public final class WorldLayout {
     for (int room = 0; room < getRoomCount(); room++) {
       residentsByRoom.add(new ArrayList<>());
     }
-    var distribution = new ZipfDistribution(getRoomCount(), ZIPF_EXPONENT);
+    var distribution = new ZipfDistribution(getRoomCount(), Workload.ZIPF_EXPONENT);
     var random = new SplittableRandom(0);
     for (int player = 0; player < playerCount; player++) {
       // The most popular rooms are the shop rooms of different districts.
@@ -71,19 +67,19 @@ public final class WorldLayout {
         Math.max(0, storedObjectCount - getTickingCount() - doorAndItemCount) + smallObjectCount;
   }
 
-  public int getPlayerCount() {
+  int getPlayerCount() {
     return playerCount;
   }
 
-  public int getRoomCount() {
+  int getRoomCount() {
     return districtCount * ROOMS_PER_DISTRICT;
   }
 
-  public int getTickingCount() {
+  int getTickingCount() {
     return playerCount + getRoomCount() + districtCount + zoneCount + orcCount + 1;
   }
 
-  public int getStoredCount() {
+  int getStoredCount() {
     return getTickingCount() + 2 * districtCount + getItemCount() + dormantCount;
   }
 
@@ -119,7 +115,7 @@ public final class WorldLayout {
   }
 
   /** Returns the number of dormant objects without padding, which have the highest indexes. */
-  public int getSmallObjectCount() {
+  int getSmallObjectCount() {
     return smallObjectCount;
   }
 
@@ -136,17 +132,13 @@ public final class WorldLayout {
     IntStream.range(0, zoneCount).forEach(index -> ids.add("zone/" + index));
     IntStream.range(0, districtCount).forEach(index -> ids.add(formatShopId(index)));
     IntStream.range(0, getRoomCount()).forEach(index -> ids.add(formatRoomId(index)));
-    IntStream.range(0, playerCount).forEach(index -> ids.add(formatPlayerId(index)));
+    IntStream.range(0, playerCount).forEach(index -> ids.add(Workload.formatPlayerId(index)));
     IntStream.range(0, orcCount).forEach(index -> ids.add("orc/" + index));
     return ids;
   }
 
-  public static String formatRoomId(int room) {
+  static String formatRoomId(int room) {
     return "room/" + room;
-  }
-
-  public static String formatPlayerId(int player) {
-    return "player/" + player;
   }
 
   static String formatShopId(int district) {

@@ -1,13 +1,24 @@
 package dev.leasehold.benchmark.world;
 
+import dev.leasehold.benchmark.load.Violations;
+import dev.leasehold.benchmark.workload.Workload;
+import dev.leasehold.benchmark.workload.WorldSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * The effects that acknowledged commands must have had on objects that players share. Thread-safe.
  */
-public final class WorldModel {
+final class WorldModel implements Workload.Run {
+  /** An orc's respawn delay, and 1 s for its timer to run. */
+  private static final long RESPAWN_NANOS = TimeUnit.SECONDS.toNanos(11);
+
   final WorldLayout layout;
   final WorldSnapshot initialSnapshot;
   final AuctionModel auction;
@@ -17,9 +28,15 @@ public final class WorldModel {
   final AtomicLongArray tradeCountsByShop;
   final Set<String> movedItems = ConcurrentHashMap.newKeySet();
 
+  private final List<SimulatedPlayer> players = new ArrayList<>();
+  private final Map<String, Long> deathNanosByOrc = new ConcurrentHashMap<>();
   private volatile boolean isAuctionPeak;
 
-  public WorldModel(WorldLayout layout, WorldSnapshot initialSnapshot) {
+  WorldModel(
+      WorldLayout layout,
+      WorldSnapshot initialSnapshot,
+      List<String> tokens,
+      SplittableRandom random) {
     this.layout = layout;
     this.initialSnapshot = initialSnapshot;
     auction =
@@ -28,16 +45,45 @@ public final class WorldModel {
     messageCountsByRoom = new AtomicLongArray(layout.getRoomCount());
     messageNumberSumsByRoom = new AtomicLongArray(layout.getRoomCount());
     tradeCountsByShop = new AtomicLongArray(layout.getDistrictCount());
+    for (int index = 0; index < tokens.size(); index++) {
+      players.add(new SimulatedPlayer(this, index, tokens.get(index), random.split()));
+    }
   }
 
-  /** Doubles the weight of auction commands among those that players choose from now on. */
-  public void setAuctionPeak(boolean isAuctionPeak) {
-    this.isAuctionPeak = isAuctionPeak;
+  @Override
+  public List<SimulatedPlayer> getPlayers() {
+    return players;
+  }
+
+  @Override
+  public void setPeak(boolean isPeak) {
+    isAuctionPeak = isPeak;
+  }
+
+  @Override
+  public Set<String> getMovedItems() {
+    return movedItems;
+  }
+
+  @Override
+  public void verifyState(WorldSnapshot after, Violations violations) {
+    players.forEach(player -> player.verifyState(after, violations));
+    new WorldVerifier(this, after, violations).verifySharedObjects();
   }
 
   /** Returns the sum of all commands' weights, as a percentage of the usual command rate. */
-  public double getTotalCommandWeight() {
-    return isAuctionPeak ? 100 + SimulatedPlayer.AUCTION_PERCENTAGE : 100;
+  double getTotalCommandWeight() {
+    return isAuctionPeak ? 100 + Workload.PEAK_PERCENTAGE : 100;
+  }
+
+  void recordDeath(String orc) {
+    deathNanosByOrc.put(orc, System.nanoTime());
+  }
+
+  /** Returns whether the timer that respawns {@code id} may have run after {@code timeNanos}. */
+  boolean mayRespawnAfter(String id, long timeNanos) {
+    Long deathNanos = deathNanosByOrc.get(id);
+    return deathNanos != null && timeNanos - deathNanos < RESPAWN_NANOS;
   }
 
   void addGold(String player, long amount) {

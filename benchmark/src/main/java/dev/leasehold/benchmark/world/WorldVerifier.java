@@ -1,71 +1,34 @@
 package dev.leasehold.benchmark.world;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.leasehold.benchmark.load.Parallel;
 import dev.leasehold.benchmark.load.Violations;
+import dev.leasehold.benchmark.workload.ObjectSnapshot;
+import dev.leasehold.benchmark.workload.WorldSnapshot;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Compares the world after a run with the world before it and the acknowledged commands. */
-public final class WorldVerifier {
+final class WorldVerifier {
   private final WorldModel model;
   private final WorldSnapshot before;
   private final WorldSnapshot after;
   private final Violations violations;
 
-  public WorldVerifier(WorldModel model, WorldSnapshot after, Violations violations) {
+  WorldVerifier(WorldModel model, WorldSnapshot after, Violations violations) {
     this.model = model;
     this.after = after;
     this.violations = violations;
     before = model.initialSnapshot;
   }
 
-  /** Checks that every object ran each of its ticks once, and between the given counts of them. */
-  public void verifyTicks(long minTickCount, long maxTickCount) {
-    after.forEachObject(
-        (id, object) -> {
-          violations.checkEqual(id + " age", object.tickNumber(), object.getCounter("age"));
-          long tickCount = object.tickNumber() - before.getObject(id).tickNumber();
-          if (tickCount < minTickCount || tickCount > maxTickCount) {
-            violations.add(
-                id
-                    + " ran "
-                    + tickCount
-                    + " ticks, expected "
-                    + minTickCount
-                    + " to "
-                    + maxTickCount);
-          }
-        });
-  }
-
-  /** Checks that every orc has run each migration once. */
-  public void verifyMigrations(long migrationCount) {
-    for (int orc = 0; orc < model.layout.getOrcCount(); orc++) {
-      String id = "orc/" + orc;
-      violations.checkEqual(
-          id + " migrationCount", migrationCount, after.getObject(id).getCounter("migrationCount"));
-    }
-  }
-
-  /**
-   * Checks players, rooms, trades, gold and items. {@code inspector} reads the items that moved.
-   */
-  public void verifyState(List<SimulatedPlayer> players, Function<String, JsonNode> inspector) {
-    players.forEach(player -> player.verifyState(after, violations));
-    violations.checkEqual(
-        "Total gold",
-        before.sumValues("", ObjectSnapshot::gold),
-        after.sumValues("", ObjectSnapshot::gold));
+  void verifySharedObjects() {
     verifyObjectCalls();
     verifyMessages();
     verifyOccupants();
     verifyTrades();
-    verifyCustody(inspector);
   }
 
   /** Both ends of these calls and sends count them, so a lost or repeated one shows in the sums. */
@@ -74,6 +37,10 @@ public final class WorldVerifier {
         "Steps seen by rooms",
         sumChanges("orc/", "stepCount") + sumChanges("player/", "stepCount"),
         sumChanges("room/", "stepCount"));
+    violations.checkEqual(
+        "Gestures seen by rooms",
+        sumChanges("player/", "gestureCount"),
+        sumChanges("room/", "gestureCount"));
     violations.checkEqual(
         "Damage taken by orcs",
         sumChanges("player/", "damageDealt"),
@@ -98,10 +65,15 @@ public final class WorldVerifier {
     }
   }
 
+  /** Leaves out orcs whose respawn could fall between the readings of the orc and of its room. */
   private void verifyOccupants() {
+    Predicate<String> isSettled = id -> !model.mayRespawnAfter(id, after.getStartNanos());
     Map<String, Set<String>> occupantsByRoom = new HashMap<>();
     after.forEachObject(
         (id, object) -> {
+          if (!isSettled.test(id)) {
+            return;
+          }
           if (object.getCounter("health") > 0) {
             occupantsByRoom.computeIfAbsent(object.room(), _ -> new HashSet<>()).add(id);
           } else if (id.startsWith("orc/")) {
@@ -113,7 +85,9 @@ public final class WorldVerifier {
       violations.checkEqual(
           id + " occupant set",
           occupantsByRoom.getOrDefault(id, Set.of()),
-          after.getObject(id).members().keySet());
+          after.getObject(id).members().keySet().stream()
+              .filter(isSettled)
+              .collect(Collectors.toSet()));
     }
   }
 
@@ -143,40 +117,6 @@ public final class WorldVerifier {
       violations.checkEqual(
           item + " count in escrow", expectedCount, heldItems.contains(item) ? 1 : 0);
     }
-  }
-
-  private void verifyCustody(Function<String, JsonNode> inspector) {
-    Map<String, String> holdersByItem = new HashMap<>();
-    after.forEachObject(
-        (id, object) -> {
-          if (object.hasReservations()) {
-            violations.add(id + " has reservations in an idle world");
-          }
-          for (String item : object.inventory()) {
-            String otherHolder = holdersByItem.put(item, id);
-            if (otherHolder != null) {
-              violations.add(item + " is held by both " + otherHolder + " and " + id);
-            }
-          }
-        });
-    violations.checkEqual("Item count", model.layout.getItemCount(), holdersByItem.size());
-    Set<String> movedItems = new HashSet<>(model.movedItems);
-    before.forEachObject(
-        (id, object) ->
-            object.inventory().stream()
-                .filter(item -> !id.equals(holdersByItem.get(item)))
-                .forEach(movedItems::add));
-    List<String> items = List.copyOf(movedItems);
-    Parallel.forEachIndex(
-        items.size(),
-        WorldSnapshot.INSPECT_CONCURRENCY,
-        index -> {
-          String item = items.get(index);
-          violations.checkEqual(
-              item + " holder",
-              holdersByItem.getOrDefault(item, "an object that lists it"),
-              inspector.apply(item).path("holder").asText());
-        });
   }
 
   private long getChange(String id, String counter) {

@@ -3,29 +3,18 @@ package dev.leasehold.benchmark.world;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.leasehold.benchmark.workload.GeneratedWorld;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class WorldGeneratorTest {
-  static List<JsonNode> generateLines(WorldLayout layout) throws IOException {
-    var generator = new WorldGenerator(layout);
-    var reader = new ObjectMapper().readerFor(JsonNode.class);
-    List<JsonNode> lines = new ArrayList<>();
-    for (int index = 0; index < generator.getChunkCount(); index++) {
-      reader.<JsonNode>readValues(generator.generateChunk(index)).readAll(lines);
-    }
-    return lines;
-  }
-
   @Test
   void generatesTheStatedCountsAndStateSizes() throws IOException {
-    var layout = new WorldLayout(0.01, 20_000);
-    List<JsonNode> lines = generateLines(layout);
+    var workload = new WorldWorkload(0.01, 20_000, 0);
+    List<JsonNode> lines = GeneratedWorld.generateLines(workload);
 
     assertThat(lines.stream().map(line -> line.get("id")).distinct()).hasSize(20_000);
     assertThat(
@@ -34,7 +23,7 @@ class WorldGeneratorTest {
                 .map(line -> line.get("id").textValue())
                 .collect(Collectors.toSet()))
         .hasSize(3000)
-        .isEqualTo(new HashSet<>(layout.listTickingObjects()));
+        .isEqualTo(new HashSet<>(workload.listTickingObjects()));
     int[] sizes =
         lines.stream().mapToInt(line -> line.get("state").toString().length()).sorted().toArray();
     assertThat(sizes[sizes.length / 2]).isBetween(1400, 1600);
@@ -44,8 +33,8 @@ class WorldGeneratorTest {
 
   @Test
   void appendsSmallObjectsWithoutChangingTheOthers() throws IOException {
-    List<JsonNode> usualLines = generateLines(new WorldLayout(0.001, 2000));
-    List<JsonNode> lines = generateLines(new WorldLayout(0.001, 2000, 500));
+    List<JsonNode> usualLines = GeneratedWorld.generateLines(new WorldWorkload(0.001, 2000, 0));
+    List<JsonNode> lines = GeneratedWorld.generateLines(new WorldWorkload(0.001, 2000, 500));
 
     assertThat(lines.stream().map(line -> line.get("id")).distinct()).hasSize(2500);
     assertThat(lines.subList(0, 2000)).isEqualTo(usualLines);
@@ -55,7 +44,7 @@ class WorldGeneratorTest {
 
   @Test
   void placesPlayersByZipfDistribution() {
-    var layout = new WorldLayout(1, 2_000_000);
+    var layout = new WorldLayout(1, 2_000_000, 0);
     double busiestCount = layout.getResidents(0).size();
     double tenthCount = layout.getResidents(9 * WorldLayout.ROOMS_PER_DISTRICT).size();
 

@@ -24,6 +24,7 @@ function createState() {
     stepCount: 0,
     damageDealt: 0,
     damageTaken: 0,
+    gestureCount: 0,
   };
 }
 
@@ -112,6 +113,13 @@ export default defineObject({
 
     /** @param ctx @param {{text: string}} args */
     say: (ctx, { text }) => ctx.call(getRoom(ctx), "say", { text: requireText("text", text, 200) }),
+
+    /** The extra write of a burst. It costs as much as `walk`, but commutes with every command. */
+    async gesture(ctx) {
+      const gestureCount = (ctx.state.gestureCount += 1);
+      await ctx.call(getRoom(ctx), "showGesture");
+      return gestureCount;
+    },
 
     /** @param {{target?: string}} args without `target`, any orc in the room */
     async attack(ctx, args) {
@@ -209,6 +217,7 @@ export default defineObject({
     walk: "self",
     setDoor: "self",
     say: "self",
+    gesture: "self",
     attack: "self",
     take: "self",
     drop: "self",

@@ -43,6 +43,7 @@ export default defineObject({
     messageCount: 0,
     stepCount: 0,
     noise: 0,
+    gestureCount: 0,
     age: 0,
   }),
 
@@ -99,6 +100,11 @@ export default defineObject({
       state.noise += 1;
       publishEvent(ctx, "said", { id, name, text });
       return { messageNumber: state.messageCount };
+    },
+
+    showGesture(ctx) {
+      ctx.state.gestureCount += 1;
+      publishEvent(ctx, "gestured", { id: ctx.caller });
     },
 
     /** @param {{attacker: string, damage: number, health: number, maxHealth: number}} hit */

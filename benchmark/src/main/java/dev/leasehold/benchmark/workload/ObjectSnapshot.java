@@ -1,4 +1,4 @@
-package dev.leasehold.benchmark.world;
+package dev.leasehold.benchmark.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashMap;
@@ -13,7 +13,7 @@ import java.util.Map;
  * @param members a room's occupants, or the auction house's listed items with their highest bids
  * @param hasReservations whether an exchange has set any of its items or gold aside
  */
-record ObjectSnapshot(
+public record ObjectSnapshot(
     long tickNumber,
     Map<String, Long> counters,
     String room,
@@ -31,22 +31,22 @@ record ObjectSnapshot(
       }
     }
     Map<String, Integer> members = new HashMap<>();
-    for (JsonNode entry :
-        state.path(state.has("listings") ? "listings" : "occupants").path("$sortedMap")) {
+    JsonNode entries = state.path(state.has("listings") ? "listings" : "occupants");
+    for (JsonNode entry : entries.isArray() ? entries : entries.path("$sortedMap")) {
       members.put(entry.get(0).textValue(), entry.get(1).path("bid").intValue());
     }
     return new ObjectSnapshot(
         inspection.required("tickNumber").longValue(),
         Map.copyOf(counters),
         state.path("room").asText(),
-        members,
+        members.isEmpty() ? Map.of() : members,
         inspection.required("inventory").valueStream().map(JsonNode::textValue).toList(),
         inspection.required("balances").path("gold").longValue(),
         !inspection.required("reserved").isEmpty()
             || inspection.required("reservedBalances").path("gold").longValue() != 0);
   }
 
-  long getCounter(String name) {
+  public long getCounter(String name) {
     return counters.getOrDefault(name, 0L);
   }
 }

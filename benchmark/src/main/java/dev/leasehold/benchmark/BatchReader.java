@@ -1,0 +1,56 @@
+package dev.leasehold.benchmark;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.benchmark.access.ClusterApi;
+import dev.leasehold.benchmark.load.Parallel;
+import dev.leasehold.benchmark.workload.ObjectReader;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.Gatherers;
+
+/** Reads hundreds of objects per request through a query, which leaves out their padding. */
+final class BatchReader implements ObjectReader {
+  private static final int BATCH_SIZE = 200;
+  private static final int MAX_READER_COUNT = 64;
+
+  private final ClusterApi api;
+  private final String largeObject;
+
+  /** {@code largeObject} is inspected instead, because it could exceed the limits of a turn. */
+  BatchReader(ClusterApi api, String largeObject) {
+    this.api = api;
+    this.largeObject = largeObject;
+  }
+
+  @Override
+  public void readObjects(List<String> ids, BiConsumer<String, JsonNode> consumer) {
+    List<List<String>> batches =
+        ids.stream()
+            .filter(id -> !id.equals(largeObject))
+            .gather(Gatherers.windowFixed(BATCH_SIZE))
+            .toList();
+    int readerCount = Math.min(MAX_READER_COUNT, batches.size());
+    Parallel.forEachIndex(
+        readerCount + 1,
+        readerCount + 1,
+        readerIndex -> {
+          if (readerIndex < readerCount) {
+            String reader = "benchmark/reader-" + readerIndex;
+            api.call(reader, "update", Map.of()); // A query would not create the reader.
+            for (int index = readerIndex; index < batches.size(); index += readerCount) {
+              readBatch(reader, batches.get(index), consumer);
+            }
+          } else if (ids.contains(largeObject)) {
+            consumer.accept(largeObject, api.inspect(largeObject));
+          }
+        });
+  }
+
+  private void readBatch(String reader, List<String> ids, BiConsumer<String, JsonNode> consumer) {
+    JsonNode snapshots = api.call(reader, "readSnapshots", Map.of("ids", ids));
+    for (int index = 0; index < ids.size(); index++) {
+      consumer.accept(ids.get(index), snapshots.required(index));
+    }
+  }
+}

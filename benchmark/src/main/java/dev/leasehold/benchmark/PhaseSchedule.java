@@ -1,0 +1,169 @@
+package dev.leasehold.benchmark;
+
+import dev.leasehold.benchmark.FaultInjector.Failure;
+import dev.leasehold.benchmark.access.TargetCluster;
+import dev.leasehold.benchmark.load.CommandStatistics;
+import dev.leasehold.benchmark.workload.Workload;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** Turns the options of a run into its sequence of phases. */
+record PhaseSchedule(
+    WorldOptions options,
+    TargetCluster cluster,
+    Workload.Run run,
+    WorldInstaller installer,
+    FaultInjector injector,
+    PhaseRunner runner) {
+  /**
+   * Lets the commands that a phase or the planning of a fault has delayed finish before the fault.
+   */
+  private static final Duration GAP_BEFORE_FAULT = Duration.ofSeconds(1);
+
+  /** How long before an external fault its nodes' objects are listed, and its phase starts. */
+  private static final Duration EXTERNAL_PLANNING_TIME = Duration.ofSeconds(10);
+
+  private static final Duration EXTERNAL_LEAD_TIME = Duration.ofSeconds(1);
+  private static final Duration ADMIN_REQUEST_INTERVAL = Duration.ofMillis(500);
+
+  /** The phase of a restart lasts this many times as long as that of another fault. */
+  private static final int RESTART_DURATION_FACTOR = 3;
+
+  void runPhases() throws IOException, InterruptedException {
+    Duration rampDuration = options.warmUp().dividedBy(3);
+    runner.runPhase(
+        "ramp-up", getRate() / 4, 1, rampDuration, new PhasePlan(_ -> injector.warmUpProbes()));
+    runner.runPhase("warm-up", getRate(), 1, options.warmUp().minus(rampDuration), PhasePlan.NONE);
+    runner.runSteadyStatePhase(getRate(), options.duration(), cluster.getApi().listShardLeaders());
+    for (Fault fault : options.faults()) {
+      applyFault(fault);
+    }
+    for (WorldOptions.ExternalFault fault : options.externalFaults()) {
+      Thread.sleep(Duration.between(Instant.now(), fault.time().minus(EXTERNAL_PLANNING_TIME)));
+      PhasePlan plan = injector.planExternalFault(fault);
+      Thread.sleep(Duration.between(Instant.now(), fault.time().minus(EXTERNAL_LEAD_TIME)));
+      runner.runPhase(
+          "external " + fault.nodeNames().getFirst(),
+          getRate(),
+          1,
+          options.faultDuration().plus(EXTERNAL_LEAD_TIME),
+          plan);
+    }
+  }
+
+  private void applyFault(Fault fault) throws IOException, InterruptedException {
+    switch (fault) {
+      case WORKER_KILL -> failNodes(fault, injector.selectWorkers(1), Failure.KILL);
+      case WORKER_SILENCE -> failNodes(fault, injector.selectWorkers(1), Failure.SILENCE);
+      case WORKER_PAUSE -> failNodes(fault, injector.selectWorkers(1), Failure.PAUSE);
+      case AUCTION_KILL -> failNodes(fault, List.of(findHotWorker()), Failure.KILL);
+      case AUCTION_SILENCE -> failNodes(fault, List.of(findHotWorker()), Failure.SILENCE);
+      case STORE_KILL -> failNodes(fault, List.of(injector.selectLeader()), Failure.KILL);
+      case STORE_SILENCE -> failNodes(fault, List.of(injector.selectLeader()), Failure.SILENCE);
+      case STORE_AND_WORKERS_KILL -> {
+        List<String> nodeNames = new ArrayList<>(List.of(injector.selectLeader()));
+        nodeNames.addAll(injector.selectWorkers(Math.ceilDiv(cluster.getGatewayUrls().size(), 10)));
+        failNodes(fault, nodeNames, Failure.KILL);
+      }
+      case HOT_SWAP -> runFault(fault, options.faultDuration(), new PhasePlan(this::swapScripts));
+      case ROLLING_RESTART ->
+          runFault(fault, options.faultDuration(), injector.planRollingRestart());
+      case RESTART ->
+          runFault(
+              fault,
+              options.faultDuration().multipliedBy(RESTART_DURATION_FACTOR),
+              injector.planRestart());
+      case BURST -> {
+        for (double factor : options.burstFactors()) {
+          runBurst(factor);
+        }
+      }
+      case AUCTION_PEAK -> {
+        Thread.sleep(GAP_BEFORE_FAULT);
+        run.setPeak(true);
+        runner.runPhase(
+            fault.toString(),
+            getRate() * (1 + Workload.PEAK_PERCENTAGE / 100),
+            1,
+            options.faultDuration(),
+            PhasePlan.NONE);
+        run.setPeak(false);
+        runRepair(fault.toString(), options.repairDuration(), PhasePlan.NONE);
+      }
+    }
+  }
+
+  private void failNodes(Fault fault, List<String> nodeNames, Failure failure)
+      throws IOException, InterruptedException {
+    runFault(fault, options.faultDuration(), injector.planFailure(nodeNames, failure));
+  }
+
+  private void runFault(Fault fault, Duration duration, PhasePlan plan)
+      throws IOException, InterruptedException {
+    Thread.sleep(GAP_BEFORE_FAULT);
+    runner.runPhase(fault.toString(), getRate(), 1, duration, plan);
+    runRepair(fault.toString(), options.repairDuration(), plan);
+  }
+
+  private void runBurst(double factor) throws IOException, InterruptedException {
+    String name =
+        Fault.BURST + " " + BigDecimal.valueOf(factor).stripTrailingZeros().toPlainString() + "x";
+    Thread.sleep(GAP_BEFORE_FAULT);
+    try (ScheduledExecutorService admin = Executors.newSingleThreadScheduledExecutor()) {
+      // On its own thread, so that a slow answer does not prolong the burst.
+      PhasePlan.Action startRequests =
+          statistics ->
+              admin.scheduleWithFixedDelay(
+                  () -> timeAdminRequest(statistics),
+                  0,
+                  ADMIN_REQUEST_INTERVAL.toMillis(),
+                  TimeUnit.MILLISECONDS);
+      var plan = new PhasePlan(Set.of(), startRequests, _ -> admin.shutdown());
+      runner.runPhase(name, getRate(), factor, options.faultDuration(), plan);
+      runRepair(name, options.repairDuration().multipliedBy(2), plan);
+    }
+  }
+
+  private void runRepair(String faultName, Duration duration, PhasePlan plan)
+      throws IOException, InterruptedException {
+    runner.runPhase(
+        WorldReport.REPAIR_PREFIX + faultName,
+        getRate(),
+        1,
+        duration,
+        new PhasePlan(plan.repair()));
+  }
+
+  private void timeAdminRequest(CommandStatistics statistics) {
+    long startNanos = System.nanoTime();
+    try {
+      cluster.getApi().getStatus();
+    } catch (UncheckedIOException _) {
+      statistics.countOutcome(WorldReport.ADMIN_FAILURE);
+    }
+    statistics.recordAdminRequest(System.nanoTime() - startNanos);
+  }
+
+  private void swapScripts(CommandStatistics statistics) {
+    statistics.getRecoveryMeter().markSignal("the migration", System.nanoTime());
+    installer.deployMigration();
+    statistics.getRecoveryMeter().markAvailable("deployed", System.nanoTime());
+  }
+
+  private String findHotWorker() {
+    return cluster.getApi().findWorker(options.workload().getHotObject());
+  }
+
+  private double getRate() {
+    return options.workload().getPlayerCount() * options.loadFactor();
+  }
+}

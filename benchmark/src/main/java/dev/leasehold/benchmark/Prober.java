@@ -1,0 +1,108 @@
+package dev.leasehold.benchmark;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.benchmark.access.TargetCluster;
+import dev.leasehold.benchmark.load.Command;
+import dev.leasehold.benchmark.load.CommandSender;
+import dev.leasehold.benchmark.load.RecoveryMeter;
+import dev.leasehold.benchmark.load.Violations;
+import dev.leasehold.transport.machine.Polling;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds when objects accept writes again. It does not poll: each object gets one write of one turn,
+ * which waits in the cluster like a player's command.
+ */
+final class Prober implements AutoCloseable {
+  /** Adds a tenth to the turns of scale 1, and reaches 15,000 objects within a lease's duration. */
+  private static final int PROBES_PER_MILLISECOND = 60;
+
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  private final CommandSender sender;
+  private final List<Command> probes;
+  private final AtomicInteger openProbeCount;
+  private volatile @Nullable RecoveryMeter meter;
+
+  /**
+   * Connects to gateways other than {@code targetNodes}.
+   *
+   * @param lastCounts each object's number of probes, as far as known; it is checked and updated
+   */
+  Prober(
+      TargetCluster cluster,
+      List<TargetCluster.Node> targetNodes,
+      Collection<String> objects,
+      Map<String, Long> lastCounts,
+      Violations violations)
+      throws IOException, InterruptedException {
+    List<URI> targetUrls = targetNodes.stream().map(TargetCluster.Node::url).toList();
+    openProbeCount = new AtomicInteger(objects.size());
+    probes = objects.stream().map(object -> createProbe(object, lastCounts)).toList();
+    sender =
+        new CommandSender(
+            () ->
+                cluster.getGatewayUrls().stream().filter(url -> !targetUrls.contains(url)).toList(),
+            cluster.getApi().getToken(),
+            cluster.getAuthorityFile(),
+            violations);
+  }
+
+  /**
+   * Returns once all probes are sent. The last acknowledgement is reported to {@code
+   * recoveryMeter}.
+   */
+  void sendProbes(RecoveryMeter recoveryMeter) {
+    meter = recoveryMeter;
+    long startNanos = System.nanoTime();
+    for (int index = 0; index < probes.size(); index += PROBES_PER_MILLISECOND) {
+      Polling.sleepUntil(
+          startNanos + TimeUnit.MILLISECONDS.toNanos(index / PROBES_PER_MILLISECOND));
+      sender.sendCommands(
+          probes.subList(index, Math.min(probes.size(), index + PROBES_PER_MILLISECOND)));
+    }
+  }
+
+  void awaitAcknowledgements() {
+    if (!Polling.waitUntil(TIMEOUT, () -> openProbeCount.get() == 0)) {
+      throw new IllegalStateException(
+          "%d of %d objects acknowledged no write within %d s"
+              .formatted(openProbeCount.get(), probes.size(), TIMEOUT.toSeconds()));
+    }
+  }
+
+  private Command createProbe(String object, Map<String, Long> lastCounts) {
+    return new Command(
+        object,
+        "probe",
+        "{}",
+        false,
+        List.of(),
+        Set.of(),
+        result -> {
+          Long lastCount = lastCounts.put(object, result.longValue());
+          // One thread receives all replies.
+          if (openProbeCount.get() == 1) {
+            requireNonNull(meter).markAvailable("writes", System.nanoTime());
+          }
+          openProbeCount.decrementAndGet();
+          return lastCount == null ? result.longValue() > 0 : result.longValue() == lastCount + 1;
+        },
+        /* onNotExecuted= */ null);
+  }
+
+  @Override
+  public void close() {
+    sender.close();
+  }
+}

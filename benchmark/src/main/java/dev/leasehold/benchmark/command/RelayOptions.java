@@ -1,0 +1,44 @@
+package dev.leasehold.benchmark.command;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options by which a benchmark and its relays find each other. Both take the same values. */
+final class RelayOptions {
+  @Option(
+      names = "--relay-address",
+      paramLabel = "HOST:PORT",
+      description = "Where the benchmark accepts its relays.")
+  private String address = "";
+
+  @Option(
+      names = "--relay-key-file",
+      paramLabel = "FILE",
+      description = "Any secret file of which the benchmark and its relays have a copy.")
+  private @Nullable Path keyFile;
+
+  InetSocketAddress getAddress() {
+    if (!address.matches(".+:\\d{1,5}")) {
+      throw new IllegalArgumentException(
+          "--relay-address ('" + address + "') must have the form HOST:PORT");
+    }
+    int colonIndex = address.lastIndexOf(':');
+    var resolved =
+        new InetSocketAddress(
+            address.substring(0, colonIndex), Integer.parseInt(address.substring(colonIndex + 1)));
+    if (resolved.isUnresolved()) {
+      throw new IllegalArgumentException(
+          "--relay-address ('" + address + "') names an unknown host");
+    }
+    return resolved;
+  }
+
+  Path getKeyFile() {
+    if (keyFile == null) {
+      throw new IllegalArgumentException("relays need --relay-key-file");
+    }
+    return keyFile;
+  }
+}

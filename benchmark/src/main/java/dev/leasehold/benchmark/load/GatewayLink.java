@@ -1,0 +1,172 @@
+package dev.leasehold.benchmark.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import java.net.URI;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one client connected to a gateway that answers, and subscribed to its objects. */
+final class GatewayLink {
+  /** The interval of {@link #checkLiveness} while the generator itself keeps up. */
+  static final long LIVENESS_INTERVAL_MILLIS = 100;
+
+  private static final int CHECKS_BEFORE_PING = 4;
+  private static final int CHECKS_BEFORE_DISCONNECT = 10;
+  private static final int MAX_TIMEOUT_SHIFT = 3;
+
+  private enum State {
+    WAITING,
+    HANDSHAKING,
+    CONNECTED,
+    CLOSING
+  }
+
+  private final ClientEnvironment environment;
+  private final int index;
+  private final SimulatedClient client;
+  private State state = State.WAITING;
+  private @Nullable URI gatewayUrl;
+  private int silentCheckCount;
+  private int silentGatewayCount;
+  private int connectionCount;
+
+  /** Connections and subscriptions that have failed since the last successful response. */
+  private int failureCount;
+
+  GatewayLink(ClientEnvironment environment, int index, SimulatedClient client) {
+    this.environment = environment;
+    this.index = index;
+    this.client = client;
+  }
+
+  boolean isConnected() {
+    return state == State.CONNECTED;
+  }
+
+  void connect() {
+    environment.handshakes().startHandshake(this::openSocket);
+  }
+
+  /** Closes the connection, after which the link connects to another gateway. */
+  void disconnect() {
+    if (isConnected()) {
+      state = State.CLOSING;
+      environment.pool().disconnect(index);
+    }
+  }
+
+  void sendText(String text) {
+    environment.pool().send(index, ByteBufUtil.writeUtf8(ByteBufAllocator.DEFAULT, text));
+  }
+
+  /**
+   * Detects a silent gateway; call it while a response is outstanding. Silence is counted in checks
+   * and not in time, so that a stall of the generator is not taken for one of the gateway.
+   */
+  void checkLiveness() {
+    if (!isConnected()) {
+      return;
+    }
+    // As in the client libraries, the timeout doubles while no gateway answers.
+    int maxCheckCount = CHECKS_BEFORE_DISCONNECT << Math.min(silentGatewayCount, MAX_TIMEOUT_SHIFT);
+    if (++silentCheckCount == CHECKS_BEFORE_PING) {
+      sendText("{\"id\":\"ping\",\"op\":\"ping\"}");
+    } else if (silentCheckCount == maxCheckCount) {
+      silentGatewayCount++;
+      environment.currentStatistics().get().countOutcome(LoadGenerator.SILENT_GATEWAY);
+      disconnect();
+    }
+  }
+
+  void onConnected() {
+    changeState(State.CONNECTED);
+    connectionCount++;
+    silentCheckCount = 0;
+    client.getSubscriptions().forEach(subscription -> sendText(subscription.formatRequest()));
+  }
+
+  void onClosed() {
+    changeState(State.WAITING);
+    environment.scheduleAction(
+        this::connect, Backoff.drawDelayMillis(failureCount++, environment.random()));
+  }
+
+  /** Handles {@code message} unless it is the response to a call, and returns whether it did. */
+  boolean handleMessage(JsonNode message) {
+    silentCheckCount = 0;
+    silentGatewayCount = 0;
+    if (message.has("result")) {
+      failureCount = 0;
+    }
+    if (message.path("id").isNumber()) {
+      return false;
+    }
+    String object = message.path(message.has("id") ? "id" : "object").asText();
+    Subscription subscription = findSubscription(object);
+    if (subscription != null && message.path("error").path("code").asText().equals("overloaded")) {
+      subscribeAfterBackoff(subscription);
+    } else if (isRetryableError(message)) {
+      disconnect();
+    } else if (subscription != null && (message.has("eventId") || message.has("gap"))) {
+      subscription.acceptMessage(
+          message, environment.currentStatistics().get(), environment.violations());
+    } else if (message.has("error") || message.has("eventId")) {
+      environment.violations().add("Unexpected message: " + message);
+    }
+    return true;
+  }
+
+  static boolean isRetryableError(JsonNode message) {
+    return switch (message.path("error").path("code").asText()) {
+      case "unavailable", "overloaded", "outcome_unknown" -> true;
+      default -> false;
+    };
+  }
+
+  private @Nullable Subscription findSubscription(String object) {
+    for (Subscription subscription : client.getSubscriptions()) {
+      if (subscription.getObject().equals(object)) {
+        return subscription;
+      }
+    }
+    return null;
+  }
+
+  private void subscribeAfterBackoff(Subscription subscription) {
+    int expectedConnectionCount = connectionCount;
+    environment.scheduleAction(
+        () -> {
+          if (isConnected() && connectionCount == expectedConnectionCount) {
+            sendText(subscription.formatRequest());
+          }
+        },
+        Backoff.drawDelayMillis(failureCount++, environment.random()));
+  }
+
+  private void changeState(State next) {
+    if (state == State.HANDSHAKING) {
+      environment.handshakes().endHandshake(start -> environment.scheduleAction(start, 0));
+    }
+    state = next;
+  }
+
+  private void openSocket() {
+    state = State.HANDSHAKING;
+    List<URI> urls = environment.gatewayUrls().get();
+    if (urls.isEmpty()) {
+      onClosed();
+      return;
+    }
+    URI previousUrl = gatewayUrl;
+    do {
+      gatewayUrl =
+          urls.get(
+              previousUrl == null
+                  ? index % urls.size()
+                  : environment.random().nextInt(urls.size()));
+    } while (gatewayUrl.equals(previousUrl) && urls.size() > 1);
+    environment.pool().connect(index, gatewayUrl, client.getToken());
+  }
+}

@@ -1,0 +1,71 @@
+package dev.leasehold.benchmark.load;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collections;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures a recovery as clients see it: from the signal until the failed objects answer, and every
+ * command that fell due before then, or that waited for a new connection, has ended. Thread-safe.
+ */
+public final class RecoveryMeter {
+  /** {@code seconds} is the largest of {@code partSeconds}, which all count from the signal. */
+  public record Recovery(double seconds, String subject, Map<String, Double> partSeconds) {
+    public String formatText() {
+      return partSeconds.entrySet().stream()
+          .sorted(Map.Entry.comparingByValue())
+          .map(part -> String.format(Locale.ROOT, "%s %.2f", part.getKey(), part.getValue()))
+          .collect(
+              Collectors.joining(
+                  ", ", String.format(Locale.ROOT, "%.2f s for %s (", seconds, subject), ")"));
+    }
+  }
+
+  private record Signal(long timeNanos, String subject) {}
+
+  private final Map<String, Long> elapsedNanosByPart = new ConcurrentHashMap<>();
+  private volatile @Nullable Signal signal;
+
+  /** The time from the signal to {@link #markAvailable}. */
+  private volatile long unavailableNanos = Long.MAX_VALUE;
+
+  /** Starts the measurement. {@code subject} says what failed, such as "15000 objects". */
+  public void markSignal(String subject, long timeNanos) {
+    signal = new Signal(timeNanos, subject);
+  }
+
+  /** Like {@link #markPart}. Commands that fall due later no longer count as stalled. */
+  public void markAvailable(String part, long timeNanos) {
+    unavailableNanos = timeNanos - requireNonNull(signal).timeNanos();
+    markPart(part, timeNanos);
+  }
+
+  /** Records that {@code part} of the recovery lasted at least until {@code timeNanos}. */
+  public void markPart(String part, long timeNanos) {
+    elapsedNanosByPart.merge(part, timeNanos - requireNonNull(signal).timeNanos(), Math::max);
+  }
+
+  void recordCommandEnd(long dueNanos, long endNanos, boolean hasReconnected) {
+    Signal start = signal;
+    if (start != null && (hasReconnected || dueNanos - start.timeNanos() < unavailableNanos)) {
+      markPart(hasReconnected ? "reconnected" : "stalled", endNanos);
+    }
+  }
+
+  /** Returns null if the phase had no signal, or if the failed objects never became available. */
+  public @Nullable Recovery summarize() {
+    Signal start = signal;
+    if (start == null || unavailableNanos == Long.MAX_VALUE) {
+      return null;
+    }
+    Map<String, Double> partSeconds = new TreeMap<>();
+    elapsedNanosByPart.forEach((part, nanos) -> partSeconds.put(part, nanos / 1e9));
+    return new Recovery(Collections.max(partSeconds.values()), start.subject(), partSeconds);
+  }
+}

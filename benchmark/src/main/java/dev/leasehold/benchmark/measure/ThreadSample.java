@@ -1,0 +1,71 @@
+package dev.leasehold.benchmark.measure;
+
+import dev.leasehold.benchmark.access.TargetCluster;
+import dev.leasehold.benchmark.measure.ProcFiles.ThreadTime;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/** The CPU times of the nodes' threads at one time. */
+public final class ThreadSample {
+  /**
+   * The threads of one group of nodes whose names differ only in digits.
+   *
+   * @param maxCores the use of the busiest single thread, which is saturated near 1
+   */
+  public record ThreadUsage(String name, double cores, double maxCores) {}
+
+  private static final Pattern NUMBER = Pattern.compile("[-# ]\\d+|-$");
+
+  private final long timeNanos = System.nanoTime();
+  private final Map<TargetCluster.Node, Map<String, ThreadTime>> timesByNode;
+
+  ThreadSample(Map<TargetCluster.Node, Map<String, ThreadTime>> timesByNode) {
+    this.timesByNode = timesByNode;
+  }
+
+  /**
+   * Returns the use since {@code start}, highest first, for each of "leader", "followers" and
+   * "workers". The first covers the store nodes in {@code leaders}.
+   */
+  public Map<String, List<ThreadUsage>> computeUsageSince(
+      ThreadSample start, Collection<String> leaders) {
+    double seconds = (timeNanos - start.timeNanos) / 1e9;
+    Map<String, Map<String, ThreadUsage>> groups = new TreeMap<>();
+    timesByNode.forEach(
+        (node, times) -> {
+          String storeGroup = leaders.contains(node.name()) ? "leader" : "followers";
+          Map<String, ThreadUsage> group =
+              groups.computeIfAbsent(
+                  node.isWorker() ? "workers" : storeGroup, _ -> new HashMap<>());
+          Map<String, ThreadTime> startTimes = start.timesByNode.getOrDefault(node, Map.of());
+          times.forEach(
+              (id, time) -> {
+                ThreadTime startTime = startTimes.getOrDefault(id, new ThreadTime("", 0));
+                double cores = (time.cpuSeconds() - startTime.cpuSeconds()) / seconds;
+                String name = NUMBER.matcher(time.name()).replaceAll("");
+                group.merge(name, new ThreadUsage(name, cores, cores), ThreadSample::addUsages);
+              });
+        });
+    Map<String, List<ThreadUsage>> usages = new TreeMap<>();
+    groups.forEach(
+        (name, group) ->
+            usages.put(
+                name,
+                group.values().stream()
+                    .sorted(Comparator.comparingDouble(ThreadUsage::cores).reversed())
+                    .toList()));
+    return usages;
+  }
+
+  private static ThreadUsage addUsages(ThreadUsage first, ThreadUsage second) {
+    return new ThreadUsage(
+        first.name(),
+        first.cores() + second.cores(),
+        Math.max(first.maxCores(), second.maxCores()));
+  }
+}
