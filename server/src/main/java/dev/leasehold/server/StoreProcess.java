@@ -4,6 +4,8 @@ import dev.leasehold.admin.PrivateFiles;
 import dev.leasehold.gateway.http.HttpServer;
 import dev.leasehold.gateway.http.ProbeRoutes;
 import dev.leasehold.gateway.http.Routes;
+import dev.leasehold.protocol.FormatVersions;
+import dev.leasehold.protocol.control.ClusterConfiguration;
 import dev.leasehold.protocol.control.NodeCommand;
 import dev.leasehold.protocol.control.NodeInfo;
 import dev.leasehold.protocol.control.NodeResult;
@@ -61,6 +63,7 @@ public final class StoreProcess implements NodeAgent, AutoCloseable {
                 network,
                 List.copyOf(config.storeAddresses().values())));
     control.start();
+    control.watchConfiguration(this::saveFormatVersion);
     control.registerNode(this);
     LOGGER
         .atInfo()
@@ -84,7 +87,8 @@ public final class StoreProcess implements NodeAgent, AutoCloseable {
         config.getAddress(),
         config.dataDirectory().toString(),
         config.zone(),
-        store.getGroupIds());
+        store.getGroupIds(),
+        FormatVersions.LATEST_VERSION);
   }
 
   @Override
@@ -104,6 +108,14 @@ public final class StoreProcess implements NodeAgent, AutoCloseable {
     control.close();
     probes.close();
     store.close();
+  }
+
+  private void saveFormatVersion(ClusterConfiguration configuration) {
+    try {
+      store.raiseFormatVersion(configuration.settings().getFormatVersion());
+    } catch (IOException error) {
+      LOGGER.error("Cannot save the format version in {}", config.dataDirectory(), error);
+    }
   }
 
   /** Skips the shutdown hook, because a node with a failed disk or state machine cannot drain. */

@@ -12,6 +12,7 @@ import dev.leasehold.gateway.admin.Deployer;
 import dev.leasehold.gateway.http.ProbeRoutes;
 import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.FormatVersions;
 import dev.leasehold.protocol.control.NodeCommand;
 import dev.leasehold.protocol.control.NodeInfo;
 import dev.leasehold.protocol.control.NodeResult;
@@ -90,6 +91,11 @@ public final class WorkerProcess implements NodeAgent, AutoCloseable {
                 storeAddresses);
     ClusterRouter controlRouter = routers.apply("control");
     control = new ControlClient(controlRouter);
+    control.watchConfiguration(
+        configuration ->
+            network
+                .getFormatVersions()
+                .raiseActiveVersion(configuration.settings().getFormatVersion()));
     control.start();
     prober = new StoreProber(node.name, controlRouter, network);
     prober.start();
@@ -125,7 +131,8 @@ public final class WorkerProcess implements NodeAgent, AutoCloseable {
             null,
             null,
             node.zone,
-            List.of());
+            List.of(),
+            FormatVersions.LATEST_VERSION);
 
     ClusterAccess cluster = new ClusterAccess(control);
     deployer = new Deployer(cluster, WorkerProcess::compileRelease);

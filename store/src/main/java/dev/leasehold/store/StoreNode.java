@@ -63,7 +63,7 @@ public final class StoreNode implements AutoCloseable {
             fatalErrorHandler.accept(error);
           }
         };
-    directory = DataDirectory.open(config);
+    directory = DataDirectory.open(config, network.getFormatVersions());
     resources = new NodeResources(config.shardCount(), errorHandler);
     List<String> addresses = List.copyOf(config.storeAddresses().values());
     servers =
@@ -168,6 +168,14 @@ public final class StoreNode implements AutoCloseable {
   /** Returns the IDs of the groups of which this node has a replica. */
   public List<Integer> getGroupIds() {
     return listReplicas().stream().map(ReplicaStatus::groupId).toList();
+  }
+
+  /**
+   * Makes this node refuse peers, and its data directory programs, that lack format {@code
+   * version}.
+   */
+  public void raiseFormatVersion(int version) throws IOException {
+    directory.raiseFormatVersion(version);
   }
 
   public List<ReplicaStatus> listReplicas() {

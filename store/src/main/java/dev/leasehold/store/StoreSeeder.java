@@ -1,5 +1,6 @@
 package dev.leasehold.store;
 
+import dev.leasehold.protocol.FormatVersions;
 import dev.leasehold.store.group.StorageWriter;
 import dev.leasehold.store.node.DataDirectory;
 import dev.leasehold.store.peer.StoreMember;
@@ -19,7 +20,7 @@ public final class StoreSeeder {
    */
   public static void seedCluster(
       StoreNodeConfig config, BiConsumer<Integer, StorageWriter> initialState) throws IOException {
-    try (DataDirectory directory = DataDirectory.open(config);
+    try (DataDirectory directory = DataDirectory.open(config, new FormatVersions());
         DatabaseOptions options = new DatabaseOptions()) {
       List<StoreMember> members =
           config.storeAddresses().entrySet().stream()

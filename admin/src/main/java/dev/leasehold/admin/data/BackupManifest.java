@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.admin.PrivateFiles;
+import dev.leasehold.protocol.FormatVersions;
 import dev.leasehold.protocol.shard.Frame;
 import java.io.CharConversionException;
 import java.io.IOException;
@@ -25,7 +26,7 @@ import java.util.stream.IntStream;
  */
 public record BackupManifest(
     int formatVersion, String time, int shardCount, Map<String, FileSummary> files) {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = FormatVersions.LATEST_VERSION;
   static final String FILE_NAME = "manifest.json";
 
   private static final ObjectMapper JSON =
@@ -67,9 +68,9 @@ public record BackupManifest(
     try {
       JsonNode document = JSON.readTree(file.toFile());
       int version = document.path("formatVersion").asInt();
-      if (version != FORMAT_VERSION) {
+      if (version < 1 || version > FORMAT_VERSION) {
         throw new IOException(
-            "%s has formatVersion %d, but this program reads only version %d"
+            "%s has formatVersion %d, but this program reads only versions 1 to %d"
                 .formatted(file, version, FORMAT_VERSION));
       }
       BackupManifest manifest = JSON.treeToValue(document, BackupManifest.class);

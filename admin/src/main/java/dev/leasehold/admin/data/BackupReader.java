@@ -1,6 +1,5 @@
 package dev.leasehold.admin.data;
 
-import dev.leasehold.admin.PrivateFiles;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.storage.DurableFiles;
@@ -57,11 +56,11 @@ public final class BackupReader {
   }
 
   /**
-   * Copies the backup to the new directory {@code target}. Like the original, the copy gets its
+   * Copies the backup to the directory {@code target}. Like the original, the copy gets its
    * manifest last.
    */
   void copyTo(Path target) throws IOException {
-    PrivateFiles.createDirectories(target);
+
     for (int groupId : manifest.listGroupIds()) {
       String name = BackupManifest.getFileName(groupId);
       DurableFiles.syncPath(Files.copy(directory.resolve(name), target.resolve(name)));

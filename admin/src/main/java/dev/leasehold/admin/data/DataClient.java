@@ -6,6 +6,7 @@ import dev.leasehold.admin.client.AdminException;
 import dev.leasehold.admin.client.RetryPolicy;
 import dev.leasehold.admin.concurrent.TaskGroup;
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.FormatVersions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -25,7 +26,7 @@ public final class DataClient {
    * The last segment is the version of the binary bodies, so a mismatch is answered with {@code
    * not_found}.
    */
-  public static final String PATH_PREFIX = "/v1/admin/data/1/";
+  public static final String PATH_PREFIX = "/v1/admin/data/" + FormatVersions.LATEST_VERSION + "/";
 
   private static final int ID_BATCH_SIZE = 2_000;
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(90);

@@ -3,6 +3,7 @@ package dev.leasehold.admin.data;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.object.audit.AssetAudit;
 import dev.leasehold.object.audit.AuditReport;
+import dev.leasehold.object.bulk.ObjectHistory;
 import dev.leasehold.object.bulk.ObjectLine;
 import dev.leasehold.object.bulk.ObjectLineWriter;
 import dev.leasehold.object.inventory.AssetLedger;
@@ -13,6 +14,7 @@ import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ObjectImage;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -30,6 +32,7 @@ import java.util.function.Consumer;
  */
 public final class Exporter {
   private static final Codec<ObjectImage> IMAGE_CODEC = Codec.of(ObjectImage.class);
+  private static final int HISTORY_PAGE_SIZE = 1_000;
 
   /** An object whose custody is known only once the cut's open exchanges are settled. */
   private record DeferredObject(Spool.Slice image, AssetLedger ledger) {}
@@ -39,6 +42,10 @@ public final class Exporter {
   private final Progress progress;
   private final AssetAudit audit = new AssetAudit();
   private final Map<String, DeferredObject> deferredObjects = new LinkedHashMap<>();
+  private final MessageDigest linesDigest = BackupManifest.createDigest();
+  private final Map<String, ObjectHistory> unspooledHistories = new LinkedHashMap<>();
+  private final List<Spool.Slice> historyPages = new ArrayList<>();
+  private boolean isFirstLine = true;
 
   private Exporter(OutputStream output, Spool spool, Consumer<String> progressListener) {
     this.output = output;
@@ -58,8 +65,11 @@ public final class Exporter {
         WorldCut cut = new WorldCut(client, allowsOpenWork)) {
       Exporter exporter = new Exporter(output, spool, progressListener);
       exporter.mergeShards(cut);
-      RuntimeFile.writeRecords(cut, runtimeOutput);
-      return exporter.writeDeferredObjects();
+      AuditReport report = exporter.writeDeferredObjects();
+      exporter.spoolHistories();
+      RuntimeFile.writeContent(
+          exporter.linesDigest.digest(), cut, spool, exporter.historyPages, runtimeOutput);
+      return report;
     }
   }
 
@@ -122,7 +132,23 @@ public final class Exporter {
 
   private void writeLine(ObjectHeader header, ObjectLog log, AssetLedger ledger)
       throws IOException {
-    output.write(ObjectLineWriter.formatLine(ObjectLine.describeObject(header, log, ledger)));
+    byte[] line =
+        ObjectLineWriter.formatLine(ObjectLine.describeObject(header, log, ledger, isFirstLine));
+    isFirstLine = false;
+    output.write(line);
+    LineReader.addToDigest(linesDigest, line);
+    unspooledHistories.put(
+        header.objectId(), new ObjectHistory(log.getVersion(), ledger.getMoveRecords()));
+    if (unspooledHistories.size() == HISTORY_PAGE_SIZE) {
+      spoolHistories();
+    }
     progress.addCount(1);
+  }
+
+  private void spoolHistories() throws IOException {
+    historyPages.add(
+        spool.appendValue(
+            RuntimeFile.HistoryPage.CODEC.encode(new RuntimeFile.HistoryPage(unspooledHistories))));
+    unspooledHistories.clear();
   }
 }

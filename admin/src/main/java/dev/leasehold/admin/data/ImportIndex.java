@@ -1,6 +1,7 @@
 package dev.leasehold.admin.data;
 
 import dev.leasehold.object.bulk.CheckedBatch;
+import dev.leasehold.object.bulk.ObjectHistory;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,6 +30,11 @@ final class ImportIndex {
     int stage;
 
     Spool.@Nullable Slice spooledLine;
+
+    /** Replaced by {@link #spooledHistory} if there are moves, which take too much memory. */
+    ObjectHistory history = ObjectHistory.NONE;
+
+    Spool.@Nullable Slice spooledHistory;
     private int unrankedItemCount;
 
     Entry(CheckedBatch.Line line, String sourceName, long lineNumber) {
@@ -65,6 +71,10 @@ final class ImportIndex {
 
   List<String> listObjectIds() {
     return List.copyOf(entries.keySet());
+  }
+
+  @Nullable Entry findEntry(String objectId) {
+    return entries.get(objectId);
   }
 
   boolean containsObject(String objectId) {

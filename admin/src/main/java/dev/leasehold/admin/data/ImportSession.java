@@ -4,7 +4,6 @@ import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.ShardRequest;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -12,7 +11,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,22 +52,22 @@ public final class ImportSession implements AutoCloseable {
   public Importer.Result importSources(
       List<ImportSource> sources, Consumer<String> progressListener)
       throws IOException, InterruptedException {
-    return importSources(sources, null, progressListener);
+    return importObjects(
+        new ImportInput(sources, null, /* skipsRuntimeCheck= */ false), progressListener);
   }
 
-  /** Also imports {@code runtimeFile}, which {@link RuntimeFile#verifyFile} has accepted. */
-  public Importer.Result importSources(
-      List<ImportSource> sources, @Nullable Path runtimeFile, Consumer<String> progressListener)
+  /** As {@link #importSources}, with the runtime file of an export. */
+  public Importer.Result importObjects(ImportInput input, Consumer<String> progressListener)
       throws IOException, InterruptedException {
-    Importer importer = new Importer(adminClient, sources, progressListener);
+    Importer importer = new Importer(adminClient, input, progressListener);
     importer.checkLines();
     try {
       importer.reserveIds();
+      RuntimeFile runtimeFile = input.runtimeFile();
       if (runtimeFile != null) {
         // No object can run or be created yet, so none does so without its records.
-        progressListener.accept("Importing " + runtimeFile);
-        RuntimeFile.readPages(
-            runtimeFile, page -> client.sendRequest(DataRoute.IMPORT_RUNTIME_RECORDS, page));
+        progressListener.accept("Importing " + runtimeFile.getPath());
+        runtimeFile.readRecords(page -> client.sendRequest(DataRoute.IMPORT_RUNTIME_RECORDS, page));
       }
       setPhase(ImportPhase.WRITING);
       return importer.writeObjects();

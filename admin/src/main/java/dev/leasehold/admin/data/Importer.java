@@ -8,6 +8,10 @@ import dev.leasehold.admin.data.ImportIndex.Entry;
 import dev.leasehold.admin.data.LineReader.NumberedLine;
 import dev.leasehold.object.bulk.CheckedBatch;
 import dev.leasehold.object.bulk.ImportBatch;
+import dev.leasehold.object.bulk.ObjectHistory;
+import dev.leasehold.object.bulk.ObjectLine;
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.shard.ShardRequest;
 import java.io.IOException;
 import java.io.InputStream;
@@ -45,7 +49,10 @@ public final class Importer {
         throws IOException, InterruptedException;
   }
 
+  private static final Codec<ObjectHistory> HISTORY_CODEC = Codec.of(ObjectHistory.class);
+
   private final DataClient client;
+  private final ImportInput input;
   private final List<ImportSource> sources;
   private final Consumer<String> progressListener;
   private final ImportIndex index = new ImportIndex();
@@ -56,11 +63,12 @@ public final class Importer {
               .thenComparingLong(BatchKey::firstLineNumber));
   private final List<String> skippedIds = Collections.synchronizedList(new ArrayList<>());
 
-  /** The {@code sources} count as one file, and are read in parallel. */
-  public Importer(
-      AdminClient client, List<ImportSource> sources, Consumer<String> progressListener) {
+  private boolean differsFromRuntimeFile;
+
+  public Importer(AdminClient client, ImportInput input, Consumer<String> progressListener) {
     this.client = new DataClient(client);
-    this.sources = sources;
+    this.input = input;
+    this.sources = input.sources();
     this.progressListener = progressListener;
     this.existing = new ExistingObjects(client, index, progressListener);
   }
@@ -81,7 +89,10 @@ public final class Importer {
                   DataRoute.CHECK_LINES,
                   new ImportBatch(
                       lines.stream()
-                          .map(line -> new ImportBatch.Line(line.json(), List.of(), false))
+                          .map(
+                              line ->
+                                  new ImportBatch.Line(
+                                      line.json(), List.of(), false, ObjectHistory.NONE))
                           .toList()));
           List<Entry> entries = new ArrayList<>(lines.size());
           for (CheckedBatch.Line line : checked.lines()) {
@@ -96,8 +107,21 @@ public final class Importer {
           unwrittenBatches.put(key, new CheckedLines(computeChecksum(lines), entries));
           progress.addCount(entries.size());
         });
+    boolean isExport =
+        input.runtimeFile() != null
+            || unwrittenBatches.values().stream()
+                .flatMap(batch -> batch.entries().stream())
+                .anyMatch(entry -> entry.line.needsRuntimeFile());
+    Map<String, Integer> removedTypeCounts = new TreeMap<>();
     for (Map.Entry<BatchKey, CheckedLines> batch : unwrittenBatches.entrySet()) {
       for (Entry entry : batch.getValue().entries()) {
+        if (!entry.line.hasKnownType()) {
+          // In another file, an unknown type is a typing error.
+          if (!isExport) {
+            throw entry.createError(ObjectLine.describeMissingType(entry.line.id()));
+          }
+          removedTypeCounts.merge(ObjectIds.getType(entry.line.id()), 1, Integer::sum);
+        }
         index.addEntry(entry);
       }
       IOException error = errors.get(batch.getKey());
@@ -105,9 +129,50 @@ public final class Importer {
         throw error;
       }
     }
+    if (isExport) {
+      checkRuntimeFile();
+    }
+    removedTypeCounts.forEach(
+        (type, count) ->
+            progressListener.accept(
+                "warning: the active release has no type '%s'; its %d objects are kept, and run once it is deployed"
+                    .formatted(type, count)));
     index.assignStages();
     existing.checkBeforeImport();
     return index.size();
+  }
+
+  private void checkRuntimeFile() throws IOException {
+    RuntimeFile runtimeFile = input.runtimeFile();
+    differsFromRuntimeFile = runtimeFile == null || runtimeFile.differsFrom(sources);
+    if (!differsFromRuntimeFile || input.skipsRuntimeCheck()) {
+      return;
+    }
+    String name = sources.getFirst().name();
+    throw new IOException(
+        (runtimeFile == null
+                ? name + " is an export, but its .runtime file is missing"
+                : runtimeFile.getPath() + " belongs to another export, or " + name + " was edited")
+            + ". Without the right runtime file, calls can run twice or be lost, and destroyed objects can return. Give it with --runtime-file, or add --skip-runtime-check");
+  }
+
+  private void attachHistories(RuntimeFile.HistoryPage page, Spool spool) throws IOException {
+    for (Map.Entry<String, ObjectHistory> saved : page.historiesById().entrySet()) {
+      Entry entry = index.findEntry(saved.getKey());
+      if (entry == null) {
+        continue;
+      }
+      // The state of an edited line must not pass for that of the exported version.
+      ObjectHistory history =
+          new ObjectHistory(
+              saved.getValue().version() + (differsFromRuntimeFile ? 1 : 0),
+              saved.getValue().moves());
+      if (history.moves().isEmpty()) {
+        entry.history = history;
+      } else {
+        entry.spooledHistory = spool.appendValue(HISTORY_CODEC.encode(history));
+      }
+    }
   }
 
   /** Ensures that only an import can create the absent objects of the file. */
@@ -130,6 +195,9 @@ public final class Importer {
             .collect(
                 Collectors.groupingBy(entry -> entry.stage, TreeMap::new, Collectors.toList()));
     try (Spool spool = new Spool()) {
+      if (input.runtimeFile() != null) {
+        input.runtimeFile().readHistories(page -> attachHistories(page, spool));
+      }
       readBatches(
           () -> true, (key, lines) -> sendLines(selectFirstStage(key, lines, spool), progress));
       if (!unwrittenBatches.isEmpty()) {
@@ -160,8 +228,8 @@ public final class Importer {
       int sourceIndex, BooleanSupplier shouldContinue, BatchHandler handler, TaskGroup requests)
       throws IOException, InterruptedException {
     ImportSource source = sources.get(sourceIndex);
-    try (InputStream input = source.opener().openStream()) {
-      LineReader reader = new LineReader(source.name(), input);
+    try (InputStream stream = source.opener().openStream()) {
+      LineReader reader = new LineReader(source.name(), stream);
       while (shouldContinue.getAsBoolean()) {
         List<NumberedLine> lines = reader.readBatch();
         if (lines.isEmpty()) {
@@ -185,7 +253,7 @@ public final class Importer {
       Entry entry = checked.entries().get(lineIndex);
       byte[] json = lines.get(lineIndex).json();
       if (entry.stage == 0) {
-        selected.add(createBatchLine(entry, json));
+        selected.add(createBatchLine(entry, json, spool));
       } else {
         entry.spooledLine = spool.appendValue(json);
       }
@@ -203,7 +271,7 @@ public final class Importer {
         while (remaining.hasNext() && byteCount < LineReader.BATCH_BYTES) {
           Entry entry = remaining.next();
           ImportBatch.Line line =
-              createBatchLine(entry, spool.readValue(requireNonNull(entry.spooledLine)));
+              createBatchLine(entry, spool.readValue(requireNonNull(entry.spooledLine)), spool);
           lines.add(line);
           byteCount +=
               line.json().length
@@ -215,12 +283,18 @@ public final class Importer {
     }
   }
 
-  private ImportBatch.Line createBatchLine(Entry entry, byte[] json) {
+  private ImportBatch.Line createBatchLine(Entry entry, byte[] json, Spool spool)
+      throws IOException {
     List<ImportBatch.HeldItem> inventory = new ArrayList<>();
     for (Entry item : index.getInventory(entry.line.id())) {
       inventory.add(new ImportBatch.HeldItem(item.line.id(), item.line.moveCount()));
     }
-    return new ImportBatch.Line(json, inventory, existing.containsObject(entry.line.holder()));
+    ObjectHistory history =
+        entry.spooledHistory == null
+            ? entry.history
+            : HISTORY_CODEC.decode(spool.readValue(entry.spooledHistory));
+    return new ImportBatch.Line(
+        json, inventory, existing.containsObject(entry.line.holder()), history);
   }
 
   private void sendLines(List<ImportBatch.Line> lines, Progress progress)

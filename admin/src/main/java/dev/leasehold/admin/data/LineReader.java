@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -54,7 +55,7 @@ final class LineReader {
         throw createLineError(
             name, lineNumber, "the text looks like UTF-16 or UTF-32; save the file as UTF-8");
       }
-      if (!isBlank(line)) {
+      if (getTrimmedLength(line) > 0) {
         lines.add(new NumberedLine(lineNumber, line));
         byteCount += line.length;
       }
@@ -105,12 +106,17 @@ final class LineReader {
     return byteCount > 0;
   }
 
-  private static boolean isBlank(byte[] line) {
-    for (byte next : line) {
-      if (next != ' ' && next != '\t' && next != '\r') {
-        return false;
-      }
+  /** Adds {@code line} to {@code digest} in a form that does not depend on its line ending. */
+  static void addToDigest(MessageDigest digest, byte[] line) {
+    digest.update(line, 0, getTrimmedLength(line));
+    digest.update((byte) '\n');
+  }
+
+  private static int getTrimmedLength(byte[] line) {
+    int length = line.length;
+    while (length > 0 && " \t\r\n".indexOf(line[length - 1]) >= 0) {
+      length--;
     }
-    return true;
+    return length;
   }
 }

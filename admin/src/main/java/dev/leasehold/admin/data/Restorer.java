@@ -1,9 +1,12 @@
 package dev.leasehold.admin.data;
 
+import dev.leasehold.admin.PrivateFiles;
 import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.admin.cluster.LocalNode;
+import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.store.StoreSeeder;
+import dev.leasehold.store.control.ControlStateMachine;
 import dev.leasehold.store.storage.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,12 +28,21 @@ import org.jspecify.annotations.Nullable;
 public final class Restorer {
   private static final String STAGED_DIRECTORY = "restore";
 
+  /** An empty file in the staged backup that records {@code restore --keep-keys}. */
+  private static final String KEEP_KEYS_FILE = "keep-keys";
+
   private Restorer() {}
 
   /** Copies {@code backup} into {@code dataDirectory}, which must be absent or empty. */
-  public static void stageBackup(BackupReader backup, Path dataDirectory) throws IOException {
+  public static void stageBackup(BackupReader backup, Path dataDirectory, boolean keepsTokenKeys)
+      throws IOException {
     BackupWriter.requireEmptyDirectory(dataDirectory);
-    backup.copyTo(dataDirectory.resolve(STAGED_DIRECTORY));
+    Path staged = dataDirectory.resolve(STAGED_DIRECTORY);
+    PrivateFiles.createDirectories(staged);
+    if (keepsTokenKeys) {
+      Files.createFile(staged.resolve(KEEP_KEYS_FILE));
+    }
+    backup.copyTo(staged);
     DurableFiles.syncPath(dataDirectory);
   }
 
@@ -73,7 +85,14 @@ public final class Restorer {
       Map<String, String> addresses =
           cluster.getStores().stream()
               .collect(Collectors.toMap(LocalNode::name, LocalNode::formatAddress));
-      seedStore(backup, partial, cluster.getClusterId(), store.name(), addresses, progressListener);
+      seedStore(
+          backup,
+          partial,
+          cluster.getClusterId(),
+          store.name(),
+          addresses,
+          Files.exists(staged.resolve(KEEP_KEYS_FILE)),
+          progressListener);
       DurableFiles.moveAtomically(partial, storeDirectory);
     }
     Path obsolete = staged.resolveSibling(STAGED_DIRECTORY + ".obsolete");
@@ -88,6 +107,7 @@ public final class Restorer {
       String clusterId,
       String name,
       Map<String, String> storeAddresses,
+      boolean keepsTokenKeys,
       Consumer<String> progressListener)
       throws IOException {
     BackupWriter.requireEmptyDirectory(dataDirectory);
@@ -107,7 +127,14 @@ public final class Restorer {
           (groupId, writer) -> {
             progressListener.accept("Restoring " + BackupManifest.getFileName(groupId));
             try {
-              backup.readEntries(groupId, writer::put);
+              backup.readEntries(
+                  groupId,
+                  (key, value) ->
+                      writer.put(
+                          key,
+                          groupId == Frame.CONTROL_GROUP_ID
+                              ? ControlStateMachine.convertBackupEntry(key, value, keepsTokenKeys, System.currentTimeMillis())
+                              : value));
             } catch (IOException error) {
               throw new UncheckedIOException(error);
             }

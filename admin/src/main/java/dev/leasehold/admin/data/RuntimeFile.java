@@ -2,6 +2,7 @@ package dev.leasehold.admin.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.leasehold.object.bulk.ObjectHistory;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.ShardRequest;
@@ -14,83 +15,162 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The file beside an export that holds its {@link RuntimeRecord}s. They are not lines of the
- * export, because its readers expect an object in every line.
+ * The file beside an export that holds its {@link RuntimeRecord}s and each {@link ObjectHistory}.
+ * They are not lines of the export, because its readers expect an object in every line.
  *
- * <p>It is one gzip stream, whose trailer detects damage: a header line, pages that each follow
- * their 4-byte length, and a length of 0.
+ * <p>It is one gzip stream, whose trailer detects damage: a header line, the SHA-256 of the
+ * export's lines, a section of records and one of histories. A section has pages that each follow
+ * their 4-byte length, and ends with a length of 0. Format 1 has only the header and the records.
  */
 public final class RuntimeFile {
-  private static final byte[] HEADER = "leasehold runtime records, format 1\n".getBytes(UTF_8);
+  private static final byte[] FORMAT_1_HEADER =
+      "leasehold runtime records, format 1\n".getBytes(UTF_8);
+  private static final byte[] HEADER = "leasehold runtime records, format 2\n".getBytes(UTF_8);
+  private static final int DIGEST_BYTES = 32;
   private static final int BUFFER_BYTES = 1 << 16;
   private static final int MAX_PAGE_BYTES = 64 << 20;
   private static final Codec<ShardRequest.ImportRuntimeRecords> PAGE_CODEC =
       DataRoute.IMPORT_RUNTIME_RECORDS.requestCodec();
 
-  interface PageHandler {
-    void handlePage(ShardRequest.ImportRuntimeRecords page)
-        throws IOException, InterruptedException;
+  private final Path path;
+  private final byte @Nullable [] linesDigest;
+
+  record HistoryPage(Map<String, ObjectHistory> historiesById) {
+    static final Codec<HistoryPage> CODEC = Codec.of(HistoryPage.class);
   }
 
-  private RuntimeFile() {}
+  interface PageHandler<T> {
+    void handlePage(T page) throws IOException, InterruptedException;
+  }
+
+  /** Reads the whole file once, and throws unless it is complete and undamaged. */
+  public RuntimeFile(Path path) throws IOException, InterruptedException {
+    this.path = path;
+    this.linesDigest = readContent(path, _ -> {}, _ -> {});
+  }
 
   public static Path getDefaultPath(Path exportFile) {
     return exportFile.resolveSibling(exportFile.getFileName() + ".runtime");
   }
 
-  /** Leaves {@code output} open. */
-  static void writeRecords(WorldCut cut, OutputStream output)
+  /**
+   * Leaves {@code output} open. {@code historyPages} are encoded {@link HistoryPage}s in {@code
+   * spool}.
+   */
+  static void writeContent(
+      byte[] linesDigest,
+      WorldCut cut,
+      Spool spool,
+      List<Spool.Slice> historyPages,
+      OutputStream output)
       throws IOException, InterruptedException {
     GZIPOutputStream compressed = new GZIPOutputStream(output, BUFFER_BYTES);
     DataOutputStream data = new DataOutputStream(compressed);
     data.write(HEADER);
+    data.write(linesDigest);
     for (int shardId = 0; shardId < cut.getShardCount(); shardId++) {
       byte[] lastKey = {};
       do {
         ShardResponse.RuntimeRecordPage page = cut.readRuntimeRecords(shardId, lastKey);
         if (!page.records().isEmpty()) {
-          byte[] bytes = PAGE_CODEC.encode(new ShardRequest.ImportRuntimeRecords(page.records()));
-          data.writeInt(bytes.length);
-          data.write(bytes);
+          writePage(data, PAGE_CODEC.encode(new ShardRequest.ImportRuntimeRecords(page.records())));
         }
         lastKey = page.lastKey();
       } while (lastKey.length > 0);
     }
     data.writeInt(0);
+    for (Spool.Slice page : historyPages) {
+      writePage(data, spool.readValue(page));
+    }
+    data.writeInt(0);
     compressed.finish();
   }
 
-  /** Throws unless {@code file} is complete and undamaged. */
-  public static void verifyFile(Path file) throws IOException, InterruptedException {
-    readPages(file, _ -> {});
+  Path getPath() {
+    return path;
   }
 
-  /** Damage may be reported only after the last page, so call {@link #verifyFile} first. */
-  static void readPages(Path file, PageHandler handler) throws IOException, InterruptedException {
+  /**
+   * Returns whether this file was written with other lines than those of {@code sources}. Format 1
+   * cannot tell.
+   */
+  boolean differsFrom(List<ImportSource> sources) throws IOException {
+    if (linesDigest == null) {
+      return false;
+    }
+    MessageDigest digest = BackupManifest.createDigest();
+    for (ImportSource source : sources) {
+      try (InputStream input = source.opener().openStream()) {
+        LineReader reader = new LineReader(source.name(), input);
+        for (var lines = reader.readBatch(); !lines.isEmpty(); lines = reader.readBatch()) {
+          lines.forEach(line -> LineReader.addToDigest(digest, line.json()));
+        }
+      }
+    }
+    return !Arrays.equals(digest.digest(), linesDigest);
+  }
+
+  void readRecords(PageHandler<ShardRequest.ImportRuntimeRecords> handler)
+      throws IOException, InterruptedException {
+    readContent(path, handler, _ -> {});
+  }
+
+  void readHistories(PageHandler<HistoryPage> handler) throws IOException, InterruptedException {
+    readContent(path, _ -> {}, handler);
+  }
+
+  /** Returns the digest of the export's lines, or null for format 1. */
+  private static byte @Nullable [] readContent(
+      Path file,
+      PageHandler<ShardRequest.ImportRuntimeRecords> recordHandler,
+      PageHandler<HistoryPage> historyHandler)
+      throws IOException, InterruptedException {
     try (InputStream input = Files.newInputStream(file);
         DataInputStream data = new DataInputStream(new GZIPInputStream(input, BUFFER_BYTES))) {
-      if (!Arrays.equals(data.readNBytes(HEADER.length), HEADER)) {
+      byte[] header = data.readNBytes(HEADER.length);
+      byte[] digest = null;
+      if (Arrays.equals(header, HEADER)) {
+        digest = data.readNBytes(DIGEST_BYTES);
+        readSection(data, PAGE_CODEC, recordHandler);
+        readSection(data, HistoryPage.CODEC, historyHandler);
+      } else if (Arrays.equals(header, FORMAT_1_HEADER)) {
+        readSection(data, PAGE_CODEC, recordHandler);
+      } else {
         throw new DecodingException("unknown header; a newer version may have written it");
-      }
-      for (int length = data.readInt(); length != 0; length = data.readInt()) {
-        if (length < 0 || length > MAX_PAGE_BYTES) {
-          throw new DecodingException("invalid page length " + length);
-        }
-        handler.handlePage(PAGE_CODEC.decode(data.readNBytes(length)));
       }
       // This read verifies the checksum.
       if (data.read() >= 0) {
         throw new DecodingException("data follows the last page");
       }
+      return digest;
     } catch (EOFException | ZipException | DecodingException error) {
       throw new IOException(
           file + " is damaged, or is not the runtime file of an export: " + error, error);
     }
+  }
+
+  private static <T> void readSection(DataInputStream data, Codec<T> codec, PageHandler<T> handler)
+      throws IOException, InterruptedException {
+    for (int length = data.readInt(); length != 0; length = data.readInt()) {
+      if (length < 0 || length > MAX_PAGE_BYTES) {
+        throw new DecodingException("invalid page length " + length);
+      }
+      handler.handlePage(codec.decode(data.readNBytes(length)));
+    }
+  }
+
+  private static void writePage(DataOutputStream data, byte[] page) throws IOException {
+    data.writeInt(page.length);
+    data.write(page);
   }
 }

@@ -35,7 +35,12 @@ final class ClusterStatusCommand implements Callable<Integer> {
                 "replicas",
                 "objectCount",
                 "queuedInputCount"),
-            Table.format(List.of(status), "activeRelease", "ticksPaused", "disabledMethods")));
+            Table.format(
+                List.of(status),
+                "activeRelease",
+                "ticksPaused",
+                "disabledMethods",
+                "formatVersion")));
     if (status.has("error")) {
       output.getErrorWriter().println("warning: " + status.path("error").asText());
     }

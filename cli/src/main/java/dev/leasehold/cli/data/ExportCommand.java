@@ -12,6 +12,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +32,7 @@ public final class ExportCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "FILE",
       description =
-          "The file to create. It appears only when it is complete. Call IDs, destroyed IDs, dead letters and event numbers go to FILE.runtime.")
+          "The file to create. It appears only when it is complete. Call IDs, destroyed IDs, dead letters, event numbers, versions and move histories go to FILE.runtime.")
   private Path file = Path.of("");
 
   @Option(
@@ -90,6 +91,9 @@ public final class ExportCommand implements Callable<Integer> {
       Files.move(
           partialRuntime, RuntimeFile.getDefaultPath(file), StandardCopyOption.REPLACE_EXISTING);
       Files.move(partial, file);
+      try (FileChannel parent = FileChannel.open(partial.resolveSibling(""))) {
+        parent.force(true);
+      }
       return report;
     } finally {
       Files.deleteIfExists(partial);

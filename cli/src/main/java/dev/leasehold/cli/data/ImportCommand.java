@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.data.ImportCanceller;
+import dev.leasehold.admin.data.ImportInput;
 import dev.leasehold.admin.data.ImportSession;
 import dev.leasehold.admin.data.ImportSource;
 import dev.leasehold.admin.data.Importer;
@@ -46,8 +47,14 @@ public final class ImportCommand implements Callable<Integer> {
       names = "--runtime-file",
       paramLabel = "PATH",
       description =
-          "The call IDs, destroyed IDs, dead letters and event numbers of an export. Default: FILE.runtime, if it exists.")
+          "The call IDs, destroyed IDs, dead letters, event numbers, versions and move histories of an export. Default: FILE.runtime, if it exists.")
   private @Nullable Path runtimeFile;
+
+  @Option(
+      names = "--skip-runtime-check",
+      description =
+          "Import an export that was edited, or whose runtime file is missing. Without the right runtime file, calls can run twice or be lost, and destroyed objects can return.")
+  private boolean skipsRuntimeCheck;
 
   @Option(names = "--dry-run", description = "Check the file and write nothing.")
   private boolean isDryRun;
@@ -69,9 +76,7 @@ public final class ImportCommand implements Callable<Integer> {
     if (runtimeFile == null && file != null && Files.exists(RuntimeFile.getDefaultPath(file))) {
       runtimeFile = RuntimeFile.getDefaultPath(file);
     }
-    if (runtimeFile != null) {
-      RuntimeFile.verifyFile(runtimeFile);
-    }
+    RuntimeFile verifiedRuntimeFile = runtimeFile == null ? null : new RuntimeFile(runtimeFile);
     AdminClient client = cluster.createAdminClient();
     Consumer<String> progress = output.getErrorWriter()::println;
     if (file == null) {
@@ -79,14 +84,26 @@ public final class ImportCommand implements Callable<Integer> {
           CutRetries.runWithRetries(output, () -> ImportCanceller.cancelImports(client, progress)));
     } else if (isDryRun) {
       int objectCount =
-          runOnFile(file, sources -> new Importer(client, sources, progress).checkLines());
+          runOnFile(
+              file,
+              sources ->
+                  new Importer(
+                          client,
+                          new ImportInput(sources, verifiedRuntimeFile, skipsRuntimeCheck),
+                          progress)
+                      .checkLines());
       output.print(
           JsonNodeFactory.instance.objectNode().put("objectCount", objectCount),
           "The file has " + objectCount + " valid objects. Nothing was written.");
     } else {
       try (ImportSession session = new ImportSession(client)) {
         printResult(
-            runOnFile(file, sources -> session.importSources(sources, runtimeFile, progress)));
+            runOnFile(
+                file,
+                sources ->
+                    session.importObjects(
+                        new ImportInput(sources, verifiedRuntimeFile, skipsRuntimeCheck),
+                        progress)));
       }
     }
     return 0;

@@ -48,6 +48,12 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "For a fleet: the store nodes of the new cluster.")
   private Map<String, String> stores = new LinkedHashMap<>();
 
+  @Option(
+      names = "--keep-keys",
+      description =
+          "Keep the backup's token keys, so that existing tokens and login servers work with the new cluster. By default it gets a new key.")
+  private boolean keepsTokenKeys;
+
   @Mixin private final OutputOptions output = new OutputOptions();
 
   @Override
@@ -65,18 +71,28 @@ public final class RestoreCommand implements Callable<Integer> {
             .put("shardCount", manifest.shardCount());
     String nextStep;
     if (name == null) {
-      Restorer.stageBackup(backup, dataDirectory);
+      Restorer.stageBackup(backup, dataDirectory, keepsTokenKeys);
       nextStep = "Start it with 'leasehold cluster up --data-dir " + dataDirectory + "'.";
     } else {
       String clusterId = UUID.randomUUID().toString();
       Restorer.seedStore(
-          backup, dataDirectory, clusterId, name, stores, output.getErrorWriter()::println);
+          backup,
+          dataDirectory,
+          clusterId,
+          name,
+          stores,
+          keepsTokenKeys,
+          output.getErrorWriter()::println);
       result.put("clusterId", clusterId);
       nextStep =
           "Create new credentials, and start every store node with --cluster-id %s --shards %d, without --bootstrap."
               .formatted(clusterId, manifest.shardCount());
     }
-    output.print(result, "Restored the backup of " + manifest.time() + ". " + nextStep);
+    String keysNote =
+        keepsTokenKeys
+            ? "It has the token keys of that time; remove any that were revoked since. "
+            : "It has a new token key, so existing tokens and login keys are not valid on it. ";
+    output.print(result, "Restored the backup of " + manifest.time() + ". " + keysNote + nextStep);
     return 0;
   }
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.object.bulk;
 
+import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record CheckedBatch(List<Line> lines, @Nullable String error) {
 
-  public record Line(String id, @Nullable String holder, long moveCount) {}
+  public record Line(
+      String id,
+      @Nullable String holder,
+      long moveCount,
+      boolean hasKnownType,
+      boolean needsRuntimeFile) {}
 
   /** Converts each line as the import will, and discards the result. */
   public static CheckedBatch checkLines(ImportBatch batch, ReleaseManifest manifest) {
@@ -21,8 +27,15 @@ public record CheckedBatch(List<Line> lines, @Nullable String error) {
     for (ImportBatch.Line line : batch.lines()) {
       try {
         ObjectLine object = ObjectLineParser.parseLine(line.json());
-        object.buildObject(manifest, List.of(), false);
-        checked.add(new Line(object.id(), object.holder(), object.moveCount()));
+        object.buildObject(manifest, List.of(), false, ObjectHistory.NONE);
+        boolean hasKnownType = manifest.findType(ObjectIds.getType(object.id())) != null;
+        checked.add(
+            new Line(
+                object.id(),
+                object.holder(),
+                object.moveCount(),
+                hasKnownType,
+                object.needsRuntimeFile()));
       } catch (IllegalArgumentException error) {
         return new CheckedBatch(checked, String.valueOf(error.getMessage()));
       }

@@ -14,5 +14,6 @@ public record ImportBatch(List<Line> lines) {
    * @param notifiesHolder the object's holder exists already, so the import cannot write its
    *     inventory
    */
-  public record Line(byte[] json, List<HeldItem> inventory, boolean notifiesHolder) {}
+  public record Line(
+      byte[] json, List<HeldItem> inventory, boolean notifiesHolder, ObjectHistory history) {}
 }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param state UTF-8 JSON
  * @param stateVersion 0 for the version of the active release
  * @param ticking null if the object ticks whenever its type does
+ * @param needsRuntimeFile marks the first line of an export
  */
 public record ObjectLine(
     String id,
@@ -29,12 +30,14 @@ public record ObjectLine(
     Map<String, Long> balances,
     @Nullable Boolean ticking,
     long tickNumber,
-    List<ObjectTimer> timers) {
+    List<ObjectTimer> timers,
+    boolean needsRuntimeFile) {
 
   /**
    * Describes a stored object. {@code custody} may be a settled version of the one in {@code log}.
    */
-  public static ObjectLine describeObject(ObjectHeader header, ObjectLog log, AssetLedger custody) {
+  public static ObjectLine describeObject(
+      ObjectHeader header, ObjectLog log, AssetLedger custody, boolean isFirstLine) {
     boolean isStopped = log.getSchedule().isStopped();
     boolean hasTicks = isStopped || (header.flags() & ObjectFlags.TICKING) != 0;
     return new ObjectLine(
@@ -46,33 +49,42 @@ public record ObjectLine(
         custody.getBalances(),
         hasTicks ? !isStopped : null,
         header.tickNumber(),
-        log.getSchedule().listTimers());
+        log.getSchedule().listTimers(),
+        isFirstLine);
   }
 
   /**
-   * Builds the stored object.
+   * Builds the stored object. Its type may be missing from {@code manifest} if it has a {@code
+   * stateVersion}.
    *
    * @throws IllegalArgumentException if the release cannot run it, or its state cannot be saved
    */
   public ShardRequest.ImportedObject buildObject(
-      ReleaseManifest manifest, List<ImportBatch.HeldItem> inventory, boolean notifiesHolder) {
+      ReleaseManifest manifest,
+      List<ImportBatch.HeldItem> inventory,
+      boolean notifiesHolder,
+      ObjectHistory history) {
     TypeManifest type = manifest.findType(ObjectIds.getType(id));
-    if (type == null) {
-      throw new IllegalArgumentException(
-          "the active release has no type '" + ObjectIds.getType(id) + "'");
+    if (type == null && stateVersion == 0) {
+      throw new IllegalArgumentException(describeMissingType(id));
     }
-    if (stateVersion > type.stateVersion()) {
+    if (type != null && stateVersion > type.stateVersion()) {
       throw new IllegalArgumentException(
           "stateVersion (%d) is above that of type '%s' in the active release (%d)"
               .formatted(stateVersion, type.name(), type.stateVersion()));
     }
     ObjectLog log = ObjectLog.createEmpty(id);
-    log.getScript().setStateJson(state, stateVersion == 0 ? type.stateVersion() : stateVersion);
+    log.getScript()
+        .setStateJson(
+            state, type != null && stateVersion == 0 ? type.stateVersion() : stateVersion);
     AssetLedger custody = log.getExchanges().getCustody();
     balances.forEach(custody::adjustBalance);
     inventory.forEach(item -> custody.addItem(item.id(), item.moveCount()));
     if (holder != null) {
       custody.setInitialHolder(holder, moveCount);
+      history.moves().stream()
+          .filter(move -> move.moveCount() <= moveCount)
+          .forEach(custody::recordMove);
       if (notifiesHolder) {
         log.getExchanges().scheduleHolderNotification();
       }
@@ -80,11 +92,16 @@ public record ObjectLine(
     boolean isStopped = ticking != null && !ticking;
     log.getSchedule().setStopped(isStopped);
     timers.forEach(log.getSchedule()::setTimer);
+    boolean hasTicks = type == null ? ticking != null : type.tickIntervalMillis() > 0;
     int flags =
         ObjectFlags.EXISTS
-            | (type.tickIntervalMillis() > 0 && !isStopped ? ObjectFlags.TICKING : 0)
+            | (hasTicks && !isStopped ? ObjectFlags.TICKING : 0)
             | (log.hasOpenWork() ? ObjectFlags.OPEN_WORK : 0);
     return new ShardRequest.ImportedObject(
-        id, flags, tickNumber, log.getWakeTimeMillis(), log.encodeChanges());
+        id, flags, tickNumber, log.getWakeTimeMillis(), log.encodeChanges(history.version()));
+  }
+
+  public static String describeMissingType(String objectId) {
+    return "the active release has no type '" + ObjectIds.getType(objectId) + "'";
   }
 }

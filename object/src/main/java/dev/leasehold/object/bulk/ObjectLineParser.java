@@ -71,6 +71,7 @@ public final class ObjectLineParser {
     Boolean ticking = null;
     long tickNumber = 0;
     List<ObjectTimer> timers = List.of();
+    boolean needsRuntimeFile = false;
     parser.nextToken();
     requireToken(JsonToken.START_OBJECT, "the line", "a JSON object");
     Set<String> fields = new HashSet<>();
@@ -86,10 +87,11 @@ public final class ObjectLineParser {
         case "ticking" -> ticking = readBoolean(field);
         case "tickNumber" -> tickNumber = readInteger(field, 0, MAX_SAFE_INTEGER);
         case "timers" -> timers = readTimers();
+        case "needsRuntimeFile" -> needsRuntimeFile = readBoolean(field);
         default ->
             throw createUnknownFieldError(
                 field,
-                "id, state, stateVersion, holder, moveCount, balances, ticking, tickNumber and timers");
+                "id, state, stateVersion, holder, moveCount, balances, ticking, tickNumber, timers and needsRuntimeFile");
       }
     }
     if (parser.nextToken() != null) {
@@ -108,7 +110,8 @@ public final class ObjectLineParser {
         balances,
         ticking,
         tickNumber,
-        timers);
+        timers,
+        needsRuntimeFile);
   }
 
   private Map<String, Long> readBalances() throws IOException {

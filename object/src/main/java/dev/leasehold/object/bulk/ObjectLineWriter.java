@@ -46,6 +46,9 @@ public final class ObjectLineWriter {
       if (!line.timers().isEmpty()) {
         writeTimers(json, line.timers());
       }
+      if (line.needsRuntimeFile()) {
+        json.writeBooleanField("needsRuntimeFile", true);
+      }
       json.writeEndObject();
       json.writeRaw('\n');
     }

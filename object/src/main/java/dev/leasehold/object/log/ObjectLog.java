@@ -181,6 +181,18 @@ public final class ObjectLog {
   public byte[] encodeChanges() {
     ByteWriter output = new ByteWriter();
     output.writeByte(NEXT_VERSION_SECTION);
+    return appendChanges(output);
+  }
+
+  /** As {@link #encodeChanges()}, for an object whose version becomes {@code newVersion}. */
+  public byte[] encodeChanges(long newVersion) {
+    ByteWriter output = new ByteWriter();
+    output.writeByte(VERSION_SECTION);
+    output.writeLong(newVersion);
+    return appendChanges(output);
+  }
+
+  private byte[] appendChanges(ByteWriter output) {
     writeScriptDelta(output, new ByteWriter());
     writeRuntimeChanges(output);
     return output.toByteArray();

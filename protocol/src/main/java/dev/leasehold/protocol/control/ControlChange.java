@@ -36,4 +36,8 @@ public sealed interface ControlChange {
   /** Replaces the registry entries with the names of {@code nodes}, and removes others. */
   @Tag(6)
   record UpdateNodes(List<NodeInfo> nodes, List<String> removedNames) implements ControlChange {}
+
+  /** Proposed by the leader once every registered node supports {@code version}. */
+  @Tag(20)
+  record ActivateFormat(int version) implements ControlChange {}
 }

@@ -9,7 +9,9 @@ import dev.leasehold.protocol.codec.Codec;
  * @param linkId chosen by the client; 0 in messages that belong to no link
  */
 public record Frame(int groupId, long linkId, Message message) {
-  public static final int PROTOCOL_VERSION = 1;
+  /** Changes only with the preamble or handshake. Everything after them is negotiated. */
+  public static final int PROTOCOL_VERSION = 2;
+
   public static final int MAX_SHARD_COUNT = 64;
   public static final int CONTROL_GROUP_ID = MAX_SHARD_COUNT;
   public static final Codec<Frame> CODEC = Codec.of(Frame.class);

@@ -1,5 +1,7 @@
 package dev.leasehold.protocol.shard;
 
+import dev.leasehold.protocol.FormatVersions;
+import dev.leasehold.protocol.codec.Added;
 import java.util.List;
 
 /**
@@ -8,8 +10,28 @@ import java.util.List;
  * @param version rises with every change
  * @param activeRelease 0 until the first deployment
  * @param disabledMethods entries of the form {@code type.method}
+ * @param eventNumberOffset what gateways add to the shards' event numbers. A restore raises it, so
+ *     that it reuses no number
+ * @param activatedFormatVersion 0 until the cluster first changes its format; see {@link
+ *     #getFormatVersion}
  */
 public record WorldSettings(
-    long version, int activeRelease, boolean ticksPaused, List<String> disabledMethods) {
+    long version,
+    int activeRelease,
+    boolean ticksPaused,
+    List<String> disabledMethods,
+    @Added long eventNumberOffset,
+    @Added int activatedFormatVersion) {
   public static final WorldSettings INITIAL = new WorldSettings(0, 0, false, List.of());
+
+  /** Creates the settings of a world that was never restored and has the base format. */
+  public WorldSettings(
+      long version, int activeRelease, boolean ticksPaused, List<String> disabledMethods) {
+    this(version, activeRelease, ticksPaused, disabledMethods, 0, 0);
+  }
+
+  /** Returns the format version that every node supports. Nothing later may be sent or stored. */
+  public int getFormatVersion() {
+    return Math.max(FormatVersions.BASE_VERSION, activatedFormatVersion);
+  }
 }

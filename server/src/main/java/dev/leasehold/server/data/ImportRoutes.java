@@ -78,7 +78,7 @@ final class ImportRoutes {
       try {
         objects.add(
             ObjectLineParser.parseLine(line.json())
-                .buildObject(manifest, line.inventory(), line.notifiesHolder()));
+                .buildObject(manifest, line.inventory(), line.notifiesHolder(), line.history()));
       } catch (IllegalArgumentException error) {
         throw new ApiException(
             ErrorCode.INVALID_REQUEST, "a line is no longer valid: " + error.getMessage(), error);

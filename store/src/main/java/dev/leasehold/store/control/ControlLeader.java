@@ -122,6 +122,7 @@ final class ControlLeader implements Leader {
     sessions.forEach(ClientSession::answerIfUpdated);
     switch (request.change()) {
       case ControlChange.ActivateRelease _,
+          ControlChange.ActivateFormat _,
           ControlChange.SetTicksPaused _,
           ControlChange.SetMethodDisabled _ ->
           publisher.runWhenCommitted(() -> responder.accept(result));
@@ -216,9 +217,15 @@ final class ControlLeader implements Leader {
     if (++maintenanceCount % POLL_INTERVAL_COUNT == 0) {
       sessions.forEach(ClientSession::answerPoll);
     }
-    ControlChange update = responders.isEmpty() ? monitor.computeRegistryUpdate() : null;
+    if (!responders.isEmpty()) {
+      return;
+    }
+    ControlChange update = monitor.computeRegistryUpdate();
+    int commonVersion = monitor.computeCommonFormatVersion();
     if (update != null) {
       proposeOwnChange(update);
+    } else if (commonVersion > state.getConfiguration().settings().getFormatVersion()) {
+      proposeOwnChange(new ControlChange.ActivateFormat(commonVersion));
     }
   }
 }

@@ -178,11 +178,52 @@ final class ControlState {
     return replaceConfiguration(configuration.settings(), keys);
   }
 
+  /** Leaves one new admin key, so that no token of this cluster is valid on another. */
+  void replaceTokenKeys() {
+    replaceConfiguration(configuration.settings(), List.of(TokenKey.generate(Role.ADMIN)));
+  }
+
+  /**
+   * Moves all event numbers above any that were issued after the backup. No object emits an event
+   * per microsecond, and the Unix time in microseconds is a safe integer until the year 2255.
+   */
+  void skipEventNumbers(long nowMillis) {
+    WorldSettings settings = configuration.settings();
+    replaceRuntimeSettings(
+        Math.max(settings.eventNumberOffset(), nowMillis * 1000),
+        settings.activatedFormatVersion());
+  }
+
+  ControlResponse activateFormat(int version) {
+    WorldSettings settings = configuration.settings();
+    return replaceRuntimeSettings(
+        settings.eventNumberOffset(), Math.max(settings.activatedFormatVersion(), version));
+  }
+
+  private ControlResponse replaceRuntimeSettings(long eventNumberOffset, int formatVersion) {
+    WorldSettings settings = configuration.settings();
+    return replaceConfiguration(
+        new WorldSettings(
+            settings.version() + 1,
+            settings.activeRelease(),
+            settings.ticksPaused(),
+            settings.disabledMethods(),
+            eventNumberOffset,
+            formatVersion),
+        configuration.tokenKeys());
+  }
+
   private ControlResponse replaceSettings(
       int activeRelease, boolean ticksPaused, List<String> disabledMethods) {
-    long version = configuration.settings().version() + 1;
+    WorldSettings settings = configuration.settings();
     return replaceConfiguration(
-        new WorldSettings(version, activeRelease, ticksPaused, disabledMethods),
+        new WorldSettings(
+            settings.version() + 1,
+            activeRelease,
+            ticksPaused,
+            disabledMethods,
+            settings.eventNumberOffset(),
+            settings.activatedFormatVersion()),
         configuration.tokenKeys());
   }
 

@@ -64,6 +64,19 @@ public final class ControlStateMachine implements StateMachine {
     }
   }
 
+  /** Returns the value that a restored cluster stores for one entry of a backup. */
+  public static byte[] convertBackupEntry(byte[] key, byte[] value, boolean keepsTokenKeys, long nowMillis) {
+    if (!Arrays.equals(key, STATE_KEY)) {
+      return value;
+    }
+    ControlState restored = ControlState.decode(value);
+    restored.skipEventNumbers(nowMillis);
+    if (!keepsTokenKeys) {
+      restored.replaceTokenKeys();
+    }
+    return restored.encode();
+  }
+
   @Override
   public void apply(byte[] entry) {
     ControlRequest.Change request = (ControlRequest.Change) ControlRequest.CODEC.decode(entry);
@@ -99,6 +112,7 @@ public final class ControlStateMachine implements StateMachine {
           state.setMethodDisabled(method, isDisabled);
       case ControlChange.AddTokenKey(TokenKey key) -> state.addTokenKey(key);
       case ControlChange.RemoveTokenKey(String keyId) -> state.removeTokenKey(keyId);
+      case ControlChange.ActivateFormat(int version) -> state.activateFormat(version);
       case ControlChange.UpdateNodes update -> {
         update.removedNames().forEach(nodes::remove);
         update.nodes().forEach(node -> nodes.put(node.name(), node));

@@ -91,6 +91,22 @@ final class NodeMonitor {
         : new ControlChange.UpdateNodes(changed, expired);
   }
 
+  /**
+   * Returns the highest format version that all registered nodes support, up or down. It is 0 while
+   * a store node of the cluster is unregistered.
+   */
+  int computeCommonFormatVersion() {
+    LinkMessage.Welcome cluster = router.getCluster();
+    if (cluster == null
+        || !registry.values().stream()
+            .map(NodeInfo::address)
+            .toList()
+            .containsAll(cluster.storeAddresses())) {
+      return 0;
+    }
+    return registry.values().stream().mapToInt(NodeInfo::latestFormatVersion).min().orElse(0);
+  }
+
   void forgetNode(String name) {
     reports.remove(name);
   }

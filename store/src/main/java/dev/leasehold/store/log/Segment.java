@@ -89,8 +89,11 @@ final class Segment implements AutoCloseable {
     return new Segment(path, header.getLong(8), header.getLong(16), header.getInt(4));
   }
 
-  /** Indexes the valid records, adds the indexes of configuration records, and syncs the file. */
-  void recoverRecords(Collection<Long> configurationIndexes) throws IOException {
+  /**
+   * Indexes the valid records, adds the indexes of configuration records, and syncs the file.
+   * Returns whether part of another record follows them.
+   */
+  boolean recoverRecords(Collection<Long> configurationIndexes) throws IOException {
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
     int offset = FIRST_RECORD_OFFSET;
     while (isValidRecord(content, offset)
@@ -103,6 +106,9 @@ final class Segment implements AutoCloseable {
     }
     // A power loss tears only the last batch. A later batch proves that synced data was damaged.
     long missingIndex = getNextIndex();
+    boolean hasDamagedTail =
+        offset <= content.limit() - RECORD_HEADER_BYTES
+            && content.getLong(offset + INDEX_OFFSET) == missingIndex;
     for (; offset <= content.limit() - RECORD_HEADER_BYTES; offset++) {
       long distance = content.getLong(offset + INDEX_OFFSET) - missingIndex;
       if (distance > 0
@@ -113,6 +119,7 @@ final class Segment implements AutoCloseable {
       }
     }
     file.getChannel().force(false);
+    return hasDamagedTail;
   }
 
   private boolean isValidRecord(ByteBuffer content, int offset) {

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A durable log with one write and one {@code fdatasync} per batch. One thread modifies it while
@@ -23,9 +25,11 @@ import org.jspecify.annotations.Nullable;
  * the caller checks that its snapshot reaches the first index that remains.
  */
 public final class SegmentLog implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentLog.class);
   private static final int WRITE_BUFFER_BYTES = 512 << 10;
 
   private final SegmentFilePool filePool;
+  private final SyncMarker syncMarker;
   private final ByteBuffer writeBuffer = ByteBuffer.allocateDirect(WRITE_BUFFER_BYTES);
   private final List<Segment> segments = new ArrayList<>();
   private final TreeSet<Long> recoveredConfigurationIndexes = new TreeSet<>();
@@ -35,17 +39,22 @@ public final class SegmentLog implements AutoCloseable {
   /** The size up to which the last segment is filled; 0 for a recovered segment. */
   private long segmentCapacity;
 
-  private SegmentLog(SegmentFilePool filePool) {
+  private SegmentLog(SegmentFilePool filePool, SyncMarker syncMarker) {
+    this.syncMarker = syncMarker;
     this.filePool = filePool;
   }
 
   /**
-   * Opens or creates a log. Discards a torn tail, and throws {@link CorruptDataException} for other
-   * damage.
+   * Opens or creates a log, with its {@link SyncMarker} beside {@code directory}. Discards a
+   * damaged last batch, which {@link #describeLoss} reports if it was synced. Throws {@link
+   * CorruptDataException} for other damage.
    */
   public static SegmentLog open(Path directory, Executor backgroundExecutor) throws IOException {
     DurableFiles.createDirectories(directory);
-    SegmentLog log = new SegmentLog(new SegmentFilePool(directory, backgroundExecutor));
+    SegmentLog log =
+        new SegmentLog(
+            new SegmentFilePool(directory, backgroundExecutor),
+            new SyncMarker(directory.resolveSibling(directory.getFileName() + ".synced")));
     try {
       log.recoverSegments(directory);
       return log;
@@ -77,10 +86,22 @@ public final class SegmentLog implements AutoCloseable {
         recoveredConfigurationIndexes.clear();
       }
       recoveredConfigurationIndexes.tailSet(segment.firstIndex).clear();
-      segment.recoverRecords(recoveredConfigurationIndexes);
+      boolean hasDamagedTail = segment.recoverRecords(recoveredConfigurationIndexes);
       lastIndex = segment.getNextIndex() - 1;
+      if (hasDamagedTail && position == segments.size() - 1) {
+        LOGGER.warn(
+            "{} ends with an incomplete or damaged batch after log index {}",
+            segment.path,
+            lastIndex);
+      }
     }
     releaseSegments(obsoleteCount);
+  }
+
+  /** Describes the synced records that a newly opened log lacks, or returns null. */
+  public synchronized @Nullable String describeLoss() throws IOException {
+    return syncMarker.describeLoss(
+        segments.isEmpty() ? 0 : segments.getLast().sequenceNumber, lastIndex);
   }
 
   /** Returns the indexes of the configuration records that the log had when it was opened. */
@@ -137,6 +158,7 @@ public final class SegmentLog implements AutoCloseable {
         .appendRecords(
             records,
             byteCount <= WRITE_BUFFER_BYTES ? writeBuffer.clear() : ByteBuffer.allocate(byteCount));
+    syncMarker.writePosition(segments.getLast().sequenceNumber, expectedIndex - 1);
     lastIndex = expectedIndex - 1;
   }
 
@@ -189,6 +211,7 @@ public final class SegmentLog implements AutoCloseable {
   @Override
   public synchronized void close() throws IOException {
     filePool.awaitPreparation();
+    syncMarker.close();
     for (Segment segment : segments) {
       segment.close();
     }

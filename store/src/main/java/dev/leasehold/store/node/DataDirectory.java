@@ -1,5 +1,7 @@
 package dev.leasehold.store.node;
 
+import dev.leasehold.protocol.FormatVersions;
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.StoreNodeConfig;
@@ -36,16 +38,24 @@ public final class DataDirectory implements AutoCloseable {
   private static final Codec<LostNodes> LOST_NODES_CODEC = Codec.of(LostNodes.class);
 
   private final StoreNodeConfig config;
+  private final FormatVersions versions;
   private final Path root;
   private final FileChannel lock;
   private final List<StoreMember> savedMembers;
   private final Set<String> lostNames;
 
-  record Identity(String clusterId, int shardCount, String nodeName, List<StoreMember> members) {}
+  record Identity(
+      String clusterId,
+      int shardCount,
+      String nodeName,
+      List<StoreMember> members,
+      @Added int formatVersion) {}
 
   record LostNodes(List<String> names) {}
 
-  private DataDirectory(StoreNodeConfig config, FileChannel lock) throws IOException {
+  private DataDirectory(StoreNodeConfig config, FormatVersions versions, FileChannel lock)
+      throws IOException {
+    this.versions = versions;
     this.config = config;
     this.root = config.dataDirectory();
     this.lock = lock;
@@ -76,6 +86,17 @@ public final class DataDirectory implements AutoCloseable {
           quarantineDirectory(root.resolve(GROUPS_DIRECTORY)));
     }
     savedMembers = identity == null ? List.of() : identity.members();
+    if (identity != null) {
+      if (identity.formatVersion() > versions.getLatestVersion()) {
+        throw new IOException(
+            "%s has format version %d, but this program reads up to version %d; upgrade Leasehold"
+                .formatted(root, identity.formatVersion(), versions.getLatestVersion()));
+      }
+      if (savedMembers.size() == 1 && config.storeAddresses().size() == 1) {
+        requireEveryReplica();
+      }
+      raiseFormatVersion(identity.formatVersion());
+    }
     byte[] lostNodes = DurableFiles.readChecked(root.resolve(LOST_NODES_FILE));
     lostNames =
         lostNodes == null ? Set.of() : Set.copyOf(LOST_NODES_CODEC.decode(lostNodes).names());
@@ -86,13 +107,14 @@ public final class DataDirectory implements AutoCloseable {
    * Locks the directory, and refuses one that is in use, has a newer format or belongs to another
    * node or cluster.
    */
-  public static DataDirectory open(StoreNodeConfig config) throws IOException {
+  public static DataDirectory open(StoreNodeConfig config, FormatVersions versions)
+      throws IOException {
     if (Files.notExists(config.dataDirectory())) {
       DurableFiles.createDirectories(config.dataDirectory());
     }
     FileChannel lock = lockDirectory(config.dataDirectory());
     try {
-      return new DataDirectory(config, lock);
+      return new DataDirectory(config, versions, lock);
     } catch (IOException | RuntimeException error) {
       lock.close();
       throw error;
@@ -117,6 +139,16 @@ public final class DataDirectory implements AutoCloseable {
     try (FileChannel _ = lockDirectory(root)) {
       DurableFiles.writeChecked(
           root.resolve(LOST_NODES_FILE), LOST_NODES_CODEC.encode(new LostNodes(lostNames)));
+    }
+  }
+
+  private void requireEveryReplica() throws IOException {
+    for (int groupId : config.listGroupIds()) {
+      if (!ReplicaFiles.hasSnapshot(getReplicaDirectory(groupId))) {
+        throw new CorruptDataException(
+            getReplicaDirectory(groupId)
+                + " is missing or has no snapshot; there is no other replica, so restore a backup");
+      }
     }
   }
 
@@ -157,6 +189,18 @@ public final class DataDirectory implements AutoCloseable {
   /** Ends the effect of {@link #declareNodesLost} for later starts. */
   void deleteLostNames() throws IOException {
     Files.deleteIfExists(root.resolve(LOST_NODES_FILE));
+  }
+
+  /**
+   * Saves that the cluster uses {@code version} or a later one, so that earlier programs refuse the
+   * directory.
+   */
+  public synchronized void raiseFormatVersion(int version) throws IOException {
+    versions.raiseActiveVersion(version);
+    Identity identity = readIdentity(root);
+    if (identity != null && identity.formatVersion() < versions.getActiveVersion()) {
+      saveMembers(identity.members());
+    }
   }
 
   synchronized void saveMembers(List<StoreMember> members) throws IOException {
@@ -201,7 +245,12 @@ public final class DataDirectory implements AutoCloseable {
     DurableFiles.writeChecked(
         directory.resolve(IDENTITY_FILE),
         IDENTITY_CODEC.encode(
-            new Identity(config.clusterId(), config.shardCount(), config.name(), members)));
+            new Identity(
+                config.clusterId(),
+                config.shardCount(),
+                config.name(),
+                members,
+                versions.getActiveVersion())));
   }
 
   static String formatGroupName(int groupId) {

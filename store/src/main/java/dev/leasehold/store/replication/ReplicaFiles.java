@@ -22,11 +22,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The log, vote and snapshot in one replica's directory, checked against each other when opened.
  */
 public final class ReplicaFiles implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaFiles.class);
   private static final String SNAPSHOT_DIRECTORY = "snapshots";
   private static final String WORKING_DIRECTORY = "working";
 
@@ -60,7 +63,16 @@ public final class ReplicaFiles implements AutoCloseable {
         throw new CorruptDataException(getSnapshotDirectory() + " has unreadable metadata");
       }
     }
-    log = SegmentLog.open(directory.resolve("log"), backgroundExecutor);
+    Path logDirectory = directory.resolve("log");
+    SnapshotMeta metadata = snapshot;
+    // The directory is created before the first vote.
+    if (metadata != null
+        && metadata.getPeersCount() == 1
+        && votes.getTerm() > 0
+        && Files.notExists(logDirectory)) {
+      throw new CorruptDataException(logDirectory + " is missing");
+    }
+    log = SegmentLog.open(logDirectory, backgroundExecutor);
     try {
       if (log.getFirstIndex() > snapshots.getLastSnapshotIndex() + 1) {
         throw new CorruptDataException(
@@ -68,6 +80,13 @@ public final class ReplicaFiles implements AutoCloseable {
                 .formatted(directory, snapshots.getLastSnapshotIndex(), log.getFirstIndex()));
       }
       logStorage = new RaftLogStorage(log, errorHandler);
+      String loss = log.describeLoss();
+      if (loss != null) {
+        if (createReport().voters().size() == 1) {
+          throw new CorruptDataException(loss);
+        }
+        LOGGER.warn("{}; they are copied from the other replicas", loss);
+      }
     } catch (IOException error) {
       log.close();
       throw error;
@@ -100,6 +119,11 @@ public final class ReplicaFiles implements AutoCloseable {
     }
     writer.saveMeta(metadata);
     writer.close();
+  }
+
+  /** Returns whether {@code directory} has a snapshot, as every group's first replica does. */
+  public static boolean hasSnapshot(Path directory) throws IOException {
+    return !DurableFiles.listDirectory(directory.resolve(SNAPSHOT_DIRECTORY)).isEmpty();
   }
 
   private static Path createWorkingDirectory(Path directory) throws IOException {

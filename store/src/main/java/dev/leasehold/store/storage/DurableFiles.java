@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** File operations whose result survives a power loss. */
 public final class DurableFiles {
-  /** The version of every file in a data directory, including the state machines' encodings. */
-  public static final int FORMAT_VERSION = 1;
+  /** The version in the header of a checked file. Version 1 has the same layout. */
+  public static final int FORMAT_VERSION = 2;
 
   private static final int HEADER_BYTES = 8;
 
@@ -69,7 +69,7 @@ public final class DurableFiles {
         || buffer.getInt(0) != computeChecksum(buffer.slice(4, bytes.length - 4))) {
       throw new CorruptDataException(file + " has an invalid checksum");
     }
-    if (buffer.getInt(4) != FORMAT_VERSION) {
+    if (buffer.getInt(4) > FORMAT_VERSION) {
       throw new IOException(
           "%s has format version %d, but this program reads version %d; upgrade Leasehold"
               .formatted(file, buffer.getInt(4), FORMAT_VERSION));

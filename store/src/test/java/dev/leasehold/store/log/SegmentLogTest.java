@@ -15,13 +15,19 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentLogTest {
-  @TempDir Path directory;
+  private Path directory;
+
+  @BeforeEach
+  void createDirectory(@TempDir Path parent) throws IOException {
+    directory = Files.createDirectory(parent.resolve("log"));
+  }
 
   private SegmentLog openLog() throws IOException {
     return SegmentLog.open(directory, Runnable::run);

@@ -3,6 +3,7 @@ package dev.leasehold.testkit.executor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.object.bulk.ObjectHistory;
 import dev.leasehold.object.bulk.ObjectLine;
 import dev.leasehold.object.schedule.ObjectTimer;
 import dev.leasehold.protocol.ObjectIds;
@@ -120,11 +121,14 @@ class TicksAndTimersTest extends ExecutorTestBase {
               Map.of(),
               false,
               0,
-              List.of(timer));
+              List.of(timer),
+              false);
       cluster.sendRequest(
           ObjectIds.getShardId(id, SHARD_COUNT),
           new ShardRequest.ImportObjects(
-              List.of(line.buildObject(WORLD.getRelease(1).manifest(), List.of(), false))));
+              List.of(
+                  line.buildObject(
+                      WORLD.getRelease(1).manifest(), List.of(), false, ObjectHistory.NONE))));
     }
     call("actor/called", "append", "{'entry':'call'}");
     restartWorkers(Duration.ofSeconds(3));

@@ -3,6 +3,7 @@ package dev.leasehold.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.protocol.FormatVersions;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.auth.TokenKey;
 import dev.leasehold.protocol.control.ControlChange;
@@ -258,7 +259,8 @@ class ControlGroupTest {
         new NodeAgent() {
           @Override
           public NodeInfo getInfo() {
-            return new NodeInfo(name, role, "", 1, address, null, null, List.of());
+            return new NodeInfo(
+                name, role, "", 1, address, null, null, List.of(), FormatVersions.LATEST_VERSION);
           }
 
           @Override

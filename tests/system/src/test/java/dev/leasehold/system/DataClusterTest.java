@@ -14,13 +14,16 @@ import dev.leasehold.admin.data.ImportSession;
 import dev.leasehold.admin.data.ImportSource;
 import dev.leasehold.admin.data.RuntimeFile;
 import dev.leasehold.object.bulk.ImportBatch;
+import dev.leasehold.object.bulk.ObjectHistory;
 import dev.leasehold.testkit.chaos.CheckedLoad;
 import dev.leasehold.testkit.chaos.LoadOptions;
 import dev.leasehold.testkit.history.CheckReport;
 import dev.leasehold.testkit.history.TestWorld;
 import dev.leasehold.transport.machine.Polling;
+import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -100,6 +103,8 @@ final class DataClusterTest {
         Map.of(
             "{\"id\":\"ghost/1\",\"state\":{}}",
             "no type 'ghost'",
+            "{\"id\":\"phantom/1\",\"state\":{},\"stateVersion\":1}",
+            "no type 'phantom'",
             "{\"id\":\"vault/new\",\"state\":{},\"stateVersion\":2}",
             "stateVersion (2)",
             "{\"id\":\"vault/new\",\"state\":{\"a\":{\"$bytes\":\"?\"}}}",
@@ -226,6 +231,8 @@ final class DataClusterTest {
   void restoredClusterFinishesOpenTrades() throws Exception {
     Path restored = directory.resolve("restored");
     String originalClusterId = cluster.getClusterId();
+    String originalToken = client.getToken();
+    client.call("vault/speaker", "announce", Map.of(), null);
     cluster.close();
     CommandResult.execute("restore", directory.resolve("backup"), "--data-dir", restored)
         .requireSuccess();
@@ -236,6 +243,13 @@ final class DataClusterTest {
     client = cluster.createAdminClient();
 
     runCommand("audit").requireSuccess();
+    assertThatThrownBy(
+            () ->
+                cluster
+                    .createAdminClient(cluster.getWorkers(), originalToken)
+                    .inspect("vault/bank"))
+        .hasMessageContaining("unauthenticated");
+    assertThat(readEventPosition()).as("above the event that followed the backup").isGreaterThan(1);
     Path unsettled = directory.resolve("unsettled.jsonl");
     assertThat(runCommand("export", unsettled).requireFailure()).contains("would lose them");
     runCommand("export", unsettled, "--omit-open-work").requireSuccess();
@@ -267,6 +281,9 @@ final class DataClusterTest {
     client.call("vault/gone", "destroy", Map.of(), null);
     client.call("vault/speaker", "announce", Map.of(), "announcement-1");
     runCommand("export", first).requireSuccess();
+    JsonNode history = runCommand("history", "vault/item-0").requireJson();
+    JsonNode version = client.inspect("vault/trader-0").path("version");
+    Files.delete(world.resolve("scripts/clock.js"));
     assertThat(runCommand("export", first).requireFailure()).contains("already exists");
     cluster.close();
     cluster = LocalCluster.start(directory.resolve("imported"), new ClusterSize(1, 1, 2), world);
@@ -279,7 +296,18 @@ final class DataClusterTest {
             directory.resolve("truncated"), Arrays.copyOf(runtimeBytes, runtimeBytes.length - 1));
     assertThat(runCommand("import", first, "--runtime-file", truncated).requireFailure())
         .contains("damaged");
-    runCommand("import", first).requireSuccess();
+    Path copy = writeLines("\uFEFF" + Files.readString(first).replace("\n", "\r\n\r\n"));
+    Path otherRuntimeFile = RuntimeFile.getDefaultPath(directory.resolve("unsettled.jsonl"));
+    assertThat(runCommand("import", copy).requireFailure()).contains(".runtime file is missing");
+    assertThat(runCommand("import", first, "--runtime-file", otherRuntimeFile).requireFailure())
+        .contains("belongs to another export");
+    runCommand("import", copy, "--skip-runtime-check", "--dry-run").requireSuccess();
+    CommandResult imported =
+        runCommand("import", copy, "--runtime-file", RuntimeFile.getDefaultPath(first));
+    imported.requireSuccess();
+    assertThat(imported.error()).contains("no type 'clock'");
+    assertThat(runCommand("history", "vault/item-0").requireJson()).isEqualTo(history);
+    assertThat(client.inspect("vault/trader-0").path("version")).isEqualTo(version);
     runCommand("export", second).requireSuccess();
 
     assertThat(Files.readAllLines(second))
@@ -287,11 +315,7 @@ final class DataClusterTest {
         .containsAll(Files.readAllLines(SAMPLE_FILE));
     assertThat(runCommand("call", "vault/gone", "stop").requireFailure()).contains("not_found");
     client.call("vault/speaker", "announce", Map.of(), "announcement-1");
-    try (var events =
-        client.openStream(
-            "GET", "/v1/objects/vault/speaker/events", BodyPublishers.noBody(), TIMEOUT)) {
-      assertThat(events.readNBytes(6)).as("the event count").asString(UTF_8).isEqualTo("id: 1\n");
-    }
+    assertThat(readEventPosition()).isEqualTo(1);
     assertThat(
             runCommand("call", "vault/speaker", "stop", "--call-id", "announcement-1")
                 .requireFailure())
@@ -310,7 +334,8 @@ final class DataClusterTest {
         new ImportBatch.Line(
             "{\"id\":\"vault/copy\",\"state\":{}}".getBytes(UTF_8),
             List.of(new ImportBatch.HeldItem("vault/sword", 4)),
-            false);
+            false,
+            ObjectHistory.NONE);
     byte[] body = DataRoute.IMPORT_LINES.requestCodec().encode(new ImportBatch(List.of(line)));
     client
         .openStream(
@@ -325,6 +350,17 @@ final class DataClusterTest {
     assertThat(audit.exitCode()).isEqualTo(1);
     assertThat(audit.output())
         .contains("duplicate_item", "vault/sword", "vault/bank", "vault/copy");
+  }
+
+  private static long readEventPosition() throws Exception {
+    try (var events =
+        new BufferedReader(
+            new InputStreamReader(
+                client.openStream(
+                    "GET", "/v1/objects/vault/speaker/events", BodyPublishers.noBody(), TIMEOUT),
+                UTF_8))) {
+      return Long.parseLong(events.readLine().substring("id: ".length()));
+    }
   }
 
   private static void stopTraders() throws Exception {

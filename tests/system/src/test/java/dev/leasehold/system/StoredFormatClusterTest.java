@@ -1,5 +1,6 @@
 package dev.leasehold.system;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -78,13 +79,19 @@ final class StoredFormatClusterTest {
   @Test
   void restoresBackupAndFinishesItsWork() throws Exception {
     Path restored = directory.resolve("restored");
-    CommandResult.execute("restore", extractPath(ARCHIVE, "backup"), "--data-dir", restored)
+    CommandResult.execute(
+            "restore", extractPath(ARCHIVE, "backup"), "--data-dir", restored, "--keep-keys")
         .requireSuccess();
     CommandResult startup =
         CommandResult.execute(
             "cluster", "up", "--data-dir", restored, "--workers=1", "--stores=1", "--port=0");
     try (LocalCluster cluster = LocalCluster.open(restored)) {
       startup.requireSuccess();
+      String keyId =
+          runCommand(cluster, "token", "key", "list").requireJson().findPath("id").asText();
+      assertThat(keyId)
+          .isNotEmpty()
+          .isSubstringOf(Files.readString(directory.resolve("backup/control.data"), ISO_8859_1));
       finishOpenWork(cluster);
     }
   }

@@ -1,5 +1,8 @@
 package dev.leasehold.transport.netty;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.FormatVersions;
 import dev.leasehold.transport.Connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -25,7 +28,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A frame is a 32-bit length, the CRC32C of the payload, and the payload. Length -1 is a
  * heartbeat. Each side's first frame is a nonce and its second the proof that it knows the cluster
- * secret. Frames queued during one loop iteration are written with one system call.
+ * secret. A nonce begins with the sender's active and latest format version (16 bits each), so the
+ * proof covers them. Frames queued during one loop iteration are written with one system call.
  */
 final class FramedConnection extends ChannelInboundHandlerAdapter implements Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(FramedConnection.class);
@@ -48,6 +52,7 @@ final class FramedConnection extends ChannelInboundHandlerAdapter implements Con
   private final NettyEventLoop loop;
   private final Listener listener;
   private final NodeCredentials credentials;
+  private final FormatVersions versions;
   private final boolean isClient;
   private final byte[] localNonce = NodeCredentials.generateRandomBytes(HANDSHAKE_FRAME_BYTES);
   private final Queue<byte[]> sendQueue = new ConcurrentLinkedQueue<>();
@@ -73,12 +78,17 @@ final class FramedConnection extends ChannelInboundHandlerAdapter implements Con
       NettyEventLoop loop,
       Listener listener,
       NodeCredentials credentials,
+      FormatVersions versions,
       boolean isClient) {
     this.channel = channel;
     this.loop = loop;
     this.listener = listener;
     this.credentials = credentials;
+    this.versions = versions;
     this.isClient = isClient;
+    ByteBuffer.wrap(localNonce)
+        .putShort((short) versions.getActiveVersion())
+        .putShort((short) versions.getLatestVersion());
   }
 
   /** Begins the handshake. Runs on the loop, once the channel is connected. */
@@ -244,14 +254,33 @@ final class FramedConnection extends ChannelInboundHandlerAdapter implements Con
       send(credentials.computeProof(isClient, localNonce, frame));
     } else if (MessageDigest.isEqual(
         frame, credentials.computeProof(!isClient, remoteNonce, localNonce))) {
-      isAuthenticated = true;
-      loop.runTask(() -> listener.onOpened(this));
+      if (checkPeerVersions()) {
+        isAuthenticated = true;
+        loop.runTask(() -> listener.onOpened(this));
+      }
     } else {
       closeAfterError("the peer has a different " + NodeCredentials.SECRET_FILE);
     }
   }
 
+  /** Closes the connection and returns false, unless both sides support the active version. */
+  private boolean checkPeerVersions() {
+    ByteBuffer peerVersions = ByteBuffer.wrap(requireNonNull(remoteNonce));
+    int activeVersion = Math.max(versions.getActiveVersion(), peerVersions.getShort());
+    int peerLatestVersion = peerVersions.getShort();
+    if (activeVersion <= Math.min(versions.getLatestVersion(), peerLatestVersion)) {
+      return true;
+    }
+    closeAfterError(
+        "format version %d is active, but the latest that this node supports is %d, and the peer %d; upgrade Leasehold on the older node"
+            .formatted(activeVersion, versions.getLatestVersion(), peerLatestVersion));
+    return false;
+  }
+
   private void checkHeartbeat() {
+    if (isAuthenticated && !checkPeerVersions()) {
+      return;
+    }
     if (++silentIntervalCount > MAX_SILENT_INTERVALS) {
       closeAfterError("no heartbeat for " + MAX_SILENT_INTERVALS + " s");
     } else if (isAuthenticated && !hasWrittenInInterval && queuedBytes.get() == 0) {

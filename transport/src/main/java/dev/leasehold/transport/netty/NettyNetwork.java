@@ -1,5 +1,6 @@
 package dev.leasehold.transport.netty;
 
+import dev.leasehold.protocol.FormatVersions;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Network;
@@ -40,6 +41,7 @@ public final class NettyNetwork implements Network {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("resolver-", 0).daemon().factory());
 
   private final NodeCredentials credentials;
+  private final FormatVersions versions;
   private final boolean allowPlaintext;
   private final Map<String, String> proxyAddresses;
   private final Set<String> refusedAddresses = ConcurrentHashMap.newKeySet();
@@ -60,9 +62,22 @@ public final class NettyNetwork implements Network {
    */
   public NettyNetwork(
       NodeCredentials credentials, boolean allowPlaintext, Map<String, String> proxyAddresses) {
+    this(credentials, allowPlaintext, proxyAddresses, new FormatVersions());
+  }
+
+  public NettyNetwork(
+      NodeCredentials credentials,
+      boolean allowPlaintext,
+      Map<String, String> proxyAddresses,
+      FormatVersions versions) {
+    this.versions = versions;
     this.proxyAddresses = Map.copyOf(proxyAddresses);
     this.credentials = credentials;
     this.allowPlaintext = allowPlaintext;
+  }
+
+  public FormatVersions getFormatVersions() {
+    return versions;
   }
 
   /** Parses {@code host:port} without resolving the host. */
@@ -122,7 +137,8 @@ public final class NettyNetwork implements Network {
             attempt
                 .channel()
                 .writeAndFlush(PreambleHandler.encodePreamble(credentials.hasTls(), serviceId));
-            new FramedConnection(attempt.channel(), loop, listener, credentials, true).start();
+            new FramedConnection(attempt.channel(), loop, listener, credentials, versions, true)
+                .start();
           } else {
             loop.execute(listener::onClosed);
           }
@@ -146,7 +162,9 @@ public final class NettyNetwork implements Network {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    channel.pipeline().addLast(new PreambleHandler(credentials, services));
+                    channel
+                        .pipeline()
+                        .addLast(new PreambleHandler(credentials, versions, services));
                   }
                 })
             .bind(resolveAddress(address))

@@ -2,6 +2,8 @@ package dev.leasehold.transport.netty;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.FormatVersions;
+import dev.leasehold.protocol.shard.Frame;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -23,18 +25,22 @@ import org.slf4j.LoggerFactory;
 final class PreambleHandler extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(PreambleHandler.class);
   private static final int MAGIC = 0x4C534844; // "LSHD"
-  private static final short VERSION = 1;
+  private static final short VERSION = Frame.PROTOCOL_VERSION;
   private static final int PREAMBLE_BYTES = 8;
   private static final int TIMEOUT_SECONDS = 10;
 
   private final NodeCredentials credentials;
+  private final FormatVersions versions;
   private final IntFunction<NettyNetwork.@Nullable Service> services;
   private final ByteBuffer preamble = ByteBuffer.allocate(PREAMBLE_BYTES);
   private @Nullable Future<?> timeout;
 
   PreambleHandler(
-      NodeCredentials credentials, IntFunction<NettyNetwork.@Nullable Service> services) {
+      NodeCredentials credentials,
+      FormatVersions versions,
+      IntFunction<NettyNetwork.@Nullable Service> services) {
     this.credentials = credentials;
+    this.versions = versions;
     this.services = services;
   }
 
@@ -88,6 +94,7 @@ final class PreambleHandler extends ChannelInboundHandlerAdapter {
                                     service.loop(),
                                     service.listenerFactory().get(),
                                     credentials,
+                                    versions,
                                     false)
                                 .start();
                             channel
@@ -103,13 +110,17 @@ final class PreambleHandler extends ChannelInboundHandlerAdapter {
     boolean hasTls = preamble.get(6) != 0;
     if (preamble.getInt(0) != MAGIC) {
       LOGGER.warn("Refused {}: it is not a Leasehold node", channel.remoteAddress());
-    } else if (preamble.getShort(4) != VERSION || hasTls != credentials.hasTls()) {
+    } else if (preamble.getShort(4) != VERSION) {
       LOGGER.warn(
-          "Refused {}: it has transport version {} and tls={}; expected {} and tls={}",
+          "Refused {}: it has protocol version {}; expected {}. Stop all nodes and start them with one version of Leasehold",
           channel.remoteAddress(),
           preamble.getShort(4),
+          VERSION);
+    } else if (hasTls != credentials.hasTls()) {
+      LOGGER.warn(
+          "Refused {}: it has tls={}; expected tls={}",
+          channel.remoteAddress(),
           hasTls,
-          VERSION,
           credentials.hasTls());
     } else {
       return services.apply(Byte.toUnsignedInt(preamble.get(7)));

@@ -3,6 +3,7 @@ package dev.leasehold.transport.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import dev.leasehold.protocol.FormatVersions;
 import dev.leasehold.transport.Connection;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -100,7 +101,8 @@ class FramedConnectionTest {
 
     Peer(boolean isClient) {
       channel.freezeTime();
-      connection = new FramedConnection(channel, loop, this, credentials, isClient);
+      connection =
+          new FramedConnection(channel, loop, this, credentials, new FormatVersions(), isClient);
     }
 
     void receiveFrom(Peer sender) {

@@ -10,11 +10,13 @@ import java.util.Map;
 
 /** Sends committed events to the gateways that subscribed to their object. */
 final class EventPublisher {
+  private final LeaderTerm term;
   private final ShardState state;
   private final Map<String, List<ClientLink>> subscribers = new HashMap<>();
 
-  EventPublisher(ShardState state) {
-    this.state = state;
+  EventPublisher(LeaderTerm term) {
+    this.term = term;
+    this.state = term.state;
   }
 
   void subscribe(ClientLink link, GatewayMessage.Subscribe request) {
@@ -22,6 +24,21 @@ final class EventPublisher {
       subscribers.computeIfAbsent(request.objectId(), _ -> new ArrayList<>(2)).add(link);
     }
     StoredObject object = state.objects.load(request.objectId());
+    boolean isAhead =
+        request.afterNumber() > object.getEventCount() && request.afterNumber() != Long.MAX_VALUE;
+    if (isAhead) {
+      // The gateway will move the position back. After a deposed leader's count, that would repeat
+      // events.
+      term.proposer.confirmLeadership(
+          () -> sendRetainedEvents(link, request, state.objects.load(request.objectId())));
+      state.objects.evictIfUnused(object);
+    } else {
+      sendRetainedEvents(link, request, object);
+    }
+  }
+
+  private void sendRetainedEvents(
+      ClientLink link, GatewayMessage.Subscribe request, StoredObject object) {
     link.send(
         new GatewayMessage.Subscribed(
             request.requestId(),

@@ -61,7 +61,7 @@ public final class ShardLeader implements Leader, ShardObserver {
     calls = new CallDispatcher(term, placement, throttle, pendingCalls);
     sender = new ChannelSender(term, throttle);
     receiver = new ChannelReceiver(term, placement);
-    events = new EventPublisher(state);
+    events = new EventPublisher(term);
     cuts = new CutService(term, receiver);
     requests = new RequestHandler(term, placement, sessions, calls, cuts);
     metrics = new LeaderMetrics(term, placement);

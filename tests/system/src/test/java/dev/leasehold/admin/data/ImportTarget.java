@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.fuzz.FuzzTarget;
+import dev.leasehold.object.bulk.ObjectHistory;
 import dev.leasehold.object.bulk.ObjectLineParser;
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.release.ReleaseManifest;
@@ -41,7 +42,9 @@ public final class ImportTarget implements FuzzTarget {
     try {
       for (LineReader.NumberedLine line :
           new LineReader("input", new ByteArrayInputStream(input)).readBatch()) {
-        objects.add(ObjectLineParser.parseLine(line.json()).buildObject(MANIFEST, List.of(), true));
+        objects.add(
+            ObjectLineParser.parseLine(line.json())
+                .buildObject(MANIFEST, List.of(), true, ObjectHistory.NONE));
       }
     } catch (IOException | IllegalArgumentException _) {
       return false;

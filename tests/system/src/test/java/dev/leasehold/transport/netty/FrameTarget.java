@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.fuzz.FuzzTarget;
+import dev.leasehold.protocol.FormatVersions;
 import dev.leasehold.transport.Connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -36,7 +37,9 @@ public final class FrameTarget implements FuzzTarget {
     EmbeddedChannel channel = new EmbeddedChannel();
     List<byte[]> frames = new ArrayList<>();
     runOnLoop(
-        new FramedConnection(channel, loop, new FrameCollector(frames), credentials, false)::start);
+        new FramedConnection(
+                channel, loop, new FrameCollector(frames), credentials, new FormatVersions(), false)
+            ::start);
     runOnLoop(() -> authenticateClient(channel));
     runOnLoop(
         () -> {
@@ -69,7 +72,7 @@ public final class FrameTarget implements FuzzTarget {
     ByteBuf firstFrame = channel.readOutbound();
     byte[] serverNonce = ByteBufUtil.getBytes(firstFrame.skipBytes(8));
     firstFrame.release();
-    byte[] clientNonce = new byte[serverNonce.length];
+    byte[] clientNonce = serverNonce.clone();
     channel.writeInbound(
         encodeFrame(clientNonce),
         encodeFrame(credentials.computeProof(true, clientNonce, serverNonce)));

@@ -3,6 +3,7 @@ package dev.leasehold.transport.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.fuzz.FuzzTarget;
+import dev.leasehold.protocol.FormatVersions;
 import dev.leasehold.transport.Connection;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -45,6 +46,7 @@ public final class HandshakeTarget implements FuzzTarget, Connection.Listener {
         new EmbeddedChannel(
             new PreambleHandler(
                 credentials,
+                new FormatVersions(),
                 serviceId -> {
                   serviceIds.add(serviceId);
                   return null;
@@ -58,7 +60,7 @@ public final class HandshakeTarget implements FuzzTarget, Connection.Listener {
             ByteBufUtil.getBytes(PreambleHandler.encodePreamble(false, serviceIds.getFirst())));
 
     EmbeddedChannel channel = new EmbeddedChannel();
-    new FramedConnection(channel, loop, this, credentials, false).start();
+    new FramedConnection(channel, loop, this, credentials, new FormatVersions(), false).start();
     writeInput(channel, Arrays.copyOfRange(input, PREAMBLE_BYTES, input.length));
     assertThat(isAdmitted).isFalse();
     return true;
