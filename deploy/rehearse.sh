@@ -198,7 +198,7 @@ rehearse_restore() {
   stores[2]=store-6
   find "${stores[@]/%//var/leasehold}" -mindepth 1 ! -name lost+found -delete
   cp -R monday store-1/var && chown -R leasehold store-1/var/monday
-  local restore=(exec_on_host store-1 leasehold restore /var/lib/monday --data-dir /var/lib/leasehold
+  local restore=(exec_on_host store-1 leasehold restore /var/lib/monday --data-dir /var/lib/leasehold --keep-keys
     --name store-1 --stores "$(format_stores)" --json)
   truncate -s -1 store-1/var/monday/shard-1.data && expect_failure damaged "${restore[@]}"
   cp monday/shard-1.data store-1/var/monday

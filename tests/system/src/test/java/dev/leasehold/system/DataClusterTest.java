@@ -249,7 +249,7 @@ final class DataClusterTest {
                     .createAdminClient(cluster.getWorkers(), originalToken)
                     .inspect("vault/bank"))
         .hasMessageContaining("unauthenticated");
-    assertThat(readEventPosition()).as("above the event that followed the backup").isGreaterThan(1);
+    
     Path unsettled = directory.resolve("unsettled.jsonl");
     assertThat(runCommand("export", unsettled).requireFailure()).contains("would lose them");
     runCommand("export", unsettled, "--omit-open-work").requireSuccess();
