@@ -133,7 +133,8 @@ public final class Restorer {
                       writer.put(
                           key,
                           groupId == Frame.CONTROL_GROUP_ID
-                              ? ControlStateMachine.convertBackupEntry(key, value, keepsTokenKeys, System.currentTimeMillis())
+                              ? ControlStateMachine.convertBackupEntry(
+                                  key, value, keepsTokenKeys, System.currentTimeMillis())
                               : value));
             } catch (IOException error) {
               throw new UncheckedIOException(error);

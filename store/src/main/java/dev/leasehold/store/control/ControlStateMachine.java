@@ -65,7 +65,8 @@ public final class ControlStateMachine implements StateMachine {
   }
 
   /** Returns the value that a restored cluster stores for one entry of a backup. */
-  public static byte[] convertBackupEntry(byte[] key, byte[] value, boolean keepsTokenKeys, long nowMillis) {
+  public static byte[] convertBackupEntry(
+      byte[] key, byte[] value, boolean keepsTokenKeys, long nowMillis) {
     if (!Arrays.equals(key, STATE_KEY)) {
       return value;
     }

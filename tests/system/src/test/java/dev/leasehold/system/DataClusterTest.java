@@ -249,7 +249,7 @@ final class DataClusterTest {
                     .createAdminClient(cluster.getWorkers(), originalToken)
                     .inspect("vault/bank"))
         .hasMessageContaining("unauthenticated");
-    
+
     Path unsettled = directory.resolve("unsettled.jsonl");
     assertThat(runCommand("export", unsettled).requireFailure()).contains("would lose them");
     runCommand("export", unsettled, "--omit-open-work").requireSuccess();

@@ -10,16 +10,14 @@ import java.util.Map;
 
 /** Sends committed events to the gateways that subscribed to their object. */
 final class EventPublisher {
-  private final LeaderTerm term;
   private final ShardState state;
   private final Map<String, List<ClientLink>> subscribers = new HashMap<>();
 
-  EventPublisher(LeaderTerm term) {
-    this.term = term;
-    this.state = term.state;
+  EventPublisher(ShardState state) {
+    this.state = state;
   }
 
-  void subscribe(ClientLink link, GatewayMessage.Subscribe request) {
+  void subscribe(ClientLink link, GatewayMessage.Subscribe request, Proposer proposer) {
     if (link.subscribedObjectIds.add(request.objectId())) {
       subscribers.computeIfAbsent(request.objectId(), _ -> new ArrayList<>(2)).add(link);
     }
@@ -29,7 +27,7 @@ final class EventPublisher {
     if (isAhead) {
       // The gateway will move the position back. After a deposed leader's count, that would repeat
       // events.
-      term.proposer.confirmLeadership(
+      proposer.confirmLeadership(
           () -> sendRetainedEvents(link, request, state.objects.load(request.objectId())));
       state.objects.evictIfUnused(object);
     } else {

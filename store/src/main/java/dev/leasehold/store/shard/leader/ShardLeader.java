@@ -61,7 +61,7 @@ public final class ShardLeader implements Leader, ShardObserver {
     calls = new CallDispatcher(term, placement, throttle, pendingCalls);
     sender = new ChannelSender(term, throttle);
     receiver = new ChannelReceiver(term, placement);
-    events = new EventPublisher(term);
+    events = new EventPublisher(state);
     cuts = new CutService(term, receiver);
     requests = new RequestHandler(term, placement, sessions, calls, cuts);
     metrics = new LeaderMetrics(term, placement);
@@ -190,7 +190,7 @@ public final class ShardLeader implements Leader, ShardObserver {
         case ChannelMessage.Transfer transfer -> receiver.receiveTransfer(link, transfer);
         case WorkerMessage.Renew renewal -> leases.renewLease(link, renewal);
         case WorkerMessage.Attach attach -> attachExecutor(attach);
-        case GatewayMessage.Subscribe subscribe -> events.subscribe(link, subscribe);
+        case GatewayMessage.Subscribe subscribe -> events.subscribe(link, subscribe, term.proposer);
         case GatewayMessage.Unsubscribe unsubscribe ->
             events.unsubscribe(link, unsubscribe.objectId());
         case LinkMessage.Request request ->
