@@ -21,6 +21,7 @@ import { SCENARIOS } from "./scenarios/index.js";
 
 /** @import { Attempt, Operation, RunRecord, Snapshot } from "./record.js" */
 /** @typedef {(record: RunRecord, snapshot: Snapshot) => Iterable<string>} Check */
+/** @typedef {[name: string, count: number, minCount: number]} Evidence */
 
 /** @param {Operation} operation */
 const describeOperation = ({ object, method, args }) => `${object}.${method}(${args.token})`;
@@ -359,9 +360,29 @@ function* checkCoverage(record) {
   }
 }
 
-/** @param {RunRecord} record @returns {Iterable<[name: string, count: number, minCount: number]>} */
+/** @param {RunRecord} record @returns {Iterable<Evidence>} */
 export function* countEvidence(record) {
+  yield* countLoadEvidence(record);
+  yield [
+    "ticks",
+    CLOCKS.reduce((sum, id) => sum + record.final.objects[id].tickNumber, 0),
+    (record.isShort ? 15 : 30) * CLOCKS.length,
+  ];
+  if (record.isShort) return;
   const { operations, imported } = record;
+  yield [
+    "calls reported as not executed",
+    operations.filter(({ attempts }) => attempts.every(isNotExecuted)).length,
+    6,
+  ];
+  yield ["retries after the restore", record.restoredRetries.length, 10];
+  yield ["retries after the import", imported.retries.length, 50];
+  yield ["calls of destroyed objects after the import", imported.destroyedCalls.length, 5];
+}
+
+/** Counts the evidence that accumulates while the load runs. @param {RunRecord} record @returns {Iterable<Evidence>} */
+export function* countLoadEvidence(record) {
+  const { operations } = record;
   const countOperations = (/** @type {(operation: Operation) => unknown} */ predicate) =>
     operations.filter(predicate).length;
   for (const method of ["readLast", "append", "appendWithTimer", "runChain", "trade"]) {
@@ -377,13 +398,8 @@ export function* countEvidence(record) {
     countOperations(({ attempts }) => attempts.filter(isFinal).length > 1),
     50,
   ];
-  yield ["calls reported as not executed", countOperations(({ attempts }) => attempts.every(isNotExecuted)), 6];
-  yield ["ticks", CLOCKS.reduce((sum, id) => sum + record.final.objects[id].tickNumber, 0), 30 * CLOCKS.length];
   yield ["events", record.events.filter(({ name }) => name !== "gap").length, 100];
   yield [`epochs of ${LEDGERS[0]}`, new Set(record.leases.map(({ epoch }) => epoch)).size, 3];
-  yield ["retries after the restore", record.restoredRetries.length, 10];
-  yield ["retries after the import", imported.retries.length, 50];
-  yield ["calls of destroyed objects after the import", imported.destroyedCalls.length, 5];
   for (const name of Object.keys(SCENARIOS)) {
     const rounds = listRounds(record, name);
     yield [`${name} rounds`, rounds.length, 5];
@@ -424,3 +440,6 @@ export const CHECKS = {
   ...Object.fromEntries(Object.keys(SCENARIOS).map((name) => [name, createScenarioCheck(name)])),
   coverage: checkCoverage,
 };
+
+/** Returns false for a check whose phase a short run lacks. @param {RunRecord} record @param {string} name */
+export const isApplicable = (record, name) => !(record.isShort && ["leaseLoss", "restore", "import"].includes(name));

@@ -3,7 +3,7 @@ import { CLOCKS, isFinal, ITEMS, LEDGERS, listRounds, MIRRORS, TICK_INTERVAL_MS,
 import { SCENARIOS } from "./scenarios/index.js";
 
 /** @import { Operation, RunRecord } from "./record.js" */
-/** @typedef {[check: string, description: string, corrupt: (record: RunRecord) => unknown]} Corruption */
+/** @typedef {[check: string, description: string, corrupt: (record: RunRecord) => unknown, requiredCheck?: string]} Corruption */
 
 /** @param {RunRecord} record */
 const getEntries = (record) => record.final.ledgers[LEDGERS[0]].entries;
@@ -67,7 +67,12 @@ export const CORRUPTIONS = [
   ],
   ["realTimeOrder", "a stale read", (record) => (findLastResult(record, "readLast").observations[0].length = 1)],
   ["atMostOnce", "a repeated call", (record) => getEntries(record).push(getEntries(record)[0])],
-  ["atMostOnce", "an executed call that returned unavailable", (record) => applyFailedCall(record, "unavailable")],
+  [
+    "atMostOnce",
+    "an executed call that returned unavailable",
+    (record) => applyFailedCall(record, "unavailable"),
+    "leaseLoss",
+  ],
   ["atMostOnce", "a refused turn that was not undone", (record) => applyFailedCall(record, "refused")],
   ["savedReplies", "a retry with another reply", changeRetryReply],
   ["completion", "an unfinished chain", (record) => removeEntry(record, ":end")],

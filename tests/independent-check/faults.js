@@ -10,6 +10,8 @@ import { createRandom } from "./workload.js";
 /** @import { RunRecord } from "./record.js" */
 /** @import { Workload } from "./workload.js" */
 
+const SHORT_RUN_FAULTS = ["worker-and-leader-kill", "short-worker-pause", "hot-swap"];
+
 /** @param {string} name @param {() => Promise<unknown>} action */
 export async function measureInterval(name, action) {
   const startMs = getTimeMs();
@@ -20,7 +22,7 @@ export async function measureInterval(name, action) {
 }
 
 /**
- * Injects every fault once, in an order that the seed selects.
+ * Injects each fault of the run once, in an order that the seed selects.
  * @param {Cluster} cluster @param {Workload} workload @param {string} worldDirectory @param {RunRecord} record
  */
 export async function injectFaults(cluster, workload, worldDirectory, record) {
@@ -93,7 +95,7 @@ export async function injectFaults(cluster, workload, worldDirectory, record) {
 
   /** @type {string[]} */
   const order = [];
-  for (const name of Object.keys(faults)) {
+  for (const name of record.isShort ? SHORT_RUN_FAULTS : Object.keys(faults)) {
     // kill-all is among the first three, so that ticks catch up during the other faults.
     order.splice(drawInteger(name === "kill-all" ? 3 : order.length + 1), 0, name);
   }

@@ -46,6 +46,7 @@
  *
  * @typedef {object} RunRecord
  * @property {number} seed
+ * @property {boolean} [isShort] true for a run with only some faults, and without the restore and the import
  * @property {Operation[]} operations
  * @property {Round[]} rounds
  * @property {{epoch: number, worker: string}[]} leases consecutive inspections of the first ledger

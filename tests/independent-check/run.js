@@ -6,7 +6,7 @@ import process from "node:process";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath, URL } from "node:url";
 import { parseArgs } from "node:util";
-import { CHECKS, countEvidence } from "./checker.js";
+import { CHECKS, countEvidence, countLoadEvidence, isApplicable } from "./checker.js";
 import { createUuidV7, getTimeMs, requireSuccess } from "./client.js";
 import { Cluster } from "./cluster.js";
 import { CORRUPTIONS } from "./corruptions.js";
@@ -131,6 +131,8 @@ async function recordFaults(cluster, worldDirectory, record) {
   await sleep(4 * TICK_INTERVAL_MS);
   await injectFaults(cluster, workload, worldDirectory, record);
   await sleep(2000);
+  if (record.isShort)
+    await waitUntil(async () => [...countLoadEvidence(record)].every(([, count, minCount]) => count >= minCount));
   loadController.abort();
   await load;
   await probeCallIds(client, record);
@@ -142,7 +144,7 @@ async function recordFaults(cluster, worldDirectory, record) {
   await waitUntil(async () => record.events.at(-1)?.id === record.final.ledgers[LEDGERS[0]].entries.length, 10_000);
   eventController.abort();
   await subscription;
-  await cluster.runCommand("export", getExportFile(cluster));
+  if (!record.isShort) await cluster.runCommand("export", getExportFile(cluster));
   await cluster.runCommand("cluster", "down");
 }
 
@@ -180,12 +182,12 @@ async function recordImport(cluster, worldDirectory, exportFile, record) {
   record.imported = { snapshot, retries, destroyedCalls, events: events.slice(1) };
 }
 
-/** Returns the path of an empty record in a new temporary directory. @param {number} seed */
-async function createRecordFile(seed) {
+/** Returns the path of an empty record in a new temporary directory. @param {number} seed @param {boolean} isShort */
+async function createRecordFile(seed, isShort) {
   const recordFile = join(await mkdtemp(join(tmpdir(), "leasehold-check-")), "record.json");
   await writeFile(
     recordFile,
-    JSON.stringify({ seed, operations: [], rounds: [], leases: [], faults: [], deployments: [], events: [] }),
+    JSON.stringify({ seed, isShort, operations: [], rounds: [], leases: [], faults: [], deployments: [], events: [] }),
   );
   return recordFile;
 }
@@ -199,7 +201,7 @@ async function completeRecord(recordFile, launcher) {
   /** @type {RunRecord} */
   const record = JSON.parse(await readFile(recordFile, "utf8"));
   console.log(`Seed ${record.seed}, record ${recordFile}`);
-  if (record.imported) return;
+  if (record.isShort ? record.final : record.imported) return;
   if (!record.final && record.operations.length > 0) throw new Error(`${recordFile} ends before the final reads`);
   const outputDirectory = dirname(recordFile);
   const original = new Cluster(launcher, join(outputDirectory, "cluster"));
@@ -221,6 +223,7 @@ async function completeRecord(recordFile, launcher) {
     await measureInterval("original cluster", () => recordFaults(original, worldDirectory, record));
     await writeFile(recordFile, JSON.stringify(record));
   }
+  if (record.isShort) return;
   if (!record.restoredRetries) {
     await measureInterval("restored cluster", () => recordRestore(restored, getBackupDirectory(original), record));
   }
@@ -242,31 +245,34 @@ function checkRecord(record) {
   // Not required: a worker that is paused between two turns has no outdated write to send.
   console.log(`${record.rejectedWriteCount} outdated writes were rejected after the worker's short pause`);
   let violationCount = 0;
-  for (const [name, check] of Object.entries(CHECKS)) {
+  for (const [name, check] of Object.entries(CHECKS).filter(([name]) => isApplicable(record, name))) {
     const violations = [...check(record, record.final)];
     violationCount += violations.length;
     console.log([`${name}: ${violations.length} violations`, ...violations.slice(0, 5)].join("\n  "));
   }
   if (violationCount > 0) return false;
-  const undetected = CORRUPTIONS.filter(([name, , corrupt]) => {
+  const corruptions = CORRUPTIONS.filter(([name, , , requiredCheck]) => isApplicable(record, requiredCheck ?? name));
+  const undetected = corruptions.filter(([name, , corrupt]) => {
     const copy = structuredClone(record);
     corrupt(copy);
     return [...CHECKS[name](copy, copy.final)].length === 0;
   });
   for (const [name, description] of undetected) console.log(`${name} did not detect ${description}`);
-  console.log(`${CORRUPTIONS.length - undetected.length} of ${CORRUPTIONS.length} corrupted records were rejected`);
+  console.log(`${corruptions.length - undetected.length} of ${corruptions.length} corrupted records were rejected`);
   return undetected.length === 0;
 }
 
 const { values, positionals } = parseArgs({
-  options: { seed: { type: "string" }, record: { type: "string" } },
+  options: { seed: { type: "string" }, record: { type: "string" }, short: { type: "boolean", default: false } },
   allowPositionals: true,
 });
 if (!values.record && !/^\d+$/.test(values.seed ?? "")) {
-  console.error("usage: node run.js --seed INTEGER [-- LAUNCHER [ARGUMENT...]]\n       node run.js --record FILE");
+  console.error(
+    "usage: node run.js --seed INTEGER [--short] [-- LAUNCHER [ARGUMENT...]]\n       node run.js --record FILE",
+  );
   process.exit(2);
 }
 const launcher = positionals.length > 0 ? positionals : [resolvePath("../../bin/leasehold")];
-const recordFile = values.record ?? (await createRecordFile(Number(values.seed)));
+const recordFile = values.record ?? (await createRecordFile(Number(values.seed), values.short));
 await completeRecord(recordFile, launcher);
 process.exitCode = checkRecord(JSON.parse(await readFile(recordFile, "utf8"))) ? 0 : 1;

@@ -46,15 +46,11 @@ public record JvmOptions(int coreCount, long memoryMebibytes) {
 
     List<String> options = new ArrayList<>();
     options.add(formatFileOption("node.options"));
-    options.add("--enable-native-access=ALL-UNNAMED");
-    options.add("--sun-misc-unsafe-memory-access=allow");
+    options.add(formatFileOption("common.options"));
     // A worker exits by itself, unless a script caused the error.
     if (role != NodeRole.WORKER) {
       options.add("-XX:+ExitOnOutOfMemoryError");
     }
-    // Writing the memory-mapped statistics file can block a safepoint while the disk is syncing.
-    options.add("-XX:+PerfDisableSharedMem");
-    options.add("-XX:+UseCompactObjectHeaders");
     boolean dividesCores = IS_LINUX && coreCount >= MIN_DIVIDED_CORE_COUNT;
     if (dividesCores) {
       int workerCoreCount = (int) (coreCount * WORKER_CORE_FRACTION);

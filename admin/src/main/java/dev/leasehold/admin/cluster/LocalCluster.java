@@ -90,14 +90,20 @@ public final class LocalCluster implements AutoCloseable {
   /** Creates a cluster on free ports, starts it and deploys {@code worldDirectory}. */
   public static LocalCluster start(Path directory, ClusterSize size, Path worldDirectory)
       throws IOException, InterruptedException {
-    LocalCluster cluster = create(directory, size, 0);
+    return create(directory, size, 0).startWorld(worldDirectory);
+  }
+
+  /**
+   * Starts the nodes, deploys {@code worldDirectory} and returns this. A failure kills the nodes.
+   */
+  public LocalCluster startWorld(Path worldDirectory) throws IOException, InterruptedException {
     try {
-      cluster.startMissingNodes();
-      cluster.waitUntilReady();
-      cluster.createAdminClient().deploy(worldDirectory);
-      return cluster;
+      startMissingNodes();
+      waitUntilReady();
+      createAdminClient().deploy(worldDirectory);
+      return this;
     } catch (IOException | InterruptedException | RuntimeException e) {
-      cluster.close();
+      close();
       throw e;
     }
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the command lines of a local cluster's nodes. Changes apply to nodes that start
@@ -17,6 +18,8 @@ public final class NodeCommandLines {
       (_, store) -> store.formatAddress();
   private volatile Function<LocalNode, List<String>> extraArguments = _ -> List.of();
   private volatile Function<LocalNode, List<String>> extraJvmOptions = _ -> List.of();
+
+  private volatile @Nullable JvmOptions assumedMachine;
 
   NodeCommandLines(LocalCluster cluster) {
     this.cluster = cluster;
@@ -38,6 +41,14 @@ public final class NodeCommandLines {
   /** Adds JVM options, which override the defaults. */
   public void setExtraJvmOptions(Function<LocalNode, List<String>> options) {
     extraJvmOptions = options;
+  }
+
+  /**
+   * Chooses JVM options for {@code machine} instead of this one, and ignores those in the
+   * environment.
+   */
+  public void assumeMachine(JvmOptions machine) {
+    assumedMachine = machine;
   }
 
   /** Returns the {@code store} or {@code worker} command of {@code node}, with its options. */
@@ -75,10 +86,13 @@ public final class NodeCommandLines {
     List<LocalNode> workers = cluster.getWorkers();
     List<LocalNode> stores = cluster.getStores();
     List<String> overrides = new ArrayList<>(extraJvmOptions.apply(node));
-    overrides.addAll(JvmOptions.readOverrides(node.role()));
+    JvmOptions machine = assumedMachine;
+    if (machine == null) {
+      machine = JvmOptions.forThisMachine();
+      overrides.addAll(JvmOptions.readOverrides(node.role()));
+    }
     int index = (node.role() == NodeRole.WORKER ? workers : stores).indexOf(node);
-    return JvmOptions.forThisMachine()
-        .select(node.role(), index, workers.size(), stores.size(), overrides);
+    return machine.select(node.role(), index, workers.size(), stores.size(), overrides);
   }
 
   private String formatStoreAddresses() {
