@@ -1,5 +1,7 @@
 package dev.leasehold.store.node;
 
+import dev.leasehold.transport.control.StoreProber.Probe;
+
 import com.alipay.sofa.jraft.error.RaftError;
 import com.google.protobuf.Message;
 import dev.leasehold.store.StoreNodeConfig;
@@ -199,7 +201,8 @@ public final class NodeCoordinator implements PeerTransport.Handler {
             .map(ReplicaStatus::groupId)
             .distinct()
             .count();
-    return new Reachability(workerProbes.countWorkers(), peers.size(), (int) leaderCount);
+    List<Probe> probes = workerProbes.listRecentProbes();
+    return new Reachability(probes.size(), (int) probes.stream().filter(Probe::reachesControlLeader).count(), peers.size(), (int) leaderCount);
   }
 
   private void runMaintenance() {

@@ -1,5 +1,10 @@
 package dev.leasehold.store.node;
 
+import java.util.List;
+
+import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.transport.control.StoreProber.Probe;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -17,12 +22,15 @@ final class WorkerProbes {
   private static final long TIMEOUT_NANOS = 7 * StoreProber.INTERVAL_NANOS / 2;
   private static final byte[] RESPONSE = {0};
 
-  private final Map<String, Long> lastProbeNanos = new ConcurrentHashMap<>();
+  private record ReceivedProbe(Probe probe, long receiveNanos) {}
 
-  int countWorkers() {
+  private final Map<String, ReceivedProbe> lastProbes = new ConcurrentHashMap<>();
+
+  /** Returns the latest probe of each worker that reaches this node. */
+  List<Probe> listRecentProbes() {
     long nowNanos = System.nanoTime();
-    lastProbeNanos.values().removeIf(probeNanos -> nowNanos - probeNanos > TIMEOUT_NANOS);
-    return lastProbeNanos.size();
+    lastProbes.values().removeIf(received -> nowNanos - received.receiveNanos() > TIMEOUT_NANOS);
+    return lastProbes.values().stream().map(ReceivedProbe::probe).toList();
   }
 
   Connection.Listener createListener() {
@@ -36,8 +44,13 @@ final class WorkerProbes {
 
       @Override
       public void onFrame(byte[] frame) {
-        lastProbeNanos.put(new String(frame, UTF_8), System.nanoTime());
-        requireNonNull(connection).send(RESPONSE);
+        try {
+          Probe probe = Probe.CODEC.decode(frame);
+          lastProbes.put(probe.workerName(), new ReceivedProbe(probe, System.nanoTime()));
+          requireNonNull(connection).send(RESPONSE);
+        } catch (DecodingException _) {
+          requireNonNull(connection).close();
+        }
       }
 
       // The worker counts until its probe expires, which gives it time to reconnect.

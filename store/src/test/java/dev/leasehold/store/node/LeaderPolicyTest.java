@@ -1,5 +1,7 @@
 package dev.leasehold.store.node;
 
+import org.junit.jupiter.api.Test;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
@@ -20,6 +22,15 @@ class LeaderPolicyTest {
             .toList();
     return new NodeStatus(
         "test", 4, name, "", true, false, true, 0, reachability, List.of(), replicas);
+  }
+
+  @Test
+  void movesShardToWorkersThatReachControlLeader() {
+    NodeStatus leader = createNode("a", new Reachability(50, 0, 2, 4), 1, 0);
+    NodeStatus peer = createNode("b", new Reachability(50, 50, 2, 4), 1, 0);
+
+    assertThat(new LeaderPolicy(0, List.of(leader, peer)).chooseTransfer(leader, List.of(peer)))
+        .isEqualTo(new LeaderPolicy.Transfer("b", LeaderPolicy.Reason.WORKERS));
   }
 
   /**
@@ -44,10 +55,10 @@ class LeaderPolicyTest {
       int ledShardCount,
       long lagMillis,
       LeaderPolicy.Reason expectedReason) {
-    NodeStatus leader = createNode("b", new Reachability(100, 2, 4), 2, 0);
+    NodeStatus leader = createNode("b", new Reachability(100, 0, 2, 4), 2, 0);
     NodeStatus peer =
         createNode(
-            "a", new Reachability(workerCount, storeCount, leaderCount), ledShardCount, lagMillis);
+            "a", new Reachability(workerCount, 0, storeCount, leaderCount), ledShardCount, lagMillis);
 
     assertThat(new LeaderPolicy(0, List.of(leader, peer)).chooseTransfer(leader, List.of(peer)))
         .isEqualTo(expectedReason == null ? null : new LeaderPolicy.Transfer("a", expectedReason));

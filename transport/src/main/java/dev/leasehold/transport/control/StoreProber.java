@@ -1,5 +1,8 @@
 package dev.leasehold.transport.control;
 
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.shard.Frame;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.protocol.shard.LinkMessage;
@@ -13,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shows every store node that this worker reaches it, so that leadership can leave a node that
- * workers do not reach. A probe is the worker's name. The next one is sent only after the answer,
+ * workers do not reach. The next probe is sent only after the answer,
  * so a link that works in one direction counts as failed.
  */
 public final class StoreProber implements AutoCloseable {
@@ -22,7 +25,14 @@ public final class StoreProber implements AutoCloseable {
 
   public static final long INTERVAL_NANOS = 200_000_000L;
 
-  private final byte[] probe;
+  private static final int MAX_UNANSWERED_INTERVALS = 3;
+
+  /** A worker that does not reach the control group's leader cannot fetch a new release. */
+  public record Probe(String workerName, boolean reachesControlLeader) {
+    public static final Codec<Probe> CODEC = Codec.of(Probe.class);
+  }
+
+  private final String workerName;
   private final NettyEventLoop loop;
   private final NettyNetwork network;
   private final ClusterRouter router;
@@ -31,7 +41,7 @@ public final class StoreProber implements AutoCloseable {
 
   /** Probes the store nodes that {@code router} knows, on its loop. */
   public StoreProber(String workerName, ClusterRouter router, NettyNetwork network) {
-    this.probe = workerName.getBytes(UTF_8);
+    this.workerName = workerName;
     this.loop = (NettyEventLoop) router.getLoop();
     this.network = network;
     this.router = router;
@@ -48,10 +58,18 @@ public final class StoreProber implements AutoCloseable {
           .storeAddresses()
           .forEach(address -> connections.computeIfAbsent(address, this::connectStore));
     }
-    connections.values().forEach(ProbeConnection::sendProbe);
+    byte[] probe = Probe.CODEC.encode(new Probe(workerName, reachesControlLeader()));
+    connections.values().forEach(connection -> connection.sendProbe(probe));
     if (!isClosed || !connections.isEmpty()) {
       loop.schedule(INTERVAL_NANOS, this::sendProbes);
     }
+  }
+
+  private boolean reachesControlLeader() {
+    String address = router.getLeaderAddress(Frame.CONTROL_GROUP_ID);
+    // The router may know the leader by a seed address that is not probed.
+    ProbeConnection leader = connections.get(address);
+    return address != null && (leader == null || leader.unansweredIntervalCount < MAX_UNANSWERED_INTERVALS);
   }
 
   private ProbeConnection connectStore(String address) {
@@ -68,16 +86,15 @@ public final class StoreProber implements AutoCloseable {
 
   private final class ProbeConnection implements Connection.Listener {
     private @Nullable Connection connection;
-    private boolean isAwaitingResponse;
+    private int unansweredIntervalCount;
 
-    void sendProbe() {
+    void sendProbe(byte[] probe) {
       if (connection == null) {
         return;
       }
       if (isClosed) {
         connection.close();
-      } else if (!isAwaitingResponse) {
-        isAwaitingResponse = true;
+      } else if (unansweredIntervalCount++ == 0) {
         connection.send(probe);
       }
     }
@@ -85,12 +102,11 @@ public final class StoreProber implements AutoCloseable {
     @Override
     public void onOpened(Connection connection) {
       this.connection = connection;
-      sendProbe();
     }
 
     @Override
     public void onFrame(byte[] frame) {
-      isAwaitingResponse = false;
+      unansweredIntervalCount = 0;
     }
 
     @Override
