@@ -1,15 +1,14 @@
 package dev.leasehold.store.node;
 
-import java.util.function.ToIntFunction;
-import dev.leasehold.store.peer.Reachability;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
+import dev.leasehold.store.peer.Reachability;
 import dev.leasehold.store.peer.ReplicaStatus;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +37,7 @@ final class LeaderPolicy {
   private final int groupId;
   private final List<NodeStatus> nodes;
   private final int maxWorkerCount;
- private final int maxControlledWorkerCount;
+  private final int maxControlledWorkerCount;
 
   /** Each of {@code nodes} is running and has a replica of the group. */
   LeaderPolicy(int groupId, List<NodeStatus> nodes) {
@@ -46,11 +45,19 @@ final class LeaderPolicy {
     this.nodes = nodes;
     maxWorkerCount = findMaximum(nodes, Reachability::workerCount);
     // If the workers are split, the shards follow the control group to one part of them.
-    maxControlledWorkerCount = groupId == Frame.CONTROL_GROUP_ID ? 0 : findMaximum(nodes, Reachability::controlledWorkerCount);
+    maxControlledWorkerCount =
+        groupId == Frame.CONTROL_GROUP_ID
+            ? 0
+            : findMaximum(nodes, Reachability::controlledWorkerCount);
   }
 
   private static int findMaximum(List<NodeStatus> nodes, ToIntFunction<Reachability> getCount) {
-    return nodes.stream().filter(NodeStatus::acceptsLeadership).map(NodeStatus::reachability).mapToInt(getCount).max().orElse(0);
+    return nodes.stream()
+        .filter(NodeStatus::acceptsLeadership)
+        .map(NodeStatus::reachability)
+        .mapToInt(getCount)
+        .max()
+        .orElse(0);
   }
 
   /** Returns the names of the nodes, the best leader first. */
@@ -96,7 +103,8 @@ final class LeaderPolicy {
 
   /** A few workers with a failed link lose their objects to the others, and move no leader. */
   private boolean isMissingWorkers(NodeStatus node) {
-    return 3 * node.reachability().workerCount() < 2 * maxWorkerCount || 3 * node.reachability().controlledWorkerCount() < 2 * maxControlledWorkerCount;
+    return 3 * node.reachability().workerCount() < 2 * maxWorkerCount
+        || 3 * node.reachability().controlledWorkerCount() < 2 * maxControlledWorkerCount;
   }
 
   private boolean isLagging(NodeStatus node) {

@@ -1,7 +1,5 @@
 package dev.leasehold.store.node;
 
-import dev.leasehold.transport.control.StoreProber.Probe;
-
 import com.alipay.sofa.jraft.error.RaftError;
 import com.google.protobuf.Message;
 import dev.leasehold.store.StoreNodeConfig;
@@ -15,6 +13,7 @@ import dev.leasehold.store.peer.StoreMember;
 import dev.leasehold.store.replication.Replica;
 import dev.leasehold.store.replication.ReplicaContext;
 import dev.leasehold.transport.Connection;
+import dev.leasehold.transport.control.StoreProber.Probe;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -202,7 +201,11 @@ public final class NodeCoordinator implements PeerTransport.Handler {
             .distinct()
             .count();
     List<Probe> probes = workerProbes.listRecentProbes();
-    return new Reachability(probes.size(), (int) probes.stream().filter(Probe::reachesControlLeader).count(), peers.size(), (int) leaderCount);
+    return new Reachability(
+        probes.size(),
+        (int) probes.stream().filter(Probe::reachesControlLeader).count(),
+        peers.size(),
+        (int) leaderCount);
   }
 
   private void runMaintenance() {

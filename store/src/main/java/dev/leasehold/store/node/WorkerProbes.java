@@ -1,15 +1,12 @@
 package dev.leasehold.store.node;
 
-import java.util.List;
-
-import dev.leasehold.protocol.codec.DecodingException;
-import dev.leasehold.transport.control.StoreProber.Probe;
-
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.control.StoreProber;
+import dev.leasehold.transport.control.StoreProber.Probe;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;

@@ -7,6 +7,7 @@ package dev.leasehold.store.peer;
  * @param storeCount other store nodes
  * @param leaderCount groups that are led by one of those store nodes, or by the node itself
  */
-public record Reachability(int workerCount, int controlledWorkerCount, int storeCount, int leaderCount) {
+public record Reachability(
+    int workerCount, int controlledWorkerCount, int storeCount, int leaderCount) {
   public static final Reachability NONE = new Reachability(0, 0, 0, 0);
 }

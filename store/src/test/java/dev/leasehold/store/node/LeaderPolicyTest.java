@@ -1,7 +1,5 @@
 package dev.leasehold.store.node;
 
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
@@ -9,6 +7,7 @@ import dev.leasehold.store.peer.Reachability;
 import dev.leasehold.store.peer.ReplicaStatus;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -58,7 +57,10 @@ class LeaderPolicyTest {
     NodeStatus leader = createNode("b", new Reachability(100, 0, 2, 4), 2, 0);
     NodeStatus peer =
         createNode(
-            "a", new Reachability(workerCount, 0, storeCount, leaderCount), ledShardCount, lagMillis);
+            "a",
+            new Reachability(workerCount, 0, storeCount, leaderCount),
+            ledShardCount,
+            lagMillis);
 
     assertThat(new LeaderPolicy(0, List.of(leader, peer)).chooseTransfer(leader, List.of(peer)))
         .isEqualTo(expectedReason == null ? null : new LeaderPolicy.Transfer("a", expectedReason));

@@ -134,6 +134,10 @@ public final class CheckedLoad implements AutoCloseable {
     recorder.close();
   }
 
+  List<String> listObjectIds() {
+    return Workload.listObjectIds(recorder.copyEvents());
+  }
+
   /** Applies {@code function} to the workload, excluding the thread that generates operations. */
   <T> T useWorkload(Function<Workload, T> function) {
     synchronized (workload) {

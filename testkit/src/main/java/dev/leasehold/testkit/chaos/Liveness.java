@@ -12,6 +12,9 @@ final class Liveness {
   /** How long a healthy cluster may take to finish any operation. */
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
+  /** After this time, a liveness check tries another gateway. */
+  static final Duration ATTEMPT_TIMEOUT = Duration.ofMillis(500);
+
   private static final int CONCURRENCY = 64;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 

@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * A local cluster that runs the {@link TestWorld}, with a {@link PartitionProxy} between its nodes.
  */
 public final class ProxiedCluster implements AutoCloseable {
-  private static final ClusterSize SIZE = new ClusterSize(3, 3, 3);
+  private static final int WORKER_COUNT = 3;
 
   /** Lets many small clusters share one machine. */
   private static final List<String> SMALL_JVM_OPTIONS =
@@ -45,7 +45,14 @@ public final class ProxiedCluster implements AutoCloseable {
    */
   public static ProxiedCluster start(Path directory, boolean fullSize)
       throws IOException, InterruptedException {
-    ProxiedCluster cluster = new ProxiedCluster(LocalCluster.create(directory, SIZE, 0), fullSize);
+    return start(directory, /* storeCount= */ 3, /* shardCount= */ 3, fullSize);
+  }
+
+  public static ProxiedCluster start(
+      Path directory, int storeCount, int shardCount, boolean fullSize)
+      throws IOException, InterruptedException {
+    ClusterSize size = new ClusterSize(WORKER_COUNT, storeCount, shardCount);
+    ProxiedCluster cluster = new ProxiedCluster(LocalCluster.create(directory, size, 0), fullSize);
     try {
       cluster.restoreAllNodes();
       cluster.nodes.createAdminClient().deploy(TestWorld.writeTo(directory.resolve("world-1"), 1));
@@ -91,9 +98,13 @@ public final class ProxiedCluster implements AutoCloseable {
 
   /** Returns the store node that leads the most shards. */
   public String findStoreLeader() throws Exception {
-    List<String> leaders = fetchCompleteStatus().path("shards").findValuesAsText("leader");
+    List<String> leaders = listShardLeaders();
     return Collections.max(
         leaders, Comparator.comparingInt(leader -> Collections.frequency(leaders, leader)));
+  }
+
+  List<String> listShardLeaders() throws Exception {
+    return fetchCompleteStatus().path("shards").findValuesAsText("leader");
   }
 
   /** Returns the sum over all shards of a counter in the cluster's status. */

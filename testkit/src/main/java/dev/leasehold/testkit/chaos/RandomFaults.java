@@ -31,7 +31,11 @@ final class RandomFaults {
     STALE_MAJORITY,
     RESTART_ALL,
     FAULT_DURING_FAILOVER,
-    FAULT_DURING_REPLICA_RECOVERY
+    FAULT_DURING_REPLICA_RECOVERY,
+    LEADER_UNREACHABLE,
+    STORE_LINK_FAILURE,
+    PARTIAL_PARTITION,
+    DOUBLE_FAILURE
   }
 
   private static final int FAULT_COUNT = 7;
@@ -142,6 +146,16 @@ final class RandomFaults {
       }
       case STALE_MAJORITY ->
           StoreScenarios.injectStaleMajority(run, stores.get(0), stores.get(1), stores.get(2));
+      case LEADER_UNREACHABLE ->
+          PartitionScenarios.injectUnreachableLeader(run, random.nextBoolean());
+      case STORE_LINK_FAILURE -> {
+        PartitionScenarios.injectStoreLinkFailure(
+            run, stores.get(0), stores.get(1), random.nextBoolean());
+        run.requireLiveness();
+      }
+      case PARTIAL_PARTITION -> PartitionScenarios.injectPartialPartition(run, random.split());
+      case DOUBLE_FAILURE ->
+          StoreScenarios.injectDoubleFailure(run, workers.subList(0, 1), random.nextBoolean());
       case RESTART_ALL -> run.killAllNodes();
       case FAULT_DURING_FAILOVER -> {
         String secondTarget = random.nextBoolean() ? workers.get(1) : run.cluster.findStoreLeader();
@@ -183,20 +197,7 @@ final class RandomFaults {
 
   private void deployAfter(int delayMillis) throws Exception {
     Thread.sleep(delayMillis);
-    int revision = run.cluster.allocateRevision();
-    Liveness.waitUntil(
-        "revision " + revision + " is deployed",
-        () -> {
-          try {
-            run.getLoad().deployRevision(revision);
-            run.printLine("deployed revision " + revision);
-            return true;
-          } catch (IOException e) {
-            run.printLine("retrying the deployment after: " + e);
-            Thread.sleep(1000);
-            return false;
-          }
-        });
+    run.deployNextRevision();
   }
 
   private void killAndRequireProgress(String node) throws Exception {

@@ -89,9 +89,13 @@ public final class RecordingClient implements AutoCloseable {
 
   /** Returns the object's inspection document, or JSON null if it does not exist. It retries. */
   public JsonNode inspectObject(String objectId) throws InterruptedException {
+    return inspectObject(objectId, ATTEMPT_TIMEOUT);
+  }
+
+  JsonNode inspectObject(String objectId, Duration attemptTimeout) throws InterruptedException {
     while (true) {
       long startMicros = recorder.getTimeMicros();
-      JsonNode document = connections.inspect(pickGateway(), objectId, ATTEMPT_TIMEOUT);
+      JsonNode document = connections.inspect(pickGateway(), objectId, attemptTimeout);
       if (!document.has("error")) {
         recorder.record(
             new HistoryEvent.Inspection(

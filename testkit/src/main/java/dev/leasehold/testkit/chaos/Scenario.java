@@ -20,6 +20,12 @@ public enum Scenario {
   LATE_WRITE,
   STORE_PAUSE,
   STALE_MAJORITY,
+  LEADER_UNREACHABLE,
+  STORE_LINK_FAILURE,
+  PARTIAL_PARTITION,
+  DOUBLE_FAILURE,
+  STORE_LOSS,
+  OVERLOAD,
   COLD_START,
   LONG_STOP,
   ROLLING_RESTART,
@@ -49,6 +55,12 @@ public enum Scenario {
         case STORE_LEADER_KILL -> StoreScenarios.killLeader(run);
         case STORE_PAUSE -> StoreScenarios.pauseLeaders(run);
         case STALE_MAJORITY -> StoreScenarios.exposeStaleMajority(run);
+        case LEADER_UNREACHABLE -> PartitionScenarios.disconnectWorkersFromLeader(run);
+        case STORE_LINK_FAILURE -> PartitionScenarios.deployAcrossFailedStoreLinks(run);
+        case PARTIAL_PARTITION -> PartitionScenarios.deployAcrossPartialPartitions(run);
+        case DOUBLE_FAILURE -> StoreScenarios.failLeaderWithWorkers(run);
+        case STORE_LOSS -> StoreScenarios.restartStoreAfterLoss(run);
+        case OVERLOAD -> OverloadScenario.overloadWorkers(run);
         case FULL_RESTART -> RestartScenarios.restartAllNodes(run);
         case COLD_START -> RestartScenarios.startOneWorkerFirst(run);
         case LONG_STOP -> RestartScenarios.stopForOverAMinute(run);

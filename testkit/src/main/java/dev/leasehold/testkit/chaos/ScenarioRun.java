@@ -1,6 +1,7 @@
 package dev.leasehold.testkit.chaos;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.admin.cluster.LocalNode;
@@ -9,10 +10,10 @@ import dev.leasehold.testkit.history.CheckReport;
 import dev.leasehold.testkit.history.History;
 import dev.leasehold.testkit.history.HistoryEvent;
 import dev.leasehold.testkit.history.Operation;
+import dev.leasehold.testkit.history.Outcome;
 import dev.leasehold.testkit.history.Workload;
 import dev.leasehold.testkit.history.WorkloadOptions;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster, load and output of one run of a {@link Scenario}. */
@@ -106,9 +108,14 @@ final class ScenarioRun implements AutoCloseable {
   }
 
   void killNode(String name) throws Exception {
+    killNodes(List.of(name));
+  }
+
+  /** Kills {@code names} at the same time. */
+  void killNodes(List<String> names) throws Exception {
     requireNoCrash();
-    killedNodes.add(name);
-    runFault("kill", name, () -> nodes.killNode(name));
+    killedNodes.addAll(names);
+    Liveness.runForEach(names, name -> runFault("kill", name, () -> nodes.killNode(name)));
   }
 
   void killAllNodes() throws Exception {
@@ -168,8 +175,59 @@ final class ScenarioRun implements AutoCloseable {
                 .getClient()
                 .executeOperation(
                     createOperation(counterId, "append"),
-                    Duration.ofMillis(500),
+                    Liveness.ATTEMPT_TIMEOUT,
                     Integer.MAX_VALUE));
+  }
+
+  /**
+   * Fails unless, within the liveness timeout, every counter completes a call to the next one and
+   * every object answers an inspection. That must hold under any fault that leaves a majority of
+   * the store and one worker connected.
+   */
+  void requireLiveness() throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    RecordingClient client = getLoad().getClient();
+    List<String> counterIds = listCounterIds();
+    Liveness.runForEach(
+        IntStream.range(0, counterIds.size()).boxed().toList(),
+        index -> {
+          Operation call = createOperation(counterIds.get(index), "fanOut");
+          ((ObjectNode) call.arguments())
+              .putArray("targets")
+              .add(counterIds.get((index + 1) % counterIds.size()));
+          HistoryEvent.Completion completion =
+              client.executeOperation(call, Liveness.ATTEMPT_TIMEOUT, 1);
+          while (completion.isRetryable()) {
+            // A growing backoff would dominate the measured time.
+            Thread.sleep(50);
+            completion = client.executeOperation(call, Liveness.ATTEMPT_TIMEOUT, 1);
+          }
+          require(completion.outcome() == Outcome.OK, call + " failed with " + completion);
+        });
+    List<String> objectIds = getLoad().listObjectIds();
+    Liveness.runForEach(
+        objectIds, objectId -> client.inspectObject(objectId, Liveness.ATTEMPT_TIMEOUT));
+    printLine(
+        "all %d objects answered within %d ms"
+            .formatted(objectIds.size(), (System.nanoTime() - startNanos) / 1_000_000));
+  }
+
+  /** Deploys a revision with a migration, and retries until the liveness timeout. */
+  void deployNextRevision() throws Exception {
+    int revision = cluster.allocateRevision();
+    Liveness.waitUntil(
+        "revision " + revision + " is deployed",
+        () -> {
+          try {
+            getLoad().deployRevision(revision);
+            printLine("deployed revision " + revision);
+            return true;
+          } catch (IOException e) {
+            printLine("retrying the deployment after: " + e);
+            Thread.sleep(1000);
+            return false;
+          }
+        });
   }
 
   /** Inspects {@code objectIds}, and returns the worker that owns the most of them. */

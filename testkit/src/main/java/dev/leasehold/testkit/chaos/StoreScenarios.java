@@ -7,6 +7,9 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Scenarios in which store nodes fail. */
 final class StoreScenarios {
@@ -40,6 +43,59 @@ final class StoreScenarios {
     require(
         expiredCount == 0,
         "the store expired %d registrations of healthy workers".formatted(expiredCount));
+  }
+
+  /** The largest minority of the store, with a leader, fails at the same time as workers. */
+  static void failLeaderWithWorkers(ScenarioRun run) throws Exception {
+    run.startLoad(run.createMixedOptions(/* usesShortTimeouts= */ true)).startChains(4, 8);
+    List<String> workers = run.nodes.getWorkers().stream().map(LocalNode::name).toList();
+    injectDoubleFailure(run, workers.subList(0, 1), /* isSilent= */ true);
+    run.restoreAllNodes();
+    injectDoubleFailure(run, workers.subList(1, workers.size()), /* isSilent= */ false);
+    run.restoreAllNodes();
+    run.finishAndCheck();
+  }
+
+  static void injectDoubleFailure(ScenarioRun run, List<String> workers, boolean isSilent)
+      throws Exception {
+    Stream<String> stores =
+        Stream.concat(
+                Stream.of(run.cluster.findStoreLeader()),
+                run.nodes.getStores().stream().map(LocalNode::name))
+            .distinct()
+            .limit((run.nodes.getStores().size() - 1) / 2);
+    List<String> names = Stream.concat(stores, workers.stream()).toList();
+    if (isSilent) {
+      Liveness.runForEach(names, run.nodes::pauseNode);
+      run.runFault("pause-permanently", String.join(",", names), run::requireLiveness);
+    } else {
+      run.killNodes(names);
+      run.requireLiveness();
+    }
+  }
+
+  /**
+   * Loses one store node with its disk, and restarts another. Five replicas continue. With three,
+   * the log must name the remedy, which must restore service.
+   */
+  static void restartStoreAfterLoss(ScenarioRun run) throws Exception {
+    run.startLoad(run.createMixedOptions(/* usesShortTimeouts= */ true).withoutTickScheduleCheck());
+    run.killNode("store-1");
+    DiskFaults.deleteDirectory(run.nodes.getDataDirectory("store-1"));
+    run.requireLiveness();
+    run.killNode("store-2");
+    run.nodes.startNode("store-2");
+    if (run.nodes.getStores().size() >= 5) {
+      run.nodes.waitUntilReady("store-2");
+      run.killNode("store-3");
+    } else {
+      Liveness.waitUntil(
+          "store-2 logs the remedy",
+          () -> Files.readString(run.nodes.getLogFile("store-2")).contains("empty data directory"));
+      run.restoreAllNodes();
+    }
+    run.requireLiveness();
+    run.finishAndCheck();
   }
 
   static void exposeStaleMajority(ScenarioRun run) throws Exception {

@@ -63,6 +63,18 @@ public final class ChaosCommand implements ExtensionCommand {
   private boolean fullSize;
 
   @Option(
+      names = "--stores",
+      paramLabel = "N",
+      description = "Number of store nodes and replicas: 3 or 5 (default: ${DEFAULT-VALUE}).")
+  private int storeCount = 3;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "Number of shards (default: ${DEFAULT-VALUE}).")
+  private int shardCount = 3;
+
+  @Option(
       names = "--data-dir",
       paramLabel = "DIR",
       description = "Keep data, logs and histories here (default: a temporary directory).")
@@ -88,6 +100,10 @@ public final class ChaosCommand implements ExtensionCommand {
     if (powerLossPhase != null || historyFile != null) {
       return runPowerLossPhase();
     }
+    if (storeCount != 3 && (storeCount != 5 || scenarios.contains(Scenario.ZONES))) {
+      throw new IllegalArgumentException(
+          "--stores (%d) must be 3 or 5, and 3 for the scenario zones".formatted(storeCount));
+    }
     Path directory =
         dataDirectory == null ? Files.createTempDirectory("leasehold-chaos-") : dataDirectory;
     String title =
@@ -99,7 +115,8 @@ public final class ChaosCommand implements ExtensionCommand {
             title,
             directory,
             () -> {
-              try (ProxiedCluster cluster = ProxiedCluster.start(directory, fullSize)) {
+              try (ProxiedCluster cluster =
+                  ProxiedCluster.start(directory, storeCount, shardCount, fullSize)) {
                 for (Scenario scenario : scenarios) {
                   cluster.restoreAllNodes();
                   printProgress("scenario " + scenario);

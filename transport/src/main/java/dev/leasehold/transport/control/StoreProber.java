@@ -2,9 +2,6 @@ package dev.leasehold.transport.control;
 
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.shard.Frame;
-
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Connection;
@@ -16,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shows every store node that this worker reaches it, so that leadership can leave a node that
- * workers do not reach. The next probe is sent only after the answer,
- * so a link that works in one direction counts as failed.
+ * workers do not reach. The next probe is sent only after the answer, so a link that works in one
+ * direction counts as failed.
  */
 public final class StoreProber implements AutoCloseable {
   /** The transport service that carries probes. */
@@ -69,7 +66,8 @@ public final class StoreProber implements AutoCloseable {
     String address = router.getLeaderAddress(Frame.CONTROL_GROUP_ID);
     // The router may know the leader by a seed address that is not probed.
     ProbeConnection leader = connections.get(address);
-    return address != null && (leader == null || leader.unansweredIntervalCount < MAX_UNANSWERED_INTERVALS);
+    return address != null
+        && (leader == null || leader.unansweredIntervalCount < MAX_UNANSWERED_INTERVALS);
   }
 
   private ProbeConnection connectStore(String address) {

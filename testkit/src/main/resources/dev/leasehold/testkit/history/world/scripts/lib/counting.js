@@ -23,7 +23,9 @@ export const counterDefinition = {
       ctx.stopTicks();
       return [appendEntry(ctx, token)];
     },
-    append(ctx, { token }) {
+    append(ctx, { token, iterationCount = 0 }) {
+      // Makes the turn expensive, for overload tests.
+      for (let index = 0; index < iterationCount; index++) Math.sqrt(index);
       const observation = appendEntry(ctx, token, "event");
       ctx.emit("appended", observation);
       return [observation];
