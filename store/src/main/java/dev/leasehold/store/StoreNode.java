@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class StoreNode implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreNode.class);
+
   private static final long DRAIN_POLL_NANOS = 20_000_000L;
   private static final long DRAIN_TIMEOUT_SECONDS = 10;
 
@@ -131,7 +132,8 @@ public final class StoreNode implements AutoCloseable {
               loop,
               resources.getReadExecutor(),
               () -> new ClusterRouter(loop, network, List.of(config.getAddress())),
-              meterRegistry);
+              meterRegistry,
+              Runtime.getRuntime().maxMemory() / config.shardCount());
       hosts.add(new GroupHost(groupId, loop, view -> factory.createStateMachine(context, view)));
     }
     servers.forEach(server -> hosts.forEach(server::addGroup));

@@ -20,14 +20,6 @@ public interface EventLoop extends Executor {
   /** Returns the wall-clock time, which may jump. */
   long getTimeMillis();
 
-  /**
-   * Returns the multiplier of batching intervals, which grows with the load of the loop's machine.
-   * Callable on the loop.
-   */
-  default double getPacingFactor() {
-    return 1;
-  }
-
   interface Cancellable {
     void cancel();
   }

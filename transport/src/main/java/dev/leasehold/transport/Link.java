@@ -11,6 +11,14 @@ public interface Link {
    */
   void send(Message message);
 
+  /**
+   * As {@link #send}, but possibly later and on another thread, so {@code message} must stay
+   * unmodified. Order is kept among the calls of this method.
+   */
+  default void sendLater(Message message) {
+    send(message);
+  }
+
   /** Returns the link {@code linkId} to or from group {@code groupId} over {@code connection}. */
   static Link create(Connection connection, int groupId, long linkId) {
     return message -> connection.send(Frame.CODEC.encode(new Frame(groupId, linkId, message)));

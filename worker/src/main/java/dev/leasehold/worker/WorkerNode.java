@@ -6,7 +6,6 @@ import dev.leasehold.script.HeapUsage;
 import dev.leasehold.script.ScriptEngine;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Network;
-import dev.leasehold.transport.machine.CpuAffinity;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.worker.executor.CostReports;
 import dev.leasehold.worker.executor.ExecutorContext;
@@ -57,7 +56,8 @@ public final class WorkerNode implements AutoCloseable {
   private final WorkerMetrics metrics;
   private final NettyEventLoop leaseLoop = new NettyEventLoop("lease");
   private final ExecutorService background =
-      Executors.newCachedThreadPool(CpuAffinity.createBackgroundFactory("worker-background-"));
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("worker-background-", 0).daemon().factory());
   private final ClusterRouter leaseRouter;
   private final LeaseRenewer leaseRenewer;
   private final List<RunningExecutor> executors = new CopyOnWriteArrayList<>();

@@ -8,9 +8,9 @@ public record ClusterSize(int workerCount, int storeCount, int shardCount) {
     requireInRange("shard count", shardCount, 64);
   }
 
-  /** Returns few shards on a small machine, where the fixed cost of a commit dominates. */
-  public static int getDefaultShardCount() {
-    return Math.clamp(Runtime.getRuntime().availableProcessors() / 5, 3, 6);
+  /** Returns one shard for every three store nodes. */
+  public static int getDefaultShardCount(int storeCount) {
+    return Math.max(1, storeCount / 3);
   }
 
   private static void requireInRange(String name, int value, int maximum) {

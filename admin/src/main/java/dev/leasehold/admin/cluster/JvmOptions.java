@@ -2,7 +2,6 @@ package dev.leasehold.admin.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.leasehold.protocol.control.NodeRole;
-import dev.leasehold.transport.machine.CpuAffinity;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -58,9 +57,7 @@ public record JvmOptions(int coreCount, long memoryMebibytes) {
       int roleCoreCount = role == NodeRole.WORKER ? workerCoreCount : coreCount - workerCoreCount;
       int firstCore = offset + index * roleCoreCount / peerCount;
       int lastCore = Math.max(firstCore, offset + (index + 1) * roleCoreCount / peerCount - 1);
-      options.add("-D%s=%d-%d".formatted(CpuAffinity.PROPERTY, firstCore, lastCore));
-      // A node lowers the priority of the compiler threads that exist when it starts.
-      options.add("-XX:-UseDynamicNumberOfCompilerThreads");
+
       if (role == NodeRole.WORKER) {
         // A worker starts one executor for every two processors.
         processorCount = 2 * (lastCore - firstCore + 1);

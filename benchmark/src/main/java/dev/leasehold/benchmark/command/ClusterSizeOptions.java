@@ -43,6 +43,6 @@ final class ClusterSizeOptions {
     return new ClusterSize(
         Objects.requireNonNullElse(workerCount, defaultWorkerCount),
         storeCount,
-        Objects.requireNonNullElse(shardCount, ClusterSize.getDefaultShardCount()));
+        Objects.requireNonNullElse(shardCount, ClusterSize.getDefaultShardCount(storeCount)));
   }
 }

@@ -57,7 +57,7 @@ final class ClusterUpCommand implements Callable<Integer> {
   @Option(
       names = "--shards",
       paramLabel = "N",
-      description = "Number of shards, fixed at creation. Default: 3 to 6, by core count.")
+      description = "Number of shards, fixed at creation. Default: one per three store nodes.")
   private @Nullable Integer shardCount;
 
   @Option(
@@ -78,7 +78,9 @@ final class ClusterUpCommand implements Callable<Integer> {
             Objects.requireNonNullElse(workerCount, 3),
             Objects.requireNonNullElse(storeCount, 3),
             Restorer.selectShardCount(
-                dataDirectory, shardCount, ClusterSize.getDefaultShardCount()));
+                dataDirectory,
+                shardCount,
+                ClusterSize.getDefaultShardCount(Objects.requireNonNullElse(storeCount, 3))));
     try (FileChannel _ = DirectoryLock.acquire(dataDirectory)) {
       LocalCluster cluster =
           LocalCluster.exists(dataDirectory)

@@ -5,7 +5,6 @@ import dev.leasehold.server.NodeProcesses;
 import dev.leasehold.server.StoreProcess;
 import dev.leasehold.server.logging.LogConfigurator;
 import dev.leasehold.store.StoreNodeConfig;
-import dev.leasehold.transport.machine.CpuAffinity;
 import dev.leasehold.transport.netty.NettyNetwork;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -71,7 +70,7 @@ public final class StoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     LogConfigurator.useJsonLines(node.name);
-    CpuAffinity.restrictToShare();
+
     StoreProcess store = startNode();
     NodeProcesses.runUntilSignal(store::drain, store);
     return 0;

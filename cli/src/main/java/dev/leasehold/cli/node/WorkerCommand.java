@@ -8,7 +8,6 @@ import dev.leasehold.server.WorkerOptions;
 import dev.leasehold.server.WorkerProcess;
 import dev.leasehold.server.logging.LogConfigurator;
 import dev.leasehold.server.logging.OutOfMemoryExit;
-import dev.leasehold.transport.machine.CpuAffinity;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -28,7 +27,7 @@ public final class WorkerCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     LogConfigurator.useJsonLines(node.name);
     OutOfMemoryExit.install();
-    CpuAffinity.restrictToShare();
+
     WorkerProcess worker = startNode(ScriptLog::writeToLog);
     NodeProcesses.runUntilSignal(worker::drain, worker);
     return 0;

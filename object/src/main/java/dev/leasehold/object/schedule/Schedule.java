@@ -25,9 +25,6 @@ public final class Schedule {
 
   public static final int TIMER_OVERHEAD_BYTES = 256;
 
-  /** Objects tick in this many groups per interval, so that their records share batches. */
-  static final int PHASE_SLOT_COUNT = 50;
-
   /** The clock skew between workers that delays a tick without restarting the schedule. */
   private static final long MAX_CLOCK_SKEW_MILLIS = 2 * CLOCK_TOLERANCE_MILLIS;
 
@@ -88,10 +85,12 @@ public final class Schedule {
     return Math.max(nextTickMillis, earliestMillis) - nowMillis;
   }
 
-  /** Moves the planned tick to the object's first phase slot after {@code nowMillis}. */
+  /**
+   * Moves the planned tick to the object's first phase after {@code nowMillis}. Phases are spread
+   * evenly, so that ticks cause no bursts.
+   */
   public void skipDueTicks(String objectId, long nowMillis) {
-    long slot = Math.floorMod(ObjectIds.computeHash(objectId), PHASE_SLOT_COUNT);
-    long phaseMillis = slot * intervalMillis / PHASE_SLOT_COUNT;
+    long phaseMillis = Math.floorMod(ObjectIds.computeHash(objectId), intervalMillis);
     nextTickMillis =
         nowMillis + intervalMillis - Math.floorMod(nowMillis - phaseMillis, intervalMillis);
     hasUnwrittenTicks = true;

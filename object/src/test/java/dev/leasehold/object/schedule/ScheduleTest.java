@@ -71,11 +71,12 @@ class ScheduleTest {
             .collect(
                 Collectors.groupingBy(
                     index ->
-                        new Schedule().planNextTick("orc/" + index, INTERVAL_MILLIS, nowMillis),
+                        new Schedule().planNextTick("orc/" + index, INTERVAL_MILLIS, nowMillis)
+                            % INTERVAL_MILLIS
+                            * 50
+                            / INTERVAL_MILLIS,
                     Collectors.counting()));
-    assertThat(countsByDelay.values())
-        .hasSize(Schedule.PHASE_SLOT_COUNT)
-        .allMatch(count -> count > 850 && count < 1_150);
+    assertThat(countsByDelay.values()).hasSize(50).allMatch(count -> count > 850 && count < 1_150);
   }
 
   @Test

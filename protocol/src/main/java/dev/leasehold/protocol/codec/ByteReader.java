@@ -38,6 +38,13 @@ public final class ByteReader {
     return buffer[position++] & 0xFF;
   }
 
+  /** Returns the next unsigned byte without consuming it. */
+  public int peekByte() {
+    int value = readByte();
+    position--;
+    return value;
+  }
+
   public boolean readBoolean() {
     return readByte() != 0;
   }

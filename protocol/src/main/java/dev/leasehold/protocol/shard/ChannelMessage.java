@@ -1,12 +1,25 @@
 package dev.leasehold.protocol.shard;
 
+import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.Tag;
 import java.util.List;
 
 /** Messages on the link from a source shard's leader to a receiving shard's leader. */
 public sealed interface ChannelMessage extends Message {
   /** One message for each of {@code targets}, under consecutive sequence numbers. */
-  record Envelope(long firstSequence, String sender, List<String> targets, byte[] payload) {}
+  record Envelope(long firstSequence, String sender, List<String> targets, byte[] payload) {
+    /** Returns the {@code content} of a {@link Delivery.ObjectMessage}. */
+    public byte[] encodeContent() {
+      ByteWriter output = new ByteWriter();
+      output.writeString(sender);
+      output.writeRaw(payload, 0, payload.length);
+      return output.toByteArray();
+    }
+
+    public long getEndSequence() {
+      return firstSequence + targets.size();
+    }
+  }
 
   /** Bit {@code i} of {@code bits} stands for sequence number {@code 64 * index + i}. */
   record BitmapWord(long index, long bits) {}
@@ -21,10 +34,11 @@ public sealed interface ChannelMessage extends Message {
   @Tag(40)
   record Transfer(int sourceShardId, List<Envelope> envelopes) implements ChannelMessage {}
 
-  /**
-   * Receiver to source: the messages whose consumption is committed, and the senders to throttle.
-   */
+  /** Receiver to source: the messages below {@code endSequence} are committed in its own log. */
   @Tag(41)
-  record Acknowledgement(SequenceSet consumed, List<String> congestedSenders)
-      implements ChannelMessage {}
+  record Acknowledgement(long endSequence) implements ChannelMessage {}
+
+  /** Source to receiver: chains of these objects of the receiver lead to congestion. */
+  @Tag(42)
+  record Congestion(List<ChainRoot> roots) implements ChannelMessage {}
 }

@@ -22,11 +22,11 @@ public sealed interface Delivery {
       implements Delivery {}
 
   /**
-   * A message from the object {@code sender}: a record must consume it, also if the target does not
-   * exist.
+   * A message between objects: a record must consume it, also if the target does not exist.
+   *
+   * @param content the sender's ID as a string, followed by the payload
    */
   @Tag(2)
-  record ObjectMessage(
-      String objectId, long epoch, TurnInput.MessageId input, String sender, byte[] payload)
+  record ObjectMessage(String objectId, long epoch, TurnInput.MessageId input, byte[] content)
       implements Delivery {}
 }

@@ -19,7 +19,9 @@ public sealed interface GatewayMessage extends Message {
      * Executes nothing: returns the saved reply or joins the running call, and is {@link
      * Verdict#NOT_FOUND} otherwise.
      */
-    LOOKUP
+    LOOKUP,
+    /** As {@link #LOOKUP}, but otherwise saves the payload as the call's final reply. */
+    REFUSE
   }
 
   /**

@@ -17,7 +17,19 @@ public sealed interface TurnInput {
   @Tag(2)
   record Call(CallKey key, long digest) implements TurnInput {}
 
-  /** A message, identified by its position in the channel from {@code sourceShardId}. */
+  /** Only in records of format version 1: a message, by its position in a channel. */
   @Tag(3)
-  record MessageId(int sourceShardId, long sequence) implements TurnInput {}
+  record ChannelPosition(int sourceShardId, long sequence) implements TurnInput {}
+
+  /**
+   * A message, by its origin. The ID does not depend on the leader that appended the message, so a
+   * resent batch repeats it and a reloaded sender cannot.
+   *
+   * @param sourceId another shard's ID, or a registration ID plus {@link Frame#MAX_SHARD_COUNT}
+   * @param batchNumber the first sequence number of the envelope, or the registration's batch
+   *     number
+   * @param index counts the targets of the envelope or batch
+   */
+  @Tag(4)
+  record MessageId(long sourceId, long batchNumber, int index) implements TurnInput {}
 }

@@ -5,7 +5,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything that one turn did. It takes effect as a whole when the shard accepts it.
+ * Everything that one turn did. It takes effect as a whole when the shard accepts it. Shards read
+ * the encoding in place, so a new component also needs a change there.
  *
  * @param version the object's previous version plus 1, in every record
  * @param release the object's release after this turn; never lower than before
@@ -31,8 +32,8 @@ public record TurnRecord(
   public static final Codec<TurnRecord> CODEC = Codec.of(TurnRecord.class);
 
   /**
-   * One opaque payload for each of {@code targets}, which must be valid IDs. Delivery is exactly
-   * once, and FIFO per sender and target.
+   * One payload (see {@link ChainRoot}) for each of {@code targets}, which must be valid IDs.
+   * Delivery is exactly once, and FIFO per sender and target.
    */
   public record OutgoingMessage(List<String> targets, byte[] payload) {}
 

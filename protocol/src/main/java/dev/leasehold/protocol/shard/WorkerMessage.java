@@ -104,10 +104,17 @@ public sealed interface WorkerMessage extends Message {
    * Executor to leader: {@code records} is a concatenation of encoded {@link TurnRecord}s. Seal a
    * batch at about 1 MiB at the latest, and before applying new settings.
    *
+   * @param isResent whether an earlier link delivered the inputs
    * @param settingsVersion the settings under which the records' turns ran
    */
   @Tag(20)
-  record Batch(long batchNumber, long settingsVersion, byte[] records) implements WorkerMessage {}
+  record Batch(
+      long registrationId, long batchNumber, boolean isResent, long settingsVersion, byte[] records)
+      implements WorkerMessage {
+    public Batch toResent() {
+      return new Batch(registrationId, batchNumber, true, settingsVersion, records);
+    }
+  }
 
   /**
    * Leader to executor: batches up to {@code committedBatchNumber} are committed, and these inputs
@@ -138,12 +145,9 @@ public sealed interface WorkerMessage extends Message {
   @Tag(24)
   record Shed(List<String> objectIds, int objectCount) implements WorkerMessage {}
 
-  /**
-   * Leader to executor: messages from these objects wait at a congested receiver, so delay their
-   * ticks by {@code delayMillis}.
-   */
+  /** Leader to executor: begin no chain from these roots for {@code delayMillis}. */
   @Tag(25)
-  record Throttle(List<String> objectIds, int delayMillis) implements WorkerMessage {}
+  record Throttle(List<ChainRoot> roots, int delayMillis) implements WorkerMessage {}
 
   /**
    * Leader to executor: the leader has no link to another shard's leader, so a call between any two

@@ -6,6 +6,23 @@ package dev.leasehold.store.group;
  */
 public interface Checkpoint {
   /**
+   * Does a short step of the capture, and returns whether more remain. Call it on the group's loop
+   * until it returns false, before {@link #writeTo}. Entries may be applied in between; they do not
+   * affect the checkpoint.
+   */
+  default boolean continueCapture() {
+    return false;
+  }
+
+  /** Does all remaining steps of the capture. */
+  default void finishCapture() {
+    boolean hasMore = true;
+    while (hasMore) {
+      hasMore = continueCapture();
+    }
+  }
+
+  /**
    * Writes the changes. Runs on a background thread while the state machine applies later entries.
    */
   void writeTo(StorageWriter writer);

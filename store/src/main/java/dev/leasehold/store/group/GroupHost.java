@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.LinkMessage;
+import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Link;
-import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,7 +28,11 @@ public final class GroupHost implements AutoCloseable {
   private final int groupId;
   private final EventLoop loop;
   private final Function<StorageView, StateMachine> stateMachineFactory;
-  private final Map<Connection, @Nullable AcceptedLink> connections = new LinkedHashMap<>();
+  private final Set<Connection> connections = new LinkedHashSet<>();
+
+  /** Connections' threads read it. */
+  private final Map<Connection, AcceptedLink> links = new ConcurrentHashMap<>();
+
   private @Nullable StateMachine stateMachine;
   private @Nullable Leader leader;
   private long term;
@@ -61,6 +67,10 @@ public final class GroupHost implements AutoCloseable {
     requireNonNull(stateMachine).apply(entry);
   }
 
+  public double getUnsavedFraction() {
+    return stateMachine == null ? 0 : stateMachine.getUnsavedFraction();
+  }
+
   public Checkpoint captureCheckpoint() {
     return requireNonNull(stateMachine).captureCheckpoint();
   }
@@ -73,7 +83,7 @@ public final class GroupHost implements AutoCloseable {
     stopLeading();
     this.term = term;
     leader = requireNonNull(stateMachine).startLeader(log);
-    connections.keySet().forEach(this::announceLeader);
+    connections.forEach(this::announceLeader);
   }
 
   public void stopLeading() {
@@ -82,8 +92,8 @@ public final class GroupHost implements AutoCloseable {
     }
     leader.stop();
     leader = null;
-    for (Connection connection : List.copyOf(connections.keySet())) {
-      connections.put(connection, null);
+    links.clear();
+    for (Connection connection : connections) {
       Link.create(connection, groupId, 0).send(new LinkMessage.LeaderResignation(term));
     }
   }
@@ -98,36 +108,66 @@ public final class GroupHost implements AutoCloseable {
   }
 
   void addConnection(Connection connection) {
-    connections.put(connection, null);
+    connections.add(connection);
     if (leader != null) {
       announceLeader(connection);
     }
   }
 
   void removeConnection(Connection connection) {
-    closeLink(connections.remove(connection));
+    connections.remove(connection);
+    closeLink(links.remove(connection));
   }
 
-  void receiveFrame(Connection connection, Frame frame) {
-    AcceptedLink link = connections.get(connection);
+  /** Runs on {@code connectionLoop}, which decodes and encodes the link's messages. */
+  void receiveFrame(Connection connection, EventLoop connectionLoop, Frame frame) {
     if (frame.message() instanceof LinkMessage.OpenLink open) {
-      if (leader != null && open.term() == term) {
-        closeLink(link);
-        connections.put(
-            connection,
-            new AcceptedLink(
-                frame.linkId(),
-                leader.acceptLink(Link.create(connection, groupId, frame.linkId()))));
-      }
-    } else if (link != null && link.linkId() == frame.linkId()) {
-      try {
-        link.handler().onMessage(frame.message());
-      } catch (DecodingException error) {
-        LOGGER.warn("Group {} closes a connection after a malformed message", groupId, error);
-        closeLink(connections.put(connection, null));
-        connection.close();
-      }
+      loop.execute(() -> openLink(connection, connectionLoop, frame.linkId(), open.term()));
+      return;
     }
+    AcceptedLink preparingLink = links.get(connection);
+    Runnable prepared =
+        preparingLink == null ? null : preparingLink.handler().prepareMessage(frame.message());
+    loop.execute(
+        () -> {
+          AcceptedLink link = links.get(connection);
+          if (link == null || link.linkId() != frame.linkId()) {
+            return;
+          }
+          try {
+            if (prepared != null && link.equals(preparingLink)) {
+              prepared.run();
+            } else {
+              link.handler().onMessage(frame.message());
+            }
+          } catch (DecodingException error) {
+            LOGGER.warn("Group {} closes a connection after a malformed message", groupId, error);
+            closeLink(links.remove(connection));
+            connection.close();
+          }
+        });
+  }
+
+  private void openLink(
+      Connection connection, EventLoop connectionLoop, long linkId, long linkTerm) {
+    if (leader == null || linkTerm != term) {
+      return;
+    }
+    closeLink(links.remove(connection));
+    Link direct = Link.create(connection, groupId, linkId);
+    Link link =
+        new Link() {
+          @Override
+          public void send(Message message) {
+            direct.send(message);
+          }
+
+          @Override
+          public void sendLater(Message message) {
+            connectionLoop.execute(() -> direct.send(message));
+          }
+        };
+    links.put(connection, new AcceptedLink(linkId, leader.acceptLink(link)));
   }
 
   private static void closeLink(@Nullable AcceptedLink link) {

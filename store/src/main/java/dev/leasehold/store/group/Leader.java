@@ -3,7 +3,9 @@ package dev.leasehold.store.group;
 import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.transport.Link;
 
-/** Serves a group's clients for one term. All methods run on the group's loop. */
+/**
+ * Serves a group's clients for one term. Unless stated otherwise, methods run on the group's loop.
+ */
 public interface Leader {
   /** Returns the handler for a new link. */
   LinkHandler acceptLink(Link link);
@@ -13,6 +15,14 @@ public interface Leader {
 
   interface LinkHandler {
     void onMessage(Message message);
+
+    /**
+     * Runs on the connection's thread, so it must read no mutable state. Returns the task that
+     * stands for {@link #onMessage} on the group's loop.
+     */
+    default Runnable prepareMessage(Message message) {
+      return () -> onMessage(message);
+    }
 
     void onClosed();
   }

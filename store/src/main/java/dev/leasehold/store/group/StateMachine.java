@@ -13,6 +13,11 @@ public interface StateMachine extends AutoCloseable {
    */
   Checkpoint captureCheckpoint();
 
+  /** Returns the memory that completed checkpoints would free, as a fraction of its budget. */
+  default double getUnsavedFraction() {
+    return 0;
+  }
+
   /** Starts serving clients. Every entry of earlier terms has been applied. */
   Leader startLeader(ReplicatedLog log);
 

@@ -85,7 +85,7 @@ public final class StoreServer {
         Frame frame = Frame.CODEC.decode(bytes);
         GroupHost group = groups.get(frame.groupId());
         if (group != null) {
-          group.getLoop().execute(() -> group.receiveFrame(connection, frame));
+          group.receiveFrame(connection, loop, frame);
         }
       } catch (DecodingException error) {
         LOGGER.warn("Closing a connection after a malformed frame: {}", error.getMessage());

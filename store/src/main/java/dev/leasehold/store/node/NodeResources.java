@@ -1,13 +1,11 @@
 package dev.leasehold.store.node;
 
 import dev.leasehold.store.storage.DatabaseOptions;
-import dev.leasehold.transport.machine.CpuAffinity;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
@@ -55,7 +53,7 @@ public final class NodeResources implements AutoCloseable {
     clientLoops =
         processorCount < 4
             ? groupLoops
-            : IntStream.range(0, Math.clamp(processorCount / 8, 1, 8))
+            : IntStream.range(0, Math.clamp(processorCount / 4, 1, 8))
                 .mapToObj(
                     index ->
                         new NettyEventLoop(
@@ -68,9 +66,9 @@ public final class NodeResources implements AutoCloseable {
             30,
             TimeUnit.SECONDS,
             new SynchronousQueue<>(),
-            CpuAffinity.createBackgroundFactory("store-blocking-"),
+            Thread.ofPlatform().name("store-blocking-", 0).daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
-    CompletableFuture.runAsync(DatabaseOptions::startBackgroundThreads, blockingExecutor).join();
+
     int readerCount = Math.clamp(processorCount / 2, 2, 8);
     readExecutor =
         new ThreadPoolExecutor(

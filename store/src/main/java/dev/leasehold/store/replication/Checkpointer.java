@@ -7,6 +7,8 @@ import dev.leasehold.store.group.GroupHost;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.storage.GroupDatabase;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -17,11 +19,15 @@ import org.jspecify.annotations.Nullable;
  * methods run on that loop.
  */
 final class Checkpointer {
+  private static final long CAPTURE_STEP_INTERVAL_NANOS = 1_000_000;
+
   private final GroupHost host;
   private final Executor groupExecutor;
   private final Executor blockingExecutor;
   private final Consumer<Throwable> errorHandler;
   private final SerialExecutor writerExecutor;
+  private final List<Runnable> memoryWaiters = new ArrayList<>();
+  private int incompleteCount;
   private @Nullable GroupDatabase database;
   private CompletableFuture<?> verification = CompletableFuture.completedFuture(null);
 
@@ -55,6 +61,8 @@ final class Checkpointer {
   /** Closes the state machine. The result completes when pending writes have ended. */
   CompletableFuture<?> releaseDatabase() {
     host.close();
+    incompleteCount = 0;
+    limitMemory();
     GroupDatabase previous = database;
     database = null;
     return CompletableFuture.allOf(
@@ -76,9 +84,12 @@ final class Checkpointer {
       Consumer<StorageView> viewConsumer, DatabaseTask afterWrite) {
     GroupDatabase target = requireNonNull(database);
     Checkpoint checkpoint = host.captureCheckpoint();
+    incompleteCount++;
+    CompletableFuture<Boolean> capture = new CompletableFuture<>();
+    continueCapture(checkpoint, capture);
     return CompletableFuture.supplyAsync(
         () -> {
-          if (hasFailed) {
+          if (!capture.join() || hasFailed) {
             return false;
           }
           try {
@@ -89,6 +100,8 @@ final class Checkpointer {
                   if (target.equals(database)) {
                     checkpoint.complete(view.retain());
                     viewConsumer.accept(view.retain());
+                    incompleteCount--;
+                    limitMemory();
                   }
                 });
             host.getLoop().execute(view::close);
@@ -101,6 +114,47 @@ final class Checkpointer {
           }
         },
         writerExecutor);
+  }
+
+  /**
+   * Call this after each entry. It starts a checkpoint once unsaved changes fill their budget, and
+   * delays {@code continuation} while they take twice that, so that a slow disk cannot exhaust the
+   * heap.
+   */
+  void continueWithinMemory(Runnable continuation) {
+    memoryWaiters.add(continuation);
+    limitMemory();
+  }
+
+  private void limitMemory() {
+    double fraction = host.getUnsavedFraction();
+    if (fraction >= 1 && incompleteCount == 0 && !hasFailed) {
+      groupExecutor.execute(
+          () -> {
+            if (incompleteCount == 0) {
+              writeCheckpoint(StorageView::close, _ -> {});
+            }
+          });
+    }
+    if (fraction < 2) {
+      memoryWaiters.forEach(Runnable::run);
+      memoryWaiters.clear();
+    }
+  }
+
+  private void continueCapture(Checkpoint checkpoint, CompletableFuture<Boolean> capture) {
+    try {
+      if (checkpoint.continueCapture()) {
+        host.getLoop()
+            .schedule(CAPTURE_STEP_INTERVAL_NANOS, () -> continueCapture(checkpoint, capture));
+      } else {
+        capture.complete(true);
+      }
+    } catch (Throwable error) {
+      hasFailed = true;
+      capture.complete(false);
+      errorHandler.accept(error);
+    }
   }
 
   /** Starts {@code verifier} in the background, unless a verification is in progress. */

@@ -11,6 +11,8 @@ import dev.leasehold.store.group.StorageView;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** One period of leadership. Its methods run on the group's loop. */
@@ -20,6 +22,9 @@ final class LeaderLog implements ReplicatedLog {
    * and accept the next, if its disk queue of 1,024 batches filled up; proposals wait here instead.
    */
   private static final int MAX_UNSYNCED_ENTRIES = 512;
+
+  /** A smaller entry is compressed sooner than another thread is woken. */
+  private static final int MIN_OFFLOADED_BYTES = 8 << 10;
 
   private static final long SLOW_DISK_NANOS = 2_000_000_000L;
 
@@ -34,12 +39,17 @@ final class LeaderLog implements ReplicatedLog {
   private final Checkpointer checkpointer;
   private final NodeImpl node;
   private final long term;
-  private final Queue<Task> waitingProposals = new ArrayDeque<>();
+  private final Executor compressor;
+  private final AtomicInteger compressingCount = new AtomicInteger();
   private final Queue<Runnable> confirmationCallbacks = new ArrayDeque<>();
-  private long lastProposedIndex;
+
   private long confirmedCount;
   private boolean isConfirming;
   private volatile long confirmationRetryNanos = System.nanoTime();
+
+  // Shared with the compressor, and guarded by this.
+  private final Queue<Task> waitingProposals = new ArrayDeque<>();
+  private long lastProposedIndex;
   private boolean isActive = true;
 
   /**
@@ -55,7 +65,9 @@ final class LeaderLog implements ReplicatedLog {
       ReplicaFiles files,
       Checkpointer checkpointer,
       NodeImpl node,
-      long term) {
+      long term,
+      Executor compressor) {
+    this.compressor = compressor;
     this.leadership = leadership;
     this.executor = executor;
     this.files = files;
@@ -69,7 +81,7 @@ final class LeaderLog implements ReplicatedLog {
     return term;
   }
 
-  void deactivate() {
+  synchronized void deactivate() {
     isActive = false;
     confirmationCallbacks.clear();
     waitingProposals.clear();
@@ -80,15 +92,30 @@ final class LeaderLog implements ReplicatedLog {
     if (entry.length == 0) {
       throw new IllegalArgumentException("entry must not be empty");
     }
-    if (isActive) {
-      waitingProposals.add(
-          new Task(
-              ByteBuffer.wrap(EntryCompression.compressEntry(entry)), new Proposal(entry), term));
-      submitProposals();
+    if (entry.length < MIN_OFFLOADED_BYTES && compressingCount.get() == 0) {
+      compressAndSubmit(entry);
+      return;
+    }
+    compressingCount.incrementAndGet();
+    compressor.execute(
+        () -> {
+          compressAndSubmit(entry);
+          compressingCount.decrementAndGet();
+        });
+  }
+
+  private void compressAndSubmit(byte[] entry) {
+    Task task =
+        new Task(ByteBuffer.wrap(EntryCompression.compressEntry(entry)), new Proposal(entry), term);
+    synchronized (this) {
+      if (isActive) {
+        waitingProposals.add(task);
+        submitProposals();
+      }
     }
   }
 
-  private void submitProposals() {
+  private synchronized void submitProposals() {
     while (!waitingProposals.isEmpty()
         && lastProposedIndex - files.log.getLastIndex() < MAX_UNSYNCED_ENTRIES) {
       lastProposedIndex++;

@@ -80,8 +80,8 @@ final class RaftStateMachine extends StateMachineAdapter {
       host.getLoop()
           .execute(
               () -> {
-                backlogCapacity.release(permitCount);
                 executor.runUnlessStopped(() -> host.apply(entry));
+                checkpointer.continueWithinMemory(() -> backlogCapacity.release(permitCount));
               });
     }
   }

@@ -9,7 +9,6 @@ import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.peer.PeerTransport;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.storage.CorruptDataException;
-import dev.leasehold.transport.machine.CpuAffinity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -163,14 +162,8 @@ public final class Replica implements AutoCloseable {
         resultConsumer);
   }
 
-  private void startUnlessStopped(RecoveryReport merged) {
-    // Every commit passes through the threads that JRaft starts here.
-    CpuAffinity.runOnShare(
-        () -> {
-          synchronized (this) {
-            executor.runUnlessStopped(() -> startRaft(merged));
-          }
-        });
+  private synchronized void startUnlessStopped(RecoveryReport merged) {
+    executor.runUnlessStopped(() -> startRaft(merged));
   }
 
   private void startRaft(RecoveryReport merged) {

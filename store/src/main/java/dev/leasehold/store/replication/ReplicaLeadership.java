@@ -148,7 +148,15 @@ public final class ReplicaLeadership {
 
   void startLeading(long term) {
     stopLeading();
-    LeaderLog log = new LeaderLog(this, executor, files, checkpointer, node, term);
+    LeaderLog log =
+        new LeaderLog(
+            this,
+            executor,
+            files,
+            checkpointer,
+            node,
+            term,
+            new SerialExecutor(context.blockingExecutor(), executor::reportFailure));
     leaderLog = log;
     LOGGER.info("Leading group {} in term {}", groupId, term);
     host.startLeading(term, log);

@@ -10,12 +10,19 @@ import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.store.shard.leader.ShardLeader;
 import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.CommandApplier;
+import dev.leasehold.store.shard.state.PreparedCommand;
 import dev.leasehold.store.shard.state.ShardObserver;
 import dev.leasehold.store.shard.state.ShardState;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a shard: it stores objects, grants their leases and routes their messages. */
 public final class Shard implements StateMachine {
+  /** Every checkpoint rewrites the messages in memory, so a large heap keeps no more of them. */
+  private static final long MAX_MESSAGE_BYTES = 64 << 20;
+
+  private static final int MESSAGE_HEAP_DIVISOR = 32;
+  private static final double UNSAVED_HEAP_DIVISOR = 6;
+
   private final ShardContext context;
   private final ShardState state;
   private CommandApplier applier;
@@ -23,25 +30,38 @@ public final class Shard implements StateMachine {
 
   public Shard(ShardContext context, StorageView view) {
     this.context = context;
-    this.state = new ShardState(view, context.shardCount());
+    this.state =
+        new ShardState(
+            view,
+            context.shardCount(),
+            Math.min(MAX_MESSAGE_BYTES, context.heapBytes() / MESSAGE_HEAP_DIVISOR));
     this.applier = new CommandApplier(state, ShardObserver.NONE);
   }
 
   @Override
   public void apply(byte[] entry) {
     int formatVersion = new ByteReader(entry).readInt();
-    if (formatVersion != Command.Entry.FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > Command.Entry.FORMAT_VERSION) {
       throw new IllegalStateException(
           "A log entry has format version "
               + formatVersion
-              + "; this program reads version "
+              + "; this program reads versions 1 to "
               + Command.Entry.FORMAT_VERSION);
     }
     if (leader != null) {
       leader.applyProposal(entry, applier);
     } else {
-      Command.Entry.CODEC.decode(entry).commands().forEach(applier::applyCommand);
+      for (Command command : Command.Entry.CODEC.decode(entry).commands()) {
+        applier.applyCommand(
+            PreparedCommand.prepare(command, context.shardId(), context.shardCount()));
+      }
     }
+    applier.spillMessages();
+  }
+
+  @Override
+  public double getUnsavedFraction() {
+    return state.getUnsavedBytes() * UNSAVED_HEAP_DIVISOR / context.heapBytes();
   }
 
   @Override

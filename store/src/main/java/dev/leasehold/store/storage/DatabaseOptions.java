@@ -1,6 +1,5 @@
 package dev.leasehold.store.storage;
 
-import dev.leasehold.transport.machine.CpuAffinity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -8,12 +7,10 @@ import java.nio.file.Path;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
-import org.rocksdb.Env;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
-import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 
 /** The RocksDB settings and the block cache that all databases of a node share. */
@@ -44,22 +41,6 @@ public final class DatabaseOptions implements AutoCloseable {
   public DatabaseOptions() {
     cache = new LRUCache(BLOCK_CACHE_BYTES, 3);
     filter = new BloomFilter(10);
-  }
-
-  /**
-   * Starts the flush and compaction threads, which inherit the caller's CPU affinity. The counts
-   * are those that RocksDB derives when it opens a database.
-   */
-  public static void startBackgroundThreads() {
-    int flushCount = Math.max(1, BACKGROUND_JOB_COUNT / 4);
-    Env.getDefault()
-        .incBackgroundThreadsIfNeeded(flushCount, Priority.HIGH)
-        .incBackgroundThreadsIfNeeded(BACKGROUND_JOB_COUNT - flushCount, Priority.LOW);
-    // Compactions of all replicas tend to coincide, and would delay other nodes' loops. On a host
-    // of its own, a saturated node would starve them.
-    if (CpuAffinity.hasShare()) {
-      Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
-    }
   }
 
   Options createOptions() {

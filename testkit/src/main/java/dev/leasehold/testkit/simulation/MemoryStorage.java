@@ -32,6 +32,7 @@ final class MemoryStorage implements StorageView {
   }
 
   MemoryStorage writeCheckpoint(Checkpoint checkpoint) {
+    checkpoint.finishCapture();
     NavigableMap<byte[], byte[]> copy = new TreeMap<>(entries);
     checkpoint.writeTo(
         new StorageWriter() {

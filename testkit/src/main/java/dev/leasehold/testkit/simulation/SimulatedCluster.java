@@ -66,7 +66,17 @@ public final class SimulatedCluster {
       int shardCount,
       int workerCount,
       long maxLatencyNanos,
-      ExecutorLimits limits) {
+      ExecutorLimits limits,
+      long shardHeapBytes) {
+    public Options(
+        int storeCount,
+        int shardCount,
+        int workerCount,
+        long maxLatencyNanos,
+        ExecutorLimits limits) {
+      this(storeCount, shardCount, workerCount, maxLatencyNanos, limits, 1L << 31);
+    }
+
     public static Options createDefault(ExecutorLimits limits) {
       return new Options(3, 3, 3, 500_000, limits);
     }
@@ -320,7 +330,8 @@ public final class SimulatedCluster {
               process,
               task -> process.schedule(5 * network.drawLatencyNanos(), task),
               routerFactory,
-              new CompositeMeterRegistry());
+              new CompositeMeterRegistry(),
+              options.shardHeapBytes());
       GroupHost host = new GroupHost(shardId, process, view -> new Shard(context, view));
       shards.get(shardId).startReplica(process.name, host);
       server.addGroup(host);

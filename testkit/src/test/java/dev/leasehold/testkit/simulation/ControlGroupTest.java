@@ -234,7 +234,8 @@ class ControlGroupTest {
                                   process,
                                   process,
                                   routers,
-                                  new SimpleMeterRegistry()),
+                                  new SimpleMeterRegistry(),
+                                  1L << 31),
                               view));
           group.startReplica(name, host);
           server.addGroup(host);

@@ -54,19 +54,22 @@ class MutationTest {
         Map.of(
             "if (object == null || !object.isLeasedTo(",
             """
-  if (object != null && !object.isLeasedTo(registration, record.epoch())) {
-    if (record.input() instanceof TurnInput.Call call && !record.replies().isEmpty()) {
-      state.calls.startCall(new CallIdentity(object.id, call.key()), call.digest());
-      saveReply(object, call, record.replies().get(0));
-    }
-  }
-  if (object == null || !object.isLeasedTo(
-  """));
+            if (object != null && !object.isLeasedTo(registration, record.epoch)) {
+              if (record.input instanceof TurnInput.Call call && !record.extras.replies.isEmpty()) {
+                var reply = record.extras.replies.get(0);
+                state.calls.startCall(record.extras.consumedCall, call.digest());
+                if (state.calls.finishCall(reply.call(), reply.reply())) {
+                  observer.onCallFinished(reply.call(), reply.reply());
+                }
+              }
+            }
+            if (object == null || !object.isLeasedTo(
+            """));
   }
 
   @Test
   void detectsReplyBeforeCommit() throws Exception {
-    String method = "public void onMessage(Message message) {";
+    String method = "public Runnable prepareMessage(Message message) {";
     assertDetected(
         Check.P2,
         SHARD + "leader/ShardLeader.java",
@@ -80,7 +83,7 @@ class MutationTest {
           var turn = dev.leasehold.protocol.shard.TurnRecord.CODEC.read(input);
           if (turn.input() instanceof TurnInput.Call call && !turn.replies().isEmpty()) {
             pendingCalls.sendReply(
-                new CallIdentity(turn.objectId(), call.key()), turn.replies().get(0).reply());
+                new StoredCallKey(turn.objectId(), call.key()), turn.replies().get(0).reply());
           }
         }
       }

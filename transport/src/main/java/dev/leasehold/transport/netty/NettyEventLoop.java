@@ -1,7 +1,6 @@
 package dev.leasehold.transport.netty;
 
 import dev.leasehold.transport.EventLoop;
-import dev.leasehold.transport.machine.MachineLoad;
 import io.netty.channel.Channel;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -97,11 +96,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public long getTimeMillis() {
     return System.currentTimeMillis();
-  }
-
-  @Override
-  public double getPacingFactor() {
-    return MachineLoad.getIntervalFactor(getNanoTime());
   }
 
   /**

@@ -1,9 +1,12 @@
 package dev.leasehold.transport.netty;
 
 import dev.leasehold.transport.Pacer;
-import dev.leasehold.transport.machine.MachineLoad;
+import dev.leasehold.transport.Tuning;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Properties;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 
@@ -41,6 +44,17 @@ final class PacedIoLoop extends SingleThreadIoEventLoop {
     return readyCount;
   }
 
+  private long getTunedNanos() {
+    String name = Thread.currentThread().getName();
+    return wakeUpIntervalNanos == 0
+        ? 0
+        : name.startsWith("executor")
+            ? Tuning.executorNanos
+            : name.startsWith("store-group")
+                ? Tuning.groupNanos
+                : name.startsWith("store-clients") ? Tuning.socketNanos : Tuning.gatewayNanos;
+  }
+
   /** Returns whether the loop slept for its whole delay. A timer ends the sleep early. */
   private boolean sleepUntilAllowed() {
     long nowNanos = System.nanoTime();
@@ -51,11 +65,32 @@ final class PacedIoLoop extends SingleThreadIoEventLoop {
       return false;
     }
     if (++wakeUpCount % WAKE_UPS_PER_ADJUSTMENT == 0) {
-      pacer.setIntervalNanos(
-          (long) (wakeUpIntervalNanos * MachineLoad.getIntervalFactor(nowNanos)));
+      pacer.setIntervalNanos(getTunedNanos());
     }
     pacer.countBatch(nowNanos);
     LockSupport.parkNanos(delayNanos);
     return delayNanos > 0;
+  }
+
+  static {
+    String file = System.getProperty("leasehold.tuningFile");
+    if (file != null) {
+      Thread.ofPlatform().daemon().name("tuning").start(() -> reloadForever(Path.of(file)));
+    }
+  }
+
+  private static void reloadForever(Path file) {
+    while (true) {
+      try (var input = Files.newInputStream(file)) {
+        Properties values = new Properties();
+        values.load(input);
+        for (String name : values.stringPropertyNames()) {
+          Tuning.class.getField(name).setLong(null, Long.parseLong(values.getProperty(name)));
+        }
+        Thread.sleep(500);
+      } catch (Exception error) {
+        throw new IllegalStateException(error);
+      }
+    }
   }
 }

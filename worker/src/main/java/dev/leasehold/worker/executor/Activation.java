@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.object.schedule.Schedule;
+import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.Quarantine;
@@ -89,6 +90,7 @@ final class Activation extends SchedulerEntry {
 
   private boolean isTickSuspended;
   private long tickNotBeforeNanos;
+  private @Nullable ChainRoot exchangeRoot;
   private boolean isAwaitingShard;
   private long outageGraceEndNanos;
   private long lastUseNanos;
@@ -415,6 +417,15 @@ final class Activation extends SchedulerEntry {
     if (timeNanos - tickNotBeforeNanos > 0) {
       tickNotBeforeNanos = timeNanos;
     }
+  }
+
+  /** Returns the root of the latest exchange message, whose hooks may run in later turns. */
+  @Nullable ChainRoot getExchangeRoot() {
+    return exchangeRoot;
+  }
+
+  void setExchangeRoot(@Nullable ChainRoot root) {
+    exchangeRoot = root;
   }
 
   boolean isTicking() {

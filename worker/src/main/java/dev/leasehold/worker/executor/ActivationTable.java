@@ -2,8 +2,10 @@ package dev.leasehold.worker.executor;
 
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.ObjectMap;
+import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.Delivery;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ObjectImage;
@@ -155,9 +157,17 @@ final class ActivationTable {
     }
   }
 
-  void delayTicks(WorkerMessage.Throttle throttle) {
+  void throttleRoots(WorkerMessage.Throttle throttle) {
     long timeNanos = clock.getNanoTime() + throttle.delayMillis() * TurnClock.NANOS_PER_MILLI;
-    forEachActive(throttle.objectIds(), activation -> activation.delayTick(timeNanos));
+    admission.removeExpiredThrottles();
+    for (ChainRoot root : throttle.roots()) {
+      Activation activation = activations.get(root.objectId());
+      if (root.methodHash() != ChainRoot.SCHEDULE) {
+        admission.throttleMethod(root, timeNanos);
+      } else if (activation != null) {
+        activation.delayTick(timeNanos);
+      }
+    }
   }
 
   void shedActivations(WorkerMessage.Shed shed) {
@@ -200,13 +210,16 @@ final class ActivationTable {
   }
 
   private Input decodeMessage(Delivery.ObjectMessage delivery) {
-    ObjectMessage message = ObjectMessage.CODEC.decode(delivery.payload());
+    ByteReader content = new ByteReader(delivery.content());
+    String sender = content.readString();
+    ChainRoot root = ChainRoot.readPrefix(content, sender);
+    ObjectMessage message = ObjectMessage.CODEC.read(content);
     if (message instanceof ObjectMessage.Request request) {
       releases.activateRelease(request.releaseNumber());
     } else if (message instanceof ObjectMessage.ExchangeMessage step) {
       releases.activateRelease(step.releaseNumber());
     }
-    return new Input.FromObject(delivery.input(), delivery.sender(), message);
+    return new Input.FromObject(delivery.input(), sender, root, message);
   }
 
   private Input decodeRequest(

@@ -1,6 +1,9 @@
 package dev.leasehold.worker.executor;
 
 import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.ChainRoot;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Rejects clients' calls under overload. Messages between objects are never rejected.
@@ -26,6 +29,10 @@ final class AdmissionControl {
   private final long maxDelayNanos;
   private final long overloadDelayNanos;
   private final OverloadDetector executorOverload;
+
+  /** The methods whose chains lead to a congested receiver, with the end of their refusal. */
+  private final Map<ChainRoot, Long> throttledMethods = new HashMap<>();
+
   private long queuedClientBytes;
   private int queuedInputCount;
 
@@ -44,7 +51,7 @@ final class AdmissionControl {
   /** Counts an arriving input, or rejects it and returns false. */
   boolean admitInput(Activation activation, Input input) {
     if (input instanceof Input.FromClient call) {
-      if (queuedClientBytes > MAX_QUEUED_CLIENT_BYTES) {
+      if (queuedClientBytes > MAX_QUEUED_CLIENT_BYTES || isThrottled(activation, call)) {
         rejectCall(activation, call);
         return false;
       }
@@ -52,6 +59,24 @@ final class AdmissionControl {
     }
     queuedInputCount++;
     return true;
+  }
+
+  void throttleMethod(ChainRoot root, long endNanos) {
+    throttledMethods.put(root, endNanos);
+  }
+
+  void removeExpiredThrottles() {
+    throttledMethods.values().removeIf(endNanos -> clock.getNanoTime() - endNanos >= 0);
+  }
+
+  private boolean isThrottled(Activation activation, Input.FromClient call) {
+    if (throttledMethods.isEmpty() || !(call.request() instanceof ObjectRequest.Invoke invoke)) {
+      return false;
+    }
+    Long endNanos =
+        throttledMethods.get(
+            new ChainRoot(activation.objectId, ChainRoot.hashMethod(invoke.method())));
+    return endNanos != null && clock.getNanoTime() - endNanos < 0;
   }
 
   /** Counts an admitted input that has left its mailbox. */

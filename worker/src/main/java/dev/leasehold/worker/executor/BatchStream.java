@@ -17,6 +17,7 @@ final class BatchStream {
   private final WorkerMetrics metrics;
   private final ArrayDeque<WorkerMessage.Batch> uncommitted = new ArrayDeque<>();
   private ByteWriter openBatch = new ByteWriter();
+  private long registrationId;
   private long settingsVersion;
   private long lastSealedNumber;
   private long committedNumber;
@@ -41,7 +42,12 @@ final class BatchStream {
       return;
     }
     WorkerMessage.Batch batch =
-        new WorkerMessage.Batch(++lastSealedNumber, settingsVersion, openBatch.toByteArray());
+        new WorkerMessage.Batch(
+            registrationId,
+            ++lastSealedNumber,
+            /* isResent= */ false,
+            settingsVersion,
+            openBatch.toByteArray());
     openBatch.truncate(0);
     uncommitted.addLast(batch);
     uncommittedBytes += batch.records().length;
@@ -52,6 +58,11 @@ final class BatchStream {
     }
   }
 
+  /** Must precede the first record. */
+  void setRegistrationId(long id) {
+    registrationId = id;
+  }
+
   /** Starts a new batch for the turns that run under {@code version} of the settings. */
   void setSettingsVersion(long version, @Nullable Link link) {
     seal(link);
@@ -59,7 +70,7 @@ final class BatchStream {
   }
 
   void resend(Link link) {
-    uncommitted.forEach(link::send);
+    uncommitted.forEach(batch -> link.send(batch.toResent()));
   }
 
   void acknowledge(long batchNumber) {

@@ -82,7 +82,12 @@ final class HandlerRunner {
     TypeBinding type = requireNonNull(activation.getType());
     HandlerContext handler =
         new HandlerContext(
-            replyAddress, method.name, type.releaseNumber, chain, clock.getWallTimeMillis());
+            replyAddress,
+            method.name,
+            type.releaseNumber,
+            chain,
+            clock.getWallTimeMillis(),
+            turn.getRoot());
     host.beginStep(handler, method.kind == HandlerKind.TICK);
     currentHandlerId = 0;
     turn.chargeTo(method);
@@ -119,7 +124,8 @@ final class HandlerRunner {
             hook.name,
             type.releaseNumber,
             createOwnChain(),
-            clock.getWallTimeMillis()),
+            clock.getWallTimeMillis(),
+            turn.getRoot()),
         false);
     currentHandlerId = 0;
     turn.chargeTo(hook);
@@ -301,6 +307,7 @@ final class HandlerRunner {
       return null;
     }
     HandlerContext handler = HandlerContext.CODEC.decode(attachment);
+    turn.setRoot(handler.root());
     host.beginStep(handler, false);
     currentHandlerId = handlerId;
     turn.chargeTo(findMethod(handler));

@@ -2,12 +2,14 @@ package dev.leasehold.worker.executor;
 
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.TurnInput;
 import org.jspecify.annotations.Nullable;
 
 /** A decoded delivery in a mailbox. */
 sealed interface Input {
-  record FromObject(TurnInput.MessageId id, String sender, ObjectMessage message)
+  record FromObject(
+      TurnInput.MessageId id, String sender, @Nullable ChainRoot root, ObjectMessage message)
       implements Input {}
 
   /** {@code call} is null for an unlogged read. */

@@ -3,12 +3,13 @@ package dev.leasehold.worker.executor;
 import dev.leasehold.object.exchange.OperationId;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
+import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.script.ScriptFailure;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The payload of a message between objects. Outboxes store it, so a changed variant takes a new
- * tag.
+ * The payload of a message between objects, after its {@link ChainRoot}. Shards store it, so a
+ * changed variant takes a new tag.
  */
 sealed interface ObjectMessage {
   Codec<ObjectMessage> CODEC = Codec.of(ObjectMessage.class);
@@ -19,7 +20,7 @@ sealed interface ObjectMessage {
    * @param operation the caller's promise; null for a send
    * @param releaseNumber the sender's release. The receiver's shard may not have learned of it yet
    */
-  @Tag(0)
+  @Tag(ChainRoot.REQUEST)
   record Request(
       String method,
       byte[] arguments,
@@ -29,10 +30,10 @@ sealed interface ObjectMessage {
       Chain chain)
       implements ObjectMessage {}
 
-  @Tag(1)
+  @Tag(ChainRoot.RESULT)
   record Result(OperationId operation, byte[] result) implements ObjectMessage {}
 
-  @Tag(2)
+  @Tag(ChainRoot.REJECTION)
   record Rejection(OperationId operation, ScriptFailure failure) implements ObjectMessage {}
 
   @Tag(3)

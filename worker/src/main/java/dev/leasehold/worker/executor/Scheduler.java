@@ -1,6 +1,8 @@
 package dev.leasehold.worker.executor;
 
 import dev.leasehold.transport.EventLoop;
+import dev.leasehold.transport.Pacer;
+import dev.leasehold.transport.Tuning;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +26,7 @@ final class Scheduler {
   private static final int INPUT_TO_WAKE_TIME_RATIO = 6;
   private static final long MAX_WAKE_DELAY_NANOS = 1_000_000_000L;
 
-  /** A send costs as much as a turn, so an executor with more work sends once per interval. */
-  private static final long BUSY_FLUSH_INTERVAL_NANOS = 3_000_000;
+  private static final int BURST_ALARM_COUNT = 16;
 
   /** What the scheduler runs. */
   interface Tasks {
@@ -36,6 +37,10 @@ final class Scheduler {
 
   private final EventLoop loop;
   private final TurnClock clock;
+
+  /** Lets the ticks of a busy executor share the batches that answer deliveries. */
+  private final Pacer alarms;
+
   private final TimerWheel wheel = new TimerWheel();
   private final RunQueue inputQueue = new RunQueue();
   private final RunQueue wakeQueue = new RunQueue();
@@ -47,13 +52,14 @@ final class Scheduler {
   private long sliceEndNanos;
   private long alarmTimeMillis = TimerWheel.NEVER;
   private long wakeCreditNanos;
-  private long lastFlushNanos;
+
   private long busySinceNanos;
   private long busyNanos;
 
   Scheduler(EventLoop loop, TurnClock clock) {
     this.loop = loop;
     this.clock = clock;
+    alarms = new Pacer(Tuning.alarmNanos, BURST_ALARM_COUNT, loop.getNanoTime());
   }
 
   void start(Tasks tasks, Runnable flushOutput) {
@@ -111,16 +117,12 @@ final class Scheduler {
       return;
     }
     clock.refresh();
-    sliceEndNanos = clock.getNanoTime() + SLICE_NANOS;
+    sliceEndNanos = clock.getNanoTime() + Tuning.sliceNanos;
     wheel.advanceTo(clock.getUptimeMillis(), this::wakeNow);
     for (int count = 0; count < MAX_VISITS_PER_SLICE && hasWork() && !isSliceOver(); count++) {
       runRound(current);
     }
-    long nowNanos = clock.getNanoTime();
-    if (!hasWork() || nowNanos - lastFlushNanos >= BUSY_FLUSH_INTERVAL_NANOS) {
-      lastFlushNanos = nowNanos;
-      flushOutput.run();
-    }
+    flushOutput.run();
     clock.refresh();
     isSliceRequested = hasWork();
     if (isSliceRequested) {
@@ -183,10 +185,14 @@ final class Scheduler {
     if (timeMillis < alarmTimeMillis) {
       alarmTimeMillis = timeMillis;
       loop.schedule(
-          Math.max(0, timeMillis - clock.getUptimeMillis()) * TurnClock.NANOS_PER_MILLI,
+          Math.max(
+              alarms.getDelayNanos(clock.getNanoTime()),
+              Math.max(0, timeMillis - clock.getUptimeMillis()) * TurnClock.NANOS_PER_MILLI),
           () -> {
             if (alarmTimeMillis == timeMillis) {
               alarmTimeMillis = TimerWheel.NEVER;
+              alarms.setIntervalNanos(Tuning.alarmNanos);
+              alarms.countBatch(loop.getNanoTime());
               requestSlice();
             }
           });

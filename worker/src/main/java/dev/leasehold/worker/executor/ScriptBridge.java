@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class ScriptBridge implements ScriptHost {
   private static final HandlerContext NO_HANDLER =
       new HandlerContext(
-          ReplyAddress.NONE, "", 0, new Chain(0, null, 0, 0, 0, CreatorTypes.NONE), 0);
+          ReplyAddress.NONE, "", 0, new Chain(0, null, 0, 0, 0, CreatorTypes.NONE), 0, null);
   private static final long TIMER_BACKOFF_NANOS = 10_000_000_000L;
 
   private final ExecutorContext context;

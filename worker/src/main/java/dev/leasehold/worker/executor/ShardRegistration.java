@@ -194,7 +194,7 @@ final class ShardRegistration {
           channelOutageEndNanos =
               clock.getNanoTime() + outage.durationMillis() * TurnClock.NANOS_PER_MILLI;
       case WorkerMessage.Shed shed -> activations.shedActivations(shed);
-      case WorkerMessage.Throttle throttle -> activations.delayTicks(throttle);
+      case WorkerMessage.Throttle throttle -> activations.throttleRoots(throttle);
       default ->
           throw new IllegalStateException(
               "Shard "
@@ -230,6 +230,7 @@ final class ShardRegistration {
           new RegistrationLease(
               shardId, attached.registrationId(), clock.getNanoTime(), this::onLeaseRenewed);
       lease = created;
+      batches.setRegistrationId(attached.registrationId());
       context.leaseRenewer().addLease(created);
     }
     isAttached = true;

@@ -8,6 +8,7 @@ import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.protocol.shard.TurnRecord;
 import java.util.ArrayDeque;
@@ -41,6 +42,7 @@ final class Turn {
   private @Nullable Activation activation;
   private @Nullable MethodBinding chargedMethod;
   private TurnInput input = TurnInput.NONE;
+  private @Nullable ChainRoot root;
   private int initialStatusFlags;
   private double hotLoad;
 
@@ -51,11 +53,23 @@ final class Turn {
 
   void begin(Activation target) {
     activation = target;
+    root = null;
     initialStatusFlags = target.getStatusFlags();
   }
 
   Activation getActivation() {
     return requireNonNull(activation);
+  }
+
+  /**
+   * Sets what began the running chain. Null is this object's schedule, and an empty ID this object.
+   */
+  void setRoot(@Nullable ChainRoot newRoot) {
+    root = newRoot;
+  }
+
+  @Nullable ChainRoot getRoot() {
+    return root;
   }
 
   void consumeInput(TurnInput consumed) {
@@ -78,10 +92,15 @@ final class Turn {
   }
 
   void sendMessage(List<String> targets, ObjectMessage message) {
+    boolean isRequest = message instanceof ObjectMessage.Request;
+    // The handler that awaits a response knows its root.
+    if (root != null && (isRequest || message instanceof ObjectMessage.ExchangeMessage)) {
+      root.writePrefix(scratch, isRequest);
+    }
     ObjectMessage.CODEC.write(scratch, message);
     byte[] payload = takeScratch();
     sendPayload(
-        message instanceof ObjectMessage.Request
+        isRequest
             ? getActivation().getLog().getExchanges().deferUntilCreated(targets, payload)
             : targets,
         payload);

@@ -8,6 +8,7 @@ import dev.leasehold.object.schedule.Schedule;
 import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.script.HandlerKind;
@@ -84,6 +85,7 @@ final class TurnRunner {
 
   private boolean runInput(Activation activation) {
     if (tryBeginExchangeTurn(activation)) {
+      turn.setRoot(activation.getExchangeRoot());
       activation.getLog().getExchanges().runPendingTurn(exchangeHost);
       turn.finish();
       return true;
@@ -165,6 +167,7 @@ final class TurnRunner {
       byte[] arguments,
       @Nullable String caller,
       @Nullable String callId) {
+    turn.setRoot(new ChainRoot("", ChainRoot.hashMethod(name)));
     Chain chain = handlers.createChain(callId);
     MethodBinding method = findFunction(name, isHook);
     ScriptFailure failure = prepareHandler(name, method, caller, input.call() == null, chain);
@@ -288,6 +291,7 @@ final class TurnRunner {
   private void runMessage(Activation activation, Input.FromObject input) {
     turn.consumeInput(input.id());
     String sender = input.sender();
+    turn.setRoot(input.root() != null ? input.root() : new ChainRoot(sender, ChainRoot.SCHEDULE));
     switch (input.message()) {
       case ObjectMessage.Request request -> {
         metrics.objectMessages.increment();
@@ -309,11 +313,13 @@ final class TurnRunner {
           handlers.rejectOperation(response.operation(), response.failure());
       case ObjectMessage.ExchangeMessage step when activation.isLogUnusable() ->
           ExchangeAgent.refuseStep(handlers.getExchangeHost(), activation.objectId, step.step());
-      case ObjectMessage.ExchangeMessage step ->
-          activation
-              .getLog()
-              .getExchanges()
-              .receiveStep(handlers.getExchangeHost(), sender, step.step());
+      case ObjectMessage.ExchangeMessage step -> {
+        activation.setExchangeRoot(turn.getRoot());
+        activation
+            .getLog()
+            .getExchanges()
+            .receiveStep(handlers.getExchangeHost(), sender, step.step());
+      }
     }
   }
 

@@ -6,10 +6,11 @@ import dev.leasehold.protocol.shard.GatewayMessage.CallRequest;
 import dev.leasehold.protocol.shard.GatewayMessage.Verdict;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.store.shard.leader.PendingCall.Attempt;
-import dev.leasehold.store.shard.state.CallIdentity;
 import dev.leasehold.store.shard.state.CallTable;
 import dev.leasehold.store.shard.state.Command;
+import dev.leasehold.store.shard.state.ObjectKey;
 import dev.leasehold.store.shard.state.ShardState;
+import dev.leasehold.store.shard.state.StoredCallKey;
 import dev.leasehold.store.shard.state.StoredObject;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +29,7 @@ final class CallDispatcher {
   private final LeaderTerm term;
   private final ShardState state;
   private final Placement placement;
-  private final SenderThrottle throttle;
+  private final Backpressure backpressure;
   private final PendingCalls pendingCalls;
 
   /**
@@ -40,14 +41,23 @@ final class CallDispatcher {
   private long deferredBytes;
   private int activeDelayCount;
 
-  private record DeferredRequest(CallRequest request, Attempt attempt) {}
+  private record DeferredRequest(KeyedRequest request, Attempt attempt) {}
+
+  private record KeyedRequest(CallRequest request, ObjectKey objectKey, StoredCallKey callKey) {
+    KeyedRequest(CallRequest request) {
+      this(
+          request,
+          ObjectKey.of(request.objectId()),
+          new StoredCallKey(request.objectId(), request.key()));
+    }
+  }
 
   CallDispatcher(
-      LeaderTerm term, Placement placement, SenderThrottle throttle, PendingCalls pendingCalls) {
+      LeaderTerm term, Placement placement, Backpressure backpressure, PendingCalls pendingCalls) {
     this.term = term;
     this.state = term.state;
     this.placement = placement;
-    this.throttle = throttle;
+    this.backpressure = backpressure;
     this.pendingCalls = pendingCalls;
     term.scheduleRepeating(
         SWEEP_INTERVAL_MILLIS,
@@ -59,14 +69,25 @@ final class CallDispatcher {
     advanceWatermark();
   }
 
-  void admitRequests(ClientLink link, List<CallRequest> requests) {
-    long now = term.loop.getNanoTime();
-    for (CallRequest request : requests) {
-      admitRequest(
-          request,
-          new Attempt(link, request.requestId(), now + request.timeoutMillis() * 1_000_000L),
-          now);
-    }
+  /** Computes the keys of {@code requests} on any thread, and returns the task that admits them. */
+  Runnable prepareRequests(ClientLink link, List<CallRequest> requests) {
+    List<KeyedRequest> keyedRequests = new ArrayList<>(requests.size());
+    requests.forEach(request -> keyedRequests.add(new KeyedRequest(request)));
+    return () -> {
+      long now = term.loop.getNanoTime();
+      for (KeyedRequest keyed : keyedRequests) {
+        CallRequest request = keyed.request();
+        admitRequest(
+            keyed,
+            new Attempt(link, request.requestId(), now + request.timeoutMillis() * 1_000_000L),
+            now);
+      }
+    };
+  }
+
+  /** Returns the number of calls and messages whose consumption is not committed. */
+  long getQueuedInputCount() {
+    return pendingCalls.getQueuedCount() + state.messages.getCount();
   }
 
   void delayNewCalls(int delayMillis) {
@@ -87,12 +108,13 @@ final class CallDispatcher {
         deferred -> admitRequest(deferred.request(), deferred.attempt(), term.loop.getNanoTime()));
   }
 
-  private void admitRequest(CallRequest request, Attempt attempt, long now) {
+  private void admitRequest(KeyedRequest keyed, Attempt attempt, long now) {
+    CallRequest request = keyed.request();
     if (request.settingsVersion() != state.getSettings().version()) {
       handleSettingsMismatch(request, attempt, now);
       return;
     }
-    CallIdentity identity = new CallIdentity(request.objectId(), request.key());
+    StoredCallKey identity = keyed.callKey();
     if (request.mode() != CallMode.READ && answerRetry(request, identity, attempt)) {
       return;
     }
@@ -100,7 +122,11 @@ final class CallDispatcher {
       deferRequest(request, attempt, now);
       return;
     }
-    StoredObject object = state.objects.load(request.objectId());
+    if (request.mode() == CallMode.REFUSE) {
+      pendingCalls.refuseCall(pendingCalls.addCall(request, identity, attempt));
+      return;
+    }
+    StoredObject object = state.objects.load(keyed.objectKey());
     ObjectQueue queue = term.queues.findQueue(object);
     int queueSize = queue == null ? 0 : queue.size;
     boolean mayExist =
@@ -117,13 +143,13 @@ final class CallDispatcher {
         deferRequest(request, attempt, now);
       }
     } else if (queueSize >= MAX_INPUTS_PER_OBJECT
-        || placement.getInputCount() >= MAX_INPUTS
-        || placement.getInputByteCount() >= MAX_INPUT_BYTES
-        || (request.mode() != CallMode.READ && throttle.isThrottled(object.id))) {
+        || pendingCalls.getQueuedCount() >= MAX_INPUTS
+        || pendingCalls.getQueuedBytes() >= MAX_INPUT_BYTES
+        || (request.mode() != CallMode.READ && backpressure.isStorageFull())) {
       attempt.sendVerdict(Verdict.OVERLOADED);
     } else {
       PendingCall call = pendingCalls.addCall(request, identity, attempt);
-      placement.addInput(object, call);
+      pendingCalls.queueCall(call, object);
       if (call.isRead()) {
         pendingCalls.confirmLeadership(call);
       }
@@ -145,7 +171,7 @@ final class CallDispatcher {
         || deferredBytes >= MAX_INPUT_BYTES) {
       attempt.sendVerdict(Verdict.UNAVAILABLE);
     } else {
-      deferredRequests.add(new DeferredRequest(request, attempt));
+      deferredRequests.add(new DeferredRequest(new KeyedRequest(request), attempt));
       deferredBytes += request.payload().length;
     }
   }
@@ -154,7 +180,7 @@ final class CallDispatcher {
    * Answers or joins {@code attempt} if its call ID is known or expired. Returns false for a new
    * call.
    */
-  private boolean answerRetry(CallRequest request, CallIdentity identity, Attempt attempt) {
+  private boolean answerRetry(CallRequest request, StoredCallKey identity, Attempt attempt) {
     PendingCall pending = pendingCalls.findCall(identity);
     if (pending != null) {
       if (pending.request.digest() == request.digest()) {

@@ -2,104 +2,87 @@ package dev.leasehold.store.shard.leader;
 
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.ChannelMessage;
-import dev.leasehold.protocol.shard.Delivery;
-import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.protocol.shard.TurnInput;
-import dev.leasehold.store.shard.state.ConsumedSet;
+import dev.leasehold.store.shard.state.Command;
+import dev.leasehold.store.shard.state.PreparedCommand;
 import dev.leasehold.transport.Link;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Queues each incoming message once, and tells its source when its consumption is committed. */
+/**
+ * Appends the messages of other shards to this shard's log, and acknowledges them once that is
+ * committed. From then on they are like local messages, so one congested object does not stop a
+ * channel.
+ */
 final class ChannelReceiver {
   private static final long ACKNOWLEDGEMENT_INTERVAL_MILLIS = 50;
-  private static final int LONG_QUEUE_SIZE = 1_000;
-  private static final long LONG_QUEUE_BYTES = 1 << 20;
-
-  /** A queue this many times the long size is congested even during a failover or short burst. */
-  private static final int FULL_QUEUE_FACTOR = 32;
-
-  private static final int CONGESTED_REPORT_COUNT = 3;
 
   private final LeaderTerm term;
-  private final Placement placement;
+  private final Backpressure backpressure;
   private final Channel[] channels;
 
-  /** For each long queue, the number of consecutive reports at which it had a running owner. */
-  private final Map<ObjectQueue, Integer> longQueues = new LinkedHashMap<>();
-
   /** Transfers that wait for the end of a consistent cut; null when there is none. */
-  private @Nullable List<Runnable> heldTransfers;
+  private @Nullable List<PreparedCommand> heldTransfers;
 
+  /** Each link sends all unacknowledged messages in order, so two positions describe a channel. */
   private static final class Channel {
-    final Long2ObjectOpenHashMap<QueuedMessage> queuedMessages = new Long2ObjectOpenHashMap<>();
-
     /** More than one while a deposed leader of the source is still connected. */
     final Set<Link> links = new LinkedHashSet<>();
 
-    final Set<String> congestedSenders = new LinkedHashSet<>();
-
-    /**
-     * Every message below this number is queued or consumed, since each link sends all unconsumed
-     * ones in order.
-     */
-    long nextSequence;
-
+    long proposedEnd;
+    long committedEnd;
     boolean needsAcknowledgement;
   }
 
-  private static final class QueuedMessage extends QueuedInput {
-    private final TurnInput.MessageId id;
-    private final ChannelMessage.Envelope envelope;
-
-    QueuedMessage(TurnInput.MessageId id, ChannelMessage.Envelope envelope) {
-      this.id = id;
-      this.envelope = envelope;
-    }
-
-    @Override
-    Delivery toDelivery(String objectId, long epoch) {
-      return new Delivery.ObjectMessage(objectId, epoch, id, envelope.sender(), envelope.payload());
-    }
-
-    @Override
-    int getPayloadLength() {
-      return envelope.payload().length;
-    }
-  }
-
-  ChannelReceiver(LeaderTerm term, Placement placement) {
+  ChannelReceiver(LeaderTerm term, Backpressure backpressure) {
     this.term = term;
-    this.placement = placement;
+    this.backpressure = backpressure;
     channels = new Channel[term.context.shardCount()];
     Arrays.setAll(channels, _ -> new Channel());
     term.scheduleRepeating(ACKNOWLEDGEMENT_INTERVAL_MILLIS, this::sendAcknowledgements);
-    term.scheduleRepeating(SenderThrottle.REPORT_INTERVAL_MILLIS, this::findCongestedSenders);
   }
 
-  void receiveTransfer(Link link, ChannelMessage.Transfer transfer) {
+  /** Checks and parses {@code transfer} on any thread, and returns the task that receives it. */
+  Runnable prepareTransfer(Link link, ChannelMessage.Transfer transfer) {
     if (transfer.sourceShardId() < 0 || transfer.sourceShardId() >= channels.length) {
       throw new DecodingException("sourceShardId " + transfer.sourceShardId() + " does not exist");
     }
-    for (int index = 0; index < transfer.envelopes().size(); index++) {
-      if (transfer.envelopes().get(index).targets().isEmpty()) {
-        throw new DecodingException("An envelope has no targets");
+    long endSequence = 0;
+    for (ChannelMessage.Envelope envelope : transfer.envelopes()) {
+      if (envelope.firstSequence() < endSequence
+          || envelope.getEndSequence() <= envelope.firstSequence()) {
+        throw new DecodingException(
+            "Envelope " + envelope.firstSequence() + " is out of order or has no targets");
       }
+      endSequence = envelope.getEndSequence();
     }
-    channels[transfer.sourceShardId()].links.add(link);
-    if (heldTransfers == null) {
-      queueMessages(transfer.sourceShardId(), transfer.envelopes());
-    } else {
-      List<ChannelMessage.Envelope> envelopes = List.copyOf(transfer.envelopes());
-      heldTransfers.add(() -> queueMessages(transfer.sourceShardId(), envelopes));
+    if (endSequence == 0) {
+      throw new DecodingException("A transfer has no envelopes");
     }
+    PreparedCommand prepared =
+        term.prepareCommand(new Command.Receive(transfer.sourceShardId(), transfer.envelopes()));
+    return () -> {
+      channels[transfer.sourceShardId()].links.add(link);
+      if (heldTransfers == null) {
+        proposeTransfer(prepared);
+      } else {
+        heldTransfers.add(prepared);
+      }
+    };
+  }
+
+  /** Returns false if {@code id} is from another shard and can still arrive. */
+  boolean hasProposed(TurnInput.MessageId id) {
+    if (id.sourceId() < 0 || id.sourceId() >= channels.length) {
+      return true;
+    }
+    int shardId = (int) id.sourceId();
+    return id.batchNumber()
+        < Math.max(channels[shardId].proposedEnd, term.state.getReceivedEnd(shardId));
   }
 
   void closeLink(Link link) {
@@ -108,19 +91,10 @@ final class ChannelReceiver {
     }
   }
 
-  void markConsumed(TurnInput.MessageId id) {
-    Channel channel = channels[id.sourceShardId()];
-    channel.needsAcknowledgement = true;
-    QueuedMessage message = channel.queuedMessages.remove(id.sequence());
-    if (message != null) {
-      placement.removeInput(message);
-    }
-  }
-
   /**
-   * Stops queueing and acknowledging messages. If all shards capture their state while all are
-   * holding, each consumed message was sent before its source's capture, and each trimmed one was
-   * consumed before its receiver's.
+   * Stops receiving and acknowledging messages. If all shards capture their state while all are
+   * holding, each received message was sent before its source's capture, and each trimmed one was
+   * received before its receiver's.
    */
   void holdChannels() {
     if (heldTransfers == null) {
@@ -129,71 +103,39 @@ final class ChannelReceiver {
   }
 
   void resumeChannels() {
-    List<Runnable> transfers = heldTransfers;
+    List<PreparedCommand> transfers = heldTransfers;
     heldTransfers = null;
     if (transfers != null) {
-      transfers.forEach(Runnable::run);
+      transfers.forEach(this::proposeTransfer);
     }
   }
 
-  private void queueMessages(int sourceShardId, List<ChannelMessage.Envelope> envelopes) {
-    Channel channel = channels[sourceShardId];
-    ConsumedSet consumed = term.state.consumedSets[sourceShardId];
-    channel.needsAcknowledgement = true;
-    term.state.objects.prefetchObjects(envelopes, envelope -> envelope.targets().getFirst());
-    for (ChannelMessage.Envelope envelope : envelopes) {
-      for (int index = 0; index < envelope.targets().size(); index++) {
-        long sequence = envelope.firstSequence() + index;
-        if (sequence < channel.nextSequence || consumed.contains(sequence)) {
-          continue;
-        }
-        channel.nextSequence = sequence + 1;
-        QueuedMessage message =
-            new QueuedMessage(new TurnInput.MessageId(sourceShardId, sequence), envelope);
-        channel.queuedMessages.put(sequence, message);
-        ObjectQueue queue =
-            placement.addInput(term.state.objects.load(envelope.targets().get(index)), message);
-        if (isLong(queue, 1)) {
-          longQueues.putIfAbsent(queue, 0);
-        }
-      }
+  private void proposeTransfer(PreparedCommand prepared) {
+    Command.Receive receive = (Command.Receive) prepared.command;
+    Channel channel = channels[receive.sourceShardId()];
+    long endSequence = receive.envelopes().getLast().getEndSequence();
+    if (endSequence <= channel.proposedEnd) {
+      channel.needsAcknowledgement = true;
+      return;
     }
-  }
-
-  private static boolean isLong(ObjectQueue queue, int factor) {
-    return queue.size > factor * LONG_QUEUE_SIZE || queue.byteCount > factor * LONG_QUEUE_BYTES;
-  }
-
-  private void findCongestedSenders() {
-    longQueues.keySet().removeIf(queue -> !isLong(queue, 1));
-    longQueues.replaceAll((queue, count) -> queue.getSession() == null ? 0 : count + 1);
-    longQueues.forEach(
-        (queue, count) -> {
-          if (count < CONGESTED_REPORT_COUNT && !isLong(queue, FULL_QUEUE_FACTOR)) {
-            return;
-          }
-          for (QueuedInput input = queue.first; input != null; input = input.next) {
-            if (input instanceof QueuedMessage message) {
-              channels[message.id.sourceShardId()].congestedSenders.add(message.envelope.sender());
-            }
-          }
+    channel.proposedEnd = endSequence;
+    term.proposer.propose(
+        prepared,
+        _ -> {
+          channel.committedEnd = endSequence;
+          channel.needsAcknowledgement = true;
         });
   }
 
   private void sendAcknowledgements() {
-    if (heldTransfers != null) {
+    if (heldTransfers != null || backpressure.isInboxFull()) {
       return;
     }
-    for (int shardId = 0; shardId < channels.length; shardId++) {
-      Channel channel = channels[shardId];
-      if (channel.needsAcknowledgement || !channel.congestedSenders.isEmpty()) {
-        Message message =
-            new ChannelMessage.Acknowledgement(
-                term.state.consumedSets[shardId].toSequenceSet(),
-                List.copyOf(channel.congestedSenders));
-        channel.links.forEach(link -> link.send(message));
+    for (Channel channel : channels) {
+      if (channel.needsAcknowledgement) {
         channel.needsAcknowledgement = false;
-        channel.congestedSenders.clear();
+        channel.links.forEach(
+            link -> link.send(new ChannelMessage.Acknowledgement(channel.committedEnd)));
       }
     }
   }

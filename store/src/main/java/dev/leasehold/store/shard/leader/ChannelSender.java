@@ -5,6 +5,7 @@ import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.Outbox;
 import dev.leasehold.transport.Link;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,36 +17,40 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChannelSender implements Link.Listener {
   private static final int MAX_FRAME_BYTES = 1 << 20;
-
-  /** The share of memory for all outboxes; a channel above its part is congested. */
-  private static final long MAX_OUTBOX_BYTES = 192 << 20;
+  private static final long MAX_UNACKNOWLEDGED_BYTES = 16 << 20;
 
   private final LeaderTerm term;
-  private final SenderThrottle throttle;
   private final Channel[] channels;
 
-  ChannelSender(LeaderTerm term, SenderThrottle throttle) {
+  private record SentFrame(long endSequence, long byteCount) {}
+
+  ChannelSender(LeaderTerm term) {
     this.term = term;
-    this.throttle = throttle;
-    channels = new Channel[term.context.shardCount()];
-    Arrays.setAll(channels, _ -> new Channel());
-    term.scheduleRepeating(SenderThrottle.REPORT_INTERVAL_MILLIS, this::throttleFullOutboxes);
+    channels = Arrays.stream(term.state.outboxes).map(Channel::new).toArray(Channel[]::new);
   }
 
   boolean hasAllLinks() {
     return Arrays.stream(channels).allMatch(channel -> channel.link != null);
   }
 
-  void sendEnvelope(int targetShardId, ChannelMessage.Envelope envelope) {
-    channels[targetShardId].add(envelope);
+  void sendNewEnvelopes(int targetShardId) {
+    term.frames.requestFrame(channels[targetShardId]);
+  }
+
+  /** Drops {@code message} if there is no link. */
+  void sendMessage(int targetShardId, Message message) {
+    Link link = channels[targetShardId].link;
+    if (link != null) {
+      link.send(message);
+    }
   }
 
   /** Starts the channel to {@code targetShardId} again on {@code link}. */
   void setLink(int targetShardId, @Nullable Link link) {
     Channel channel = channels[targetShardId];
     channel.link = link;
-    channel.envelopes.clear();
-    term.state.outboxes[targetShardId].getEnvelopes().forEach(channel::add);
+    channel.acknowledgeFrames(Long.MAX_VALUE);
+    channel.nextSequence = 0;
   }
 
   @Override
@@ -64,50 +69,54 @@ final class ChannelSender implements Link.Listener {
 
   @Override
   public void onMessage(int groupId, Message message) {
-    if (message instanceof ChannelMessage.Acknowledgement acknowledgement && !term.isStopped()) {
-      term.proposer.propose(new Command.TrimOutbox(groupId, acknowledgement.consumed()));
-      throttle.throttleSenders(acknowledgement.congestedSenders());
+    if (message instanceof ChannelMessage.Acknowledgement(long endSequence) && !term.isStopped()) {
+      term.proposer.propose(
+          new Command.TrimOutbox(groupId, new ChannelMessage.SequenceSet(endSequence, List.of())));
+      channels[groupId].acknowledgeFrames(endSequence);
     }
   }
 
-  private void throttleFullOutboxes() {
-    for (Outbox outbox : term.state.outboxes) {
-      if (outbox.getByteCount() > MAX_OUTBOX_BYTES / channels.length) {
-        throttle.throttleSenders(
-            outbox.getEnvelopes().stream()
-                .map(ChannelMessage.Envelope::sender)
-                .distinct()
-                .toList());
-      }
-    }
-  }
-
-  private final class Channel extends LeaderTerm.BufferedOutput {
-    private final List<ChannelMessage.Envelope> envelopes = new ArrayList<>();
+  private final class Channel extends FramePacer.Output {
+    private final Outbox outbox;
+    private final ArrayDeque<SentFrame> sentFrames = new ArrayDeque<>();
     private @Nullable Link link;
+    private long nextSequence;
+    private long unacknowledgedBytes;
 
-    void add(ChannelMessage.Envelope envelope) {
-      if (link != null) {
-        envelopes.add(envelope);
-        term.requestFlush(this);
+    Channel(Outbox outbox) {
+      this.outbox = outbox;
+    }
+
+    void acknowledgeFrames(long endSequence) {
+      while (!sentFrames.isEmpty() && sentFrames.getFirst().endSequence() <= endSequence) {
+        unacknowledgedBytes -= sentFrames.removeFirst().byteCount();
       }
+      term.frames.requestFrame(this);
     }
 
     @Override
-    void flush() {
-      int start = 0;
-      long byteCount = 0;
-      for (int index = 0; index < envelopes.size() && link != null; index++) {
-        byteCount += Outbox.estimateBytes(envelopes.get(index));
-        if (byteCount >= MAX_FRAME_BYTES || index == envelopes.size() - 1) {
-          link.send(
-              new ChannelMessage.Transfer(
-                  term.context.shardId(), envelopes.subList(start, index + 1)));
-          start = index + 1;
-          byteCount = 0;
+    int sendFrame() {
+      if (link == null || unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES) {
+        return 0;
+      }
+      List<ChannelMessage.Envelope> envelopes = new ArrayList<>();
+      long previousBytes = unacknowledgedBytes;
+      outbox.scanEnvelopes(
+          nextSequence,
+          envelope -> {
+            envelopes.add(envelope);
+            unacknowledgedBytes += Outbox.estimateBytes(envelope);
+            return unacknowledgedBytes - previousBytes < MAX_FRAME_BYTES;
+          });
+      if (!envelopes.isEmpty()) {
+        nextSequence = envelopes.getLast().getEndSequence();
+        sentFrames.addLast(new SentFrame(nextSequence, unacknowledgedBytes - previousBytes));
+        link.send(new ChannelMessage.Transfer(term.context.shardId(), envelopes));
+        if (unacknowledgedBytes - previousBytes >= MAX_FRAME_BYTES) {
+          term.frames.requestFrame(this);
         }
       }
-      envelopes.clear();
+      return envelopes.size();
     }
   }
 }

@@ -9,17 +9,16 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The leader's end of a link. It merges the responses and events of one loop iteration into one
- * frame.
+ * The leader's end of a link. It merges the responses and events that accumulate into one frame.
  */
-final class ClientLink extends LeaderTerm.BufferedOutput implements Link {
+final class ClientLink extends FramePacer.Output implements Link {
   private static final int MAX_FRAME_BYTES = 1 << 20;
 
   final Set<String> subscribedObjectIds = new HashSet<>();
   private final LeaderTerm term;
   private final Link link;
-  private final List<GatewayMessage.CallResponse> responses = new ArrayList<>();
-  private final List<GatewayMessage.Event> events = new ArrayList<>();
+  private List<GatewayMessage.CallResponse> responses = new ArrayList<>();
+  private List<GatewayMessage.Event> events = new ArrayList<>();
   private int bufferedBytes;
   private boolean isClosed;
 
@@ -36,10 +35,12 @@ final class ClientLink extends LeaderTerm.BufferedOutput implements Link {
     isClosed = true;
   }
 
+  /** Encodes {@code message} on the socket thread, so nothing in it may be modified afterwards. */
   @Override
   public void send(Message message) {
-    flush();
-    link.send(message);
+    sendFrame();
+    term.sentFrameCount++;
+    link.sendLater(message);
   }
 
   void sendResponse(long requestId, GatewayMessage.Verdict verdict, byte[] reply) {
@@ -53,21 +54,24 @@ final class ClientLink extends LeaderTerm.BufferedOutput implements Link {
   }
 
   @Override
-  void flush() {
-    if (bufferedBytes > 0 && !isClosed) {
-      link.send(new GatewayMessage.Results(responses, events));
+  int sendFrame() {
+    int itemCount = responses.size() + events.size();
+    if (itemCount > 0) {
+      Message results = new GatewayMessage.Results(responses, events);
+      responses = new ArrayList<>();
+      events = new ArrayList<>();
+      bufferedBytes = 0;
+      send(results);
     }
-    responses.clear();
-    events.clear();
-    bufferedBytes = 0;
+    return itemCount;
   }
 
   private void addBufferedBytes(int byteCount) {
     bufferedBytes += byteCount + 16;
     if (bufferedBytes >= MAX_FRAME_BYTES) {
-      flush();
+      sendFrame();
     } else {
-      term.requestFlush(this);
+      term.frames.requestFrame(this);
     }
   }
 }

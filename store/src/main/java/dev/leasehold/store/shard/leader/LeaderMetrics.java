@@ -1,6 +1,7 @@
 package dev.leasehold.store.shard.leader;
 
 import dev.leasehold.store.shard.state.ShardState;
+import dev.leasehold.transport.DurationSum;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.FunctionTimer;
 import io.micrometer.core.instrument.Gauge;
@@ -9,6 +10,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
@@ -22,20 +24,29 @@ final class LeaderMetrics {
   private final ShardState state;
   private final List<Meter> meters = new ArrayList<>();
 
-  LeaderMetrics(LeaderTerm term, Placement placement) {
+  LeaderMetrics(LeaderTerm term, Placement placement, CallDispatcher calls) {
     registry = term.context.meterRegistry();
     tags = Tags.of("shard", Integer.toString(term.context.shardId()));
     state = term.state;
-    meters.add(
-        FunctionTimer.builder(
-                "leasehold.shard.commit",
-                term.proposer,
-                Proposer::getCommittedCount,
-                Proposer::getCommitNanos,
-                TimeUnit.NANOSECONDS)
-            .description("Log entries, from proposal to commit")
-            .tags(tags)
-            .register(registry));
+    addTimer(
+        "leasehold.shard.commit",
+        "Log entries, from proposal to commit",
+        tags,
+        term.proposer.commitTimes);
+    Map.of("sequencer_queue", term.receiveDelays, "frame_pacing", term.frames.delays)
+        .forEach(
+            (stage, durations) ->
+                addTimer(
+                    "leasehold.hop", "Stages of a frame", tags.and("stage", stage), durations));
+    addCounter(
+        "leasehold.shard.frames.received",
+        "Frames from clients",
+        _ -> term.receiveDelays.getCount());
+    addCounter("leasehold.shard.frames.sent", "Frames to clients", _ -> term.sentFrameCount);
+    addGauge(
+        "leasehold.shard.backlog.bytes",
+        "Waiting messages that have moved to storage",
+        ShardState::getStoredMessageBytes);
     addGauge("leasehold.shard.objects", "Stored objects", _ -> state.getObjectCount());
     addGauge(
         "leasehold.shard.registrations",
@@ -48,10 +59,10 @@ final class LeaderMetrics {
     addGauge(
         "leasehold.shard.queued.inputs",
         "Calls and messages whose consumption is not committed",
-        _ -> placement.getInputCount());
+        _ -> calls.getQueuedInputCount());
     addGauge(
         "leasehold.shard.outbox.messages",
-        "Sent messages that are not acknowledged",
+        "Messages to other shards that are not acknowledged",
         ShardState::getOutboxSize);
     addCounter(
         "leasehold.shard.sent.messages",
@@ -69,6 +80,19 @@ final class LeaderMetrics {
 
   void close() {
     meters.forEach(registry::remove);
+  }
+
+  private void addTimer(String name, String description, Tags timerTags, DurationSum durations) {
+    meters.add(
+        FunctionTimer.builder(
+                name,
+                durations,
+                DurationSum::getCount,
+                DurationSum::getTotalNanos,
+                TimeUnit.NANOSECONDS)
+            .description(description)
+            .tags(timerTags)
+            .register(registry));
   }
 
   private void addGauge(String name, String description, ToLongFunction<ShardState> reader) {

@@ -2,7 +2,10 @@ package dev.leasehold.store.shard.leader;
 
 import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.shard.state.Command;
+import dev.leasehold.store.shard.state.PreparedCommand;
 import dev.leasehold.store.shard.state.ShardState;
+import dev.leasehold.transport.DurationSum;
 import dev.leasehold.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,9 +27,15 @@ final class LeaderTerm {
   final ShardState state;
   final ReplicatedLog log;
   final Proposer proposer;
+  final FramePacer frames;
   final ObjectQueues queues = new ObjectQueues();
   private final List<BufferedOutput> pendingOutputs = new ArrayList<>();
   private boolean isStopped;
+
+  /** From the decoding of a frame on a socket thread until the sequencer takes it. */
+  final DurationSum receiveDelays = new DurationSum();
+
+  long sentFrameCount;
 
   /** Collects work and emits it once, after the loop's pending tasks. */
   abstract static class BufferedOutput {
@@ -41,6 +50,12 @@ final class LeaderTerm {
     this.state = state;
     this.log = log;
     this.proposer = new Proposer(this);
+    this.frames = new FramePacer(this);
+  }
+
+  /** Callable from any thread. */
+  PreparedCommand prepareCommand(Command command) {
+    return PreparedCommand.prepare(command, context.shardId(), context.shardCount());
   }
 
   boolean isStopped() {

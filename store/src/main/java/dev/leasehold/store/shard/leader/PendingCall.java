@@ -4,7 +4,9 @@ import dev.leasehold.protocol.shard.Delivery;
 import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.protocol.shard.WorkerMessage;
-import dev.leasehold.store.shard.state.CallIdentity;
+import dev.leasehold.store.shard.state.MessageTable;
+import dev.leasehold.store.shard.state.StoredCallKey;
+import dev.leasehold.store.shard.state.StoredMessages;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +17,7 @@ final class PendingCall extends QueuedInput {
 
   final long deliveryId;
   final GatewayMessage.CallRequest request;
-  final CallIdentity identity;
+  final StoredCallKey identity;
   final List<Attempt> attempts = new ArrayList<>(1);
 
   /** Whether a quorum has confirmed the leader since the request arrived. */
@@ -30,7 +32,7 @@ final class PendingCall extends QueuedInput {
     }
   }
 
-  PendingCall(long deliveryId, GatewayMessage.CallRequest request, CallIdentity identity) {
+  PendingCall(long deliveryId, GatewayMessage.CallRequest request, StoredCallKey identity) {
     this.deliveryId = deliveryId;
     this.request = request;
     this.identity = identity;
@@ -41,20 +43,24 @@ final class PendingCall extends QueuedInput {
   }
 
   @Override
-  Delivery toDelivery(String objectId, long epoch) {
+  void deliverTo(WorkerSession session, long epoch, StoredMessages stored) {
     answer = null;
-    return isRead()
-        ? new Delivery.Read(objectId, epoch, deliveryId, request.key(), request.payload())
-        : new Delivery.Call(
-            objectId,
-            epoch,
-            deliveryId,
-            new TurnInput.Call(request.key(), request.digest()),
-            request.payload());
+    session.addDelivery(
+        () ->
+            isRead()
+                ? new Delivery.Read(
+                    request.objectId(), epoch, deliveryId, request.key(), request.payload())
+                : new Delivery.Call(
+                    request.objectId(),
+                    epoch,
+                    deliveryId,
+                    new TurnInput.Call(request.key(), request.digest()),
+                    request.payload()),
+        getByteCount());
   }
 
   @Override
-  int getPayloadLength() {
-    return request.payload().length;
+  int getByteCount() {
+    return MessageTable.MESSAGE_OVERHEAD_BYTES + request.payload().length;
   }
 }

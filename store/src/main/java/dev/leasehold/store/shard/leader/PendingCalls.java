@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.shard.GatewayMessage.CallRequest;
 import dev.leasehold.protocol.shard.GatewayMessage.Verdict;
+import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.store.shard.leader.PendingCall.Attempt;
-import dev.leasehold.store.shard.state.CallIdentity;
+import dev.leasehold.store.shard.state.Command;
+import dev.leasehold.store.shard.state.StoredCallKey;
 import dev.leasehold.store.shard.state.StoredObject;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -27,7 +29,7 @@ final class PendingCalls {
   private final Placement placement;
 
   /** The calls that are queued, or running with a waiting attempt. */
-  private final Map<CallIdentity, PendingCall> callsByIdentity = new HashMap<>();
+  private final Map<StoredCallKey, PendingCall> callsByIdentity = new HashMap<>();
 
   /** The same calls, and all reads. */
   private final Long2ObjectOpenHashMap<PendingCall> callsByDeliveryId =
@@ -35,17 +37,19 @@ final class PendingCalls {
 
   private final List<PendingCall> answeredCalls = new ArrayList<>();
   private long lastDeliveryId;
+  private long queuedCount;
+  private long queuedBytes;
 
   PendingCalls(LeaderTerm term, Placement placement) {
     this.term = term;
     this.placement = placement;
   }
 
-  @Nullable PendingCall findCall(CallIdentity identity) {
+  @Nullable PendingCall findCall(StoredCallKey identity) {
     return callsByIdentity.get(identity);
   }
 
-  PendingCall addCall(CallRequest request, CallIdentity identity, Attempt attempt) {
+  PendingCall addCall(CallRequest request, StoredCallKey identity, Attempt attempt) {
     PendingCall call = new PendingCall(++lastDeliveryId, request, identity);
     call.attempts.add(attempt);
     callsByDeliveryId.put(call.deliveryId, call);
@@ -53,6 +57,39 @@ final class PendingCalls {
       callsByIdentity.put(identity, call);
     }
     return call;
+  }
+
+  long getQueuedCount() {
+    return queuedCount;
+  }
+
+  long getQueuedBytes() {
+    return queuedBytes;
+  }
+
+  void queueCall(PendingCall call, StoredObject object) {
+    queuedCount++;
+    queuedBytes += call.request.payload().length;
+    placement.addInput(term.queues.getQueue(object), call);
+  }
+
+  private void dequeueCall(PendingCall call) {
+    ObjectQueue queue = call.queue;
+    if (queue != null) {
+      queuedCount--;
+      queuedBytes -= call.request.payload().length;
+      queue.remove(call);
+      placement.releaseQueue(queue);
+    }
+  }
+
+  /** Saves the payload of {@code call} as its reply, unless an earlier attempt is applied first. */
+  void refuseCall(PendingCall call) {
+    CallRequest request = call.request;
+    term.proposer.propose(
+        new Command.RefuseCall(
+            new RuntimeRecord.UsedCallId(
+                request.objectId(), request.key(), request.digest(), request.payload())));
   }
 
   /** Starts the quorum round that an unlogged answer to {@code call} needs. */
@@ -91,20 +128,20 @@ final class PendingCalls {
     answeredCalls.removeIf(this::trySendAnswer);
   }
 
-  void markConsumed(CallIdentity identity, long digest) {
+  void markConsumed(StoredCallKey identity, long digest) {
     PendingCall call = callsByIdentity.get(identity);
     if (call == null) {
       return;
     }
     // The consumed call may be another one with this ID, delivered by the previous leader.
     if (call.request.digest() == digest) {
-      placement.removeInput(call);
+      dequeueCall(call);
     } else {
       finishCall(call, Verdict.CALL_ID_CONFLICT, PendingCall.NO_REPLY);
     }
   }
 
-  void sendReply(CallIdentity identity, byte[] reply) {
+  void sendReply(StoredCallKey identity, byte[] reply) {
     PendingCall call = callsByIdentity.get(identity);
     if (call != null) {
       finishCall(call, Verdict.REPLY, reply);
@@ -162,7 +199,7 @@ final class PendingCalls {
   }
 
   private void finishCall(PendingCall call, Verdict verdict, byte[] reply) {
-    placement.removeInput(call);
+    dequeueCall(call);
     callsByDeliveryId.remove(call.deliveryId);
     if (!call.isRead()) {
       callsByIdentity.remove(call.identity);

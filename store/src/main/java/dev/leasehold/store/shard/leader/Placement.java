@@ -24,18 +24,17 @@ final class Placement extends LeaderTerm.BufferedOutput {
 
   private final LeaderTerm term;
   private final ImportGate importGate;
-  private final List<WorkerSession> sessions = new ArrayList<>();
+  private final List<WorkerSession> sessions;
   // An object that moves to the first queue stays in the second, where its state marks it as stale.
   private final ArrayDeque<ObjectQueue> waitingWithInput = new ArrayDeque<>();
   private final ArrayDeque<ObjectQueue> waiting = new ArrayDeque<>();
   private final Map<String, String> requestedWorkers = new HashMap<>();
   private int sessionCursor;
   private long unownedCount;
-  private long inputCount;
-  private long inputByteCount;
 
   Placement(LeaderTerm term) {
     this.term = term;
+    sessions = term.queues.getSessions();
     importGate = new ImportGate(term, this::updateUnowned);
   }
 
@@ -43,47 +42,21 @@ final class Placement extends LeaderTerm.BufferedOutput {
     return importGate;
   }
 
-  /** Returns the attached sessions. */
-  List<WorkerSession> getSessions() {
-    return sessions;
-  }
-
   /** Returns the number of objects that wait for an owner. */
   long getUnownedCount() {
     return unownedCount;
   }
 
-  long getInputCount() {
-    return inputCount;
-  }
-
-  long getInputByteCount() {
-    return inputByteCount;
-  }
-
-  void addSession(WorkerSession session) {
-    sessions.add(session);
-  }
-
-  void removeSession(WorkerSession session) {
-    sessions.remove(session);
-  }
-
-  ObjectQueue addInput(StoredObject object, QueuedInput input) {
-    ObjectQueue queue = term.queues.getQueue(object);
+  void addInput(ObjectQueue queue, QueuedInput input) {
     queue.add(input);
-    inputCount++;
-    inputByteCount += input.getPayloadLength();
-    requestOwner(object);
-    return queue;
+    queue.deliverInputs(term.state.messages.stored);
+    requestOwner(queue.object);
   }
 
-  /** Removes {@code input} from its queue, if it is in one. */
-  void removeInput(QueuedInput input) {
-    if (input.queue != null) {
-      input.queue.remove(input);
-      inputCount--;
-      inputByteCount -= input.getPayloadLength();
+  /** Call this after removing an input. An unowned object keeps its queue until it is placed. */
+  void releaseQueue(ObjectQueue queue) {
+    if (queue.object.getOwner() != null) {
+      term.queues.removeIfUnused(queue);
     }
   }
 
@@ -98,11 +71,14 @@ final class Placement extends LeaderTerm.BufferedOutput {
   /** Finds a new owner for an unowned object if it has work, and forgets its queue otherwise. */
   void updateUnowned(StoredObject object) {
     ObjectQueue queue = term.queues.getQueue(object);
-    queue.stopDelivery();
+    queue.setSession(null);
+    if (queue.placementState == PlacementState.GRANTING) {
+      queue.placementState = PlacementState.NONE;
+    }
     if (queue.size > 0 || object.hasPendingWork() || requestedWorkers.containsKey(object.id)) {
       requestOwner(object);
-    } else if (queue.placementState == PlacementState.NONE) {
-      term.queues.removeQueue(object);
+    } else {
+      term.queues.removeIfUnused(queue);
     }
   }
 
@@ -202,7 +178,8 @@ final class Placement extends LeaderTerm.BufferedOutput {
     unownedCount -= objects.size();
     List<ObjectLogs.PartialImage> partialImages = new ArrayList<>();
     for (StoredObject object : objects) {
-      term.queues.getQueue(object).placementState = PlacementState.NONE;
+      term.queues.getQueue(object).placementState =
+          object.getOwner() == null ? PlacementState.NONE : PlacementState.GRANTING;
       if (object.getOwner() == null) {
         requestOwner(object);
       } else if (session.isAttached()) {
@@ -227,15 +204,16 @@ final class Placement extends LeaderTerm.BufferedOutput {
 
   private void grantLeases(WorkerSession session, List<ObjectImage> images) {
     List<ObjectImage> currentImages = new ArrayList<>();
-    List<ObjectQueue> queues = new ArrayList<>();
+    List<StoredObject> granted = new ArrayList<>();
     for (ObjectImage image : images) {
       StoredObject object = term.state.objects.getCached(image.header().objectId());
       if (object != null && object.isLeasedTo(session.registration, image.header().epoch())) {
         currentImages.add(image);
-        queues.add(term.queues.getQueue(object));
+        granted.add(object);
       }
     }
     session.sendGrant(currentImages);
-    queues.forEach(queue -> queue.startDelivery(session));
+    granted.forEach(
+        object -> term.queues.startDelivery(object, session, term.state.messages.stored));
   }
 }

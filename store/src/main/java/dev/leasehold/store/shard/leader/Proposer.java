@@ -1,14 +1,21 @@
 package dev.leasehold.store.shard.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.CommandApplier;
+import dev.leasehold.store.shard.state.Outbox;
+import dev.leasehold.store.shard.state.PreparedCommand;
+import dev.leasehold.transport.DurationSum;
 import dev.leasehold.transport.Pacer;
+import dev.leasehold.transport.Tuning;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges commands into log entries. Each entry holds whatever accumulated since the previous one,
@@ -17,34 +24,18 @@ import java.util.function.Consumer;
 final class Proposer extends LeaderTerm.BufferedOutput {
   private static final int MAX_ENTRY_BYTES = 2 << 20;
 
-  /**
-   * One entry can be replicated while the previous one is applied. Set the property to 1 where the
-   * nodes outnumber the cores that they share: that halves the latency of calls there, but with
-   * spare cores it makes a call wait for the previous commit. See
-   * journal/cold-cluster-on-two-cores.md.
-   */
-  private static final int MAX_ENTRIES_IN_FLIGHT =
-      Integer.getInteger("leasehold.maxEntriesInFlight", 2);
-
-  /**
-   * The least time between two entries of a busy shard. An entry costs a sync and about ten thread
-   * wake-ups on each replica, and a frame to every worker, whatever its size. See
-   * journal/commit-pacing.md.
-   */
-  private static final long ROUND_INTERVAL_NANOS = 2_000_000;
-
-  /**
-   * A shard that was idle may start this many rounds at once, so a lone chain of calls never waits.
-   */
+  /** A shard that was idle may start this many rounds at once, so a lone call never waits. */
   private static final int BURST_ROUND_COUNT = 16;
+
+  /** From the proposal of an entry to the start of its application. */
+  final DurationSum commitTimes = new DurationSum();
 
   private final LeaderTerm term;
   private final Pacer rounds;
   private final ArrayDeque<Proposal> pending = new ArrayDeque<>();
-  private List<Runnable> confirmations = new ArrayList<>();
   private final ArrayDeque<ProposedEntry> inFlight = new ArrayDeque<>();
-  private long committedCount;
-  private long commitNanos;
+  private List<Runnable> confirmations = new ArrayList<>();
+  private @Nullable EarlyDelivery delivery;
   private boolean isConfirming;
   private boolean isWaiting;
 
@@ -55,28 +46,28 @@ final class Proposer extends LeaderTerm.BufferedOutput {
 
   Proposer(LeaderTerm term) {
     this.term = term;
-    rounds = new Pacer(ROUND_INTERVAL_NANOS, BURST_ROUND_COUNT, term.loop.getNanoTime());
+    rounds = new Pacer(Tuning.entryNanos, BURST_ROUND_COUNT, term.loop.getNanoTime());
   }
 
-  long getCommittedCount() {
-    return committedCount;
-  }
-
-  /** Returns the total time from the proposal of entries to the start of their application. */
-  long getCommitNanos() {
-    return commitNanos;
+  /** Must precede the first proposal. */
+  void start(EarlyDelivery earlyDelivery) {
+    delivery = earlyDelivery;
   }
 
   void propose(Command command) {
     propose(command, _ -> {});
   }
 
-  /**
-   * Runs {@code callback} directly after {@code command} is applied, or never if the term ends
-   * first.
-   */
   void propose(Command command, Consumer<ShardResponse> callback) {
-    pending.add(new Proposal(command, callback));
+    propose(term.prepareCommand(command), callback);
+  }
+
+  /**
+   * Runs {@code callback} directly after the command is applied, or never if the term ends first.
+   */
+  void propose(PreparedCommand prepared, Consumer<ShardResponse> callback) {
+    pending.add(new Proposal(prepared.command, callback));
+    requireNonNull(delivery).addProposal(prepared);
     term.requestFlush(this);
   }
 
@@ -89,17 +80,16 @@ final class Proposer extends LeaderTerm.BufferedOutput {
     term.requestFlush(this);
   }
 
-  /** Applies the entry in flight without decoding it again. */
+  /** Applies the oldest entry in flight without decoding it again. */
   void applyProposal(byte[] entry, CommandApplier applier) {
     ProposedEntry proposed = inFlight.poll();
     if (proposed == null || !Arrays.equals(proposed.bytes(), entry)) {
       throw new IllegalStateException(
           "The leader of shard " + term.context.shardId() + " did not propose the committed entry");
     }
-    committedCount++;
-    commitNanos += term.loop.getNanoTime() - proposed.startNanos();
+    commitTimes.add(term.loop.getNanoTime() - proposed.startNanos());
     for (Proposal proposal : proposed.proposals()) {
-      proposal.callback().accept(applier.applyCommand(proposal.command()));
+      proposal.callback().accept(requireNonNull(delivery).applyOldest(applier));
     }
     proposed.confirmations().forEach(Runnable::run);
     term.requestFlush(this);
@@ -107,8 +97,10 @@ final class Proposer extends LeaderTerm.BufferedOutput {
 
   @Override
   void flush() {
+    requireNonNull(delivery).routeProposals();
+    term.frames.flush();
     boolean hasWork = !pending.isEmpty() || (!confirmations.isEmpty() && !isConfirming);
-    if (inFlight.size() >= MAX_ENTRIES_IN_FLIGHT || isWaiting || !hasWork || !tryStartRound()) {
+    if (inFlight.size() >= Tuning.entriesInFlight || !hasWork || !tryStartRound()) {
       return;
     }
     if (!pending.isEmpty()) {
@@ -130,27 +122,28 @@ final class Proposer extends LeaderTerm.BufferedOutput {
   private boolean tryStartRound() {
     long now = term.loop.getNanoTime();
     long delayNanos = rounds.getDelayNanos(now);
-    if (delayNanos > 0) {
+    if (delayNanos <= 0) {
+      rounds.setIntervalNanos(Tuning.entryNanos);
+      rounds.countBatch(now);
+    } else if (!isWaiting) {
       isWaiting = true;
       term.schedule(
           delayNanos,
           () -> {
             isWaiting = false;
-            rounds.recordWait(pending.size() + confirmations.size(), term.loop.getNanoTime());
+            if (!pending.isEmpty() || !confirmations.isEmpty()) {
+              rounds.recordWait(pending.size() + confirmations.size(), term.loop.getNanoTime());
+            }
             flush();
           });
-      return false;
     }
-    rounds.setIntervalNanos(
-        (long) (ROUND_INTERVAL_NANOS * Math.max(1, term.loop.getPacingFactor())));
-    rounds.countBatch(now);
-    return true;
+    return delayNanos <= 0;
   }
 
   private void proposeEntry() {
     List<Proposal> proposals = new ArrayList<>();
     List<Command> commands = new ArrayList<>();
-    int byteCount = 0;
+    long byteCount = 0;
     while (!pending.isEmpty() && byteCount < MAX_ENTRY_BYTES) {
       Proposal proposal = pending.remove();
       proposals.add(proposal);
@@ -169,13 +162,14 @@ final class Proposer extends LeaderTerm.BufferedOutput {
     return taken;
   }
 
-  private static int estimateBytes(Command command) {
-    return 64
+  private static long estimateBytes(Command command) {
+    return 64L
         + switch (command) {
           case Command.Batch batch -> batch.records().length;
-          case Command.ResentBatch resent -> resent.batch().records().length;
+          case Command.Receive receive ->
+              receive.envelopes().stream().mapToLong(Outbox::estimateBytes).sum();
           case Command.ImportRuntimeRecords imported -> imported.estimateBytes();
-          case Command.ReserveIds reserve -> 64 * reserve.objectIds().size();
+          case Command.ReserveIds reserve -> 64L * reserve.objectIds().size();
           case Command.Import imported ->
               imported.objects().stream().mapToInt(object -> 64 + object.data().length).sum();
           default -> 0;

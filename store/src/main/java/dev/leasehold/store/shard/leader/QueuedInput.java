@@ -1,6 +1,6 @@
 package dev.leasehold.store.shard.leader;
 
-import dev.leasehold.protocol.shard.Delivery;
+import dev.leasehold.store.shard.state.StoredMessages;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +13,12 @@ abstract class QueuedInput {
   @Nullable QueuedInput previous;
   @Nullable QueuedInput next;
 
-  abstract Delivery toDelivery(String objectId, long epoch);
+  /** Whether the queue's current session has it. */
+  boolean isDelivered;
 
-  abstract int getPayloadLength();
+  /** Passes the input to {@link WorkerSession#addDelivery}. */
+  abstract void deliverTo(WorkerSession session, long epoch, StoredMessages stored);
+
+  /** Returns the approximate memory that the input takes, here or in an executor. */
+  abstract int getByteCount();
 }

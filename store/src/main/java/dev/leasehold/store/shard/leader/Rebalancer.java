@@ -37,7 +37,7 @@ final class Rebalancer {
 
   private void rebalance() {
     List<WorkerSession> available =
-        placement.getSessions().stream().filter(WorkerSession::isAvailable).toList();
+        term.queues.getSessions().stream().filter(WorkerSession::isAvailable).toList();
     balanceLoads(available);
     term.requestFlush(placement);
     if (placement.getUnownedCount() < MAX_OBJECTS_PER_ROUND) {

@@ -27,13 +27,16 @@ final class RequestHandler {
   private final WorkerSessions sessions;
   private final CallDispatcher calls;
   private final CutService cuts;
+  private final Backpressure backpressure;
 
   RequestHandler(
       LeaderTerm term,
       Placement placement,
       WorkerSessions sessions,
       CallDispatcher calls,
-      CutService cuts) {
+      CutService cuts,
+      Backpressure backpressure) {
+    this.backpressure = backpressure;
     this.calls = calls;
     this.term = term;
     this.state = term.state;
@@ -117,7 +120,7 @@ final class RequestHandler {
         state.getObjectCount(),
         placement.getUnownedCount(),
         state.getOpenWorkCount(),
-        placement.getInputCount(),
+        calls.getQueuedInputCount(),
         state.getOutboxSize(),
         state.getSentMessageCount(),
         state.getRejectedRecordCount(),
@@ -126,14 +129,7 @@ final class RequestHandler {
 
   private ShardResponse delayNewWork(int delayMillis) {
     calls.delayNewCalls(delayMillis);
-    for (WorkerSession session : placement.getSessions()) {
-      List<String> tickingIds =
-          session.registration.objects.stream()
-              .filter(object -> object.hasAnyFlag(ObjectFlags.TICKING))
-              .map(object -> object.id)
-              .toList();
-      session.send(new WorkerMessage.Throttle(tickingIds, delayMillis));
-    }
+    backpressure.throttleSchedules(object -> object.hasAnyFlag(ObjectFlags.TICKING), delayMillis);
     return new ShardResponse.Done();
   }
 

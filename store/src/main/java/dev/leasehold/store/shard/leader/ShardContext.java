@@ -10,6 +10,7 @@ import java.util.function.Supplier;
  * What a shard replica needs from its process.
  *
  * @param backgroundExecutor runs bulk reads of storage
+ * @param heapBytes this replica's share of the heap
  * @param routerFactory creates an unstarted router on {@code loop}; each leader term uses one for
  *     its channels
  */
@@ -19,4 +20,5 @@ public record ShardContext(
     EventLoop loop,
     Executor backgroundExecutor,
     Supplier<ClusterRouter> routerFactory,
-    MeterRegistry meterRegistry) {}
+    MeterRegistry meterRegistry,
+    long heapBytes) {}

@@ -11,12 +11,14 @@ import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.store.group.Leader;
 import dev.leasehold.store.group.ReplicatedLog;
-import dev.leasehold.store.shard.state.CallIdentity;
 import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.CommandApplier;
+import dev.leasehold.store.shard.state.InboxMessage;
+import dev.leasehold.store.shard.state.PreparedCommand;
 import dev.leasehold.store.shard.state.Registration;
 import dev.leasehold.store.shard.state.ShardObserver;
 import dev.leasehold.store.shard.state.ShardState;
+import dev.leasehold.store.shard.state.StoredCallKey;
 import dev.leasehold.store.shard.state.StoredObject;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Link;
@@ -39,6 +41,9 @@ public final class ShardLeader implements Leader, ShardObserver {
   private final TimerScanner timers;
   private final PendingCalls pendingCalls;
   private final CallDispatcher calls;
+  private final Backpressure backpressure;
+  private final MessageRouter messages;
+  private final BatchSequencer batches;
   private final ChannelSender sender;
   private final ChannelReceiver receiver;
   private final EventPublisher events;
@@ -52,29 +57,33 @@ public final class ShardLeader implements Leader, ShardObserver {
       ShardContext context, ShardState state, ReplicatedLog log, Runnable stopCallback) {
     this.stopCallback = stopCallback;
     term = new LeaderTerm(context, state, log);
-    SenderThrottle throttle = new SenderThrottle(term);
     placement = new Placement(term);
-    sessions = new WorkerSessions(term, placement);
+    sender = new ChannelSender(term);
+    backpressure = new Backpressure(term, sender::sendMessage);
+    messages = new MessageRouter(term, placement, backpressure);
+    term.proposer.start(new EarlyDelivery(term, messages));
+    sessions = new WorkerSessions(term);
     leases = new LeaseMonitor(term, sessions);
     timers = new TimerScanner(term, placement);
     pendingCalls = new PendingCalls(term, placement);
-    calls = new CallDispatcher(term, placement, throttle, pendingCalls);
-    sender = new ChannelSender(term, throttle);
-    receiver = new ChannelReceiver(term, placement);
+    calls = new CallDispatcher(term, placement, backpressure, pendingCalls);
+    receiver = new ChannelReceiver(term, backpressure);
+    batches = new BatchSequencer(term, receiver);
     events = new EventPublisher(state);
     cuts = new CutService(term, receiver);
-    requests = new RequestHandler(term, placement, sessions, calls, cuts);
-    metrics = new LeaderMetrics(term, placement);
+    requests = new RequestHandler(term, placement, sessions, calls, cuts, backpressure);
+    metrics = new LeaderMetrics(term, placement, calls);
     new Rebalancer(term, placement).start();
     router = context.routerFactory().get();
     router.start(_ -> sender);
     term.scheduleRepeating(OUTAGE_REPORT_INTERVAL_MILLIS, this::reportChannelOutage);
 
-    // The channel from this shard to itself needs no connection.
+    // Format version 1 has an outbox from each shard to itself, which drains without a connection.
+
     Link toSender = message -> sender.onMessage(context.shardId(), message);
     sender.setLink(
         context.shardId(),
-        message -> receiver.receiveTransfer(toSender, (ChannelMessage.Transfer) message));
+        message -> receiver.prepareTransfer(toSender, (ChannelMessage.Transfer) message).run());
 
     for (StoredObject object : state.objects.getCachedObjects()) {
       if (object.hasPendingWork()) {
@@ -86,7 +95,7 @@ public final class ShardLeader implements Leader, ShardObserver {
   private void reportChannelOutage() {
     if (!sender.hasAllLinks()) {
       var outage = new WorkerMessage.ChannelOutage(3 * OUTAGE_REPORT_INTERVAL_MILLIS);
-      placement.getSessions().forEach(session -> session.send(outage));
+      term.queues.getSessions().forEach(session -> session.send(outage));
     }
   }
 
@@ -114,14 +123,15 @@ public final class ShardLeader implements Leader, ShardObserver {
   }
 
   @Override
-  public void onBatchApplied(Registration registration) {
-    sessions.acknowledgeBatches(registration);
+  public void onBatchApplied(Registration registration, int byteCount) {
+    sessions.acknowledgeBatch(registration, byteCount);
   }
 
   @Override
   public void onExpired(Registration registration) {
     sessions.notifyExpiry(registration);
     leases.removeTimer(registration);
+    batches.removeRegistration(registration);
   }
 
   @Override
@@ -137,23 +147,29 @@ public final class ShardLeader implements Leader, ShardObserver {
   }
 
   @Override
-  public void onCallConsumed(CallIdentity call, long digest) {
+  public void onCallConsumed(StoredCallKey call, long digest) {
     pendingCalls.markConsumed(call, digest);
   }
 
   @Override
-  public void onCallFinished(CallIdentity call, byte[] reply) {
+  public void onCallFinished(StoredCallKey call, byte[] reply) {
     pendingCalls.sendReply(call, reply);
   }
 
   @Override
   public void onMessageConsumed(TurnInput.MessageId message) {
-    receiver.markConsumed(message);
+    messages.removeMessage(message);
+  }
+
+  @Override
+  public void onMessageSpilled(InboxMessage message) {
+    messages.markStored(message);
   }
 
   @Override
   public void onMessageSent(int targetShardId, ChannelMessage.Envelope envelope) {
-    sender.sendEnvelope(targetShardId, envelope);
+    sender.sendNewEnvelopes(targetShardId);
+    backpressure.countArrival(term.state.outboxes[targetShardId], envelope);
   }
 
   @Override
@@ -163,7 +179,7 @@ public final class ShardLeader implements Leader, ShardObserver {
 
   @Override
   public void onSettingsChanged() {
-    placement
+    term.queues
         .getSessions()
         .forEach(
             session -> session.send(new WorkerMessage.SettingsChanged(term.state.getSettings())));
@@ -173,22 +189,35 @@ public final class ShardLeader implements Leader, ShardObserver {
   private final class ClientHandler implements LinkHandler {
     private final ClientLink link;
 
-    /** The registration under which this link's batches are proposed, live or not. */
-    private long registrationId;
-
-    private long lastResentBatchNumber;
-
     ClientHandler(ClientLink link) {
       this.link = link;
     }
 
     @Override
+    public Runnable prepareMessage(Message message) {
+      Runnable task =
+          switch (message) {
+            case WorkerMessage.Batch batch -> prepareBatch(batch);
+            case GatewayMessage.Calls batch -> calls.prepareRequests(link, batch.requests());
+            case ChannelMessage.Transfer transfer -> receiver.prepareTransfer(link, transfer);
+            default -> () -> handleMessage(message);
+          };
+      long preparedNanos = term.loop.getNanoTime();
+      return () -> {
+        term.receiveDelays.add(term.loop.getNanoTime() - preparedNanos);
+        task.run();
+      };
+    }
+
+    @Override
     public void onMessage(Message message) {
+      prepareMessage(message).run();
+    }
+
+    private void handleMessage(Message message) {
       switch (message) {
-        case WorkerMessage.Batch batch -> proposeBatch(batch);
-        case GatewayMessage.Calls batch -> calls.admitRequests(link, batch.requests());
-        case ChannelMessage.Transfer transfer -> receiver.receiveTransfer(link, transfer);
         case WorkerMessage.Renew renewal -> leases.renewLease(link, renewal);
+        case ChannelMessage.Congestion congestion -> backpressure.throttleRoots(congestion.roots());
         case WorkerMessage.Attach attach -> attachExecutor(attach);
         case GatewayMessage.Subscribe subscribe -> events.subscribe(link, subscribe, term.proposer);
         case GatewayMessage.Unsubscribe unsubscribe ->
@@ -233,28 +262,29 @@ public final class ShardLeader implements Leader, ShardObserver {
       }
     }
 
-    private void proposeBatch(WorkerMessage.Batch batch) {
-      Command.Batch command =
-          new Command.Batch(registrationId, batch.batchNumber(), batch.records());
-      term.proposer.propose(
-          batch.batchNumber() > lastResentBatchNumber
-              ? command
-              : new Command.ResentBatch(command, batch.settingsVersion()));
+    private Runnable prepareBatch(WorkerMessage.Batch batch) {
+      PreparedCommand prepared =
+          term.prepareCommand(
+              new Command.Batch(
+                  batch.registrationId(),
+                  batch.batchNumber(),
+                  batch.isResent(),
+                  batch.settingsVersion(),
+                  batch.records()));
+      return () -> batches.submitBatch(prepared);
     }
 
     private void attachExecutor(WorkerMessage.Attach attach) {
-      lastResentBatchNumber = attach.lastBatchNumber();
       sessions.closeLink(link);
-      registrationId = attach.registrationId();
-      boolean isNew = registrationId == 0;
+      boolean isNew = attach.registrationId() == 0;
       term.proposer.propose(
           isNew ? new Command.Register(attach.workerName()) : new Command.Barrier(),
           _ -> {
-            if (isNew) {
-              registrationId = term.state.getLastRegistrationId();
-            }
             if (!link.isClosed()) {
-              sessions.openSession(link, isNew ? registrationId : attach.registrationId(), attach);
+              sessions.openSession(
+                  link,
+                  isNew ? term.state.getLastRegistrationId() : attach.registrationId(),
+                  attach);
             }
           });
     }

@@ -4,18 +4,29 @@ import dev.leasehold.protocol.shard.Delivery;
 import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.store.shard.state.Registration;
-import dev.leasehold.store.shard.state.StoredObject;
 import dev.leasehold.transport.Link;
+import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One registration's use of one link. Its states are resynchronizing, attached and closed, in that
  * order.
  */
-final class WorkerSession extends LeaderTerm.BufferedOutput {
+final class WorkerSession extends FramePacer.Output {
   private static final int MAX_FRAME_BYTES = 1 << 20;
+
+  /**
+   * Limits the delivered inputs that are not consumed, and so the sum of the executor's mailboxes.
+   */
+  private static final long WINDOW_BYTES = 64 << 20;
+
+  /** Below this, committed batches are acknowledged with the next deliveries, or by a timer. */
+  private static final int MAX_UNACKNOWLEDGED_BYTES = 1 << 20;
 
   final Registration registration;
 
@@ -39,10 +50,17 @@ final class WorkerSession extends LeaderTerm.BufferedOutput {
 
   private final LeaderTerm term;
   private final Link link;
-  private final List<Delivery> deliveries = new ArrayList<>();
+  private final SequencedSet<ObjectQueue> blockedQueues = new LinkedHashSet<>();
+
+  /** Evaluated on the socket thread. */
+  private List<Supplier<Delivery>> deliveries = new ArrayList<>();
+
+  private long windowBytes;
+  private long unacknowledgedBytes;
   private int deliveryBytes;
   private long acknowledgedBatchNumber;
   private boolean isAttached;
+  private boolean hasSentRecently;
 
   WorkerSession(LeaderTerm term, Link link, Registration registration) {
     this.term = term;
@@ -75,22 +93,55 @@ final class WorkerSession extends LeaderTerm.BufferedOutput {
     isAttached = false;
     pendingAttach = null;
     deliveries.clear();
+    blockedQueues.clear();
   }
 
   /** Sends {@code message} after the deliveries that precede it. */
   void send(WorkerMessage message) {
-    flush();
+    sendDeliveries();
     link.send(message);
   }
 
-  void deliver(QueuedInput input, StoredObject object) {
-    deliveries.add(input.toDelivery(object.id, object.getEpoch()));
-    deliveryBytes += input.getPayloadLength() + 64;
-    if (deliveryBytes >= MAX_FRAME_BYTES) {
-      flush();
-    } else {
-      term.requestFlush(this);
+  /** Returns whether the window has room. If not, {@code queue} is resumed when it has. */
+  boolean reserveDelivery(ObjectQueue queue) {
+    if (windowBytes >= WINDOW_BYTES) {
+      blockedQueues.add(queue);
+      return false;
     }
+    return true;
+  }
+
+  void addDelivery(Supplier<Delivery> delivery, int byteCount) {
+    deliveries.add(delivery);
+    deliveryBytes += byteCount;
+    windowBytes += byteCount;
+    if (deliveryBytes >= MAX_FRAME_BYTES) {
+      sendDeliveries();
+    } else {
+      term.frames.requestFrame(this);
+    }
+  }
+
+  void releaseDelivery(int byteCount) {
+    windowBytes -= byteCount;
+    if (!blockedQueues.isEmpty()) {
+      term.frames.requestFrame(this);
+    }
+  }
+
+  void countCommittedBatch(int byteCount) {
+    unacknowledgedBytes += byteCount;
+    if (unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES) {
+      term.frames.requestFrame(this);
+    }
+  }
+
+  /** Acknowledges batches if no frame has done so since the previous call. */
+  void acknowledgeIfIdle() {
+    if (!hasSentRecently) {
+      sendDeliveries();
+    }
+    hasSentRecently = false;
   }
 
   /** Sends {@code images} in frames of bounded size. */
@@ -106,7 +157,7 @@ final class WorkerSession extends LeaderTerm.BufferedOutput {
       byteCredit -= imageBytes;
       if (frameBytes + imageBytes > MAX_FRAME_BYTES && !frame.isEmpty()) {
         send(new WorkerMessage.Grant(frame));
-        frame.clear();
+        frame = new ArrayList<>();
         frameBytes = 0;
       }
       frameBytes += imageBytes;
@@ -123,14 +174,39 @@ final class WorkerSession extends LeaderTerm.BufferedOutput {
   }
 
   @Override
-  void flush() {
-    if (isAttached
-        && (!deliveries.isEmpty()
-            || acknowledgedBatchNumber != registration.getLastBatchNumber())) {
-      acknowledgedBatchNumber = registration.getLastBatchNumber();
-      link.send(new WorkerMessage.Deliveries(acknowledgedBatchNumber, deliveries));
-      deliveries.clear();
-      deliveryBytes = 0;
+  int sendFrame() {
+    while (!blockedQueues.isEmpty() && windowBytes < WINDOW_BYTES) {
+      blockedQueues.removeFirst().deliverInputs(term.state.messages.stored);
     }
+    int itemCount = deliveries.size();
+    sendDeliveries();
+    return itemCount;
+  }
+
+  private void sendDeliveries() {
+    if (!isAttached
+        || (deliveries.isEmpty() && acknowledgedBatchNumber == registration.getLastBatchNumber())) {
+      return;
+    }
+    acknowledgedBatchNumber = registration.getLastBatchNumber();
+    List<Supplier<Delivery>> sent = deliveries;
+    deliveries = new ArrayList<>(Math.min(2 * sent.size(), 256));
+    deliveryBytes = 0;
+    unacknowledgedBytes = 0;
+    hasSentRecently = true;
+    link.send(
+        new WorkerMessage.Deliveries(
+            acknowledgedBatchNumber,
+            new AbstractList<>() {
+              @Override
+              public Delivery get(int index) {
+                return sent.get(index).get();
+              }
+
+              @Override
+              public int size() {
+                return sent.size();
+              }
+            }));
   }
 }

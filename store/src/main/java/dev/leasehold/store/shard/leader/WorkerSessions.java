@@ -2,9 +2,11 @@ package dev.leasehold.store.shard.leader;
 
 import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.store.shard.state.Command;
+import dev.leasehold.store.shard.state.ObjectKey;
 import dev.leasehold.store.shard.state.Registration;
 import dev.leasehold.store.shard.state.StoredObject;
 import dev.leasehold.transport.Link;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,14 +18,18 @@ import org.jspecify.annotations.Nullable;
  * or leader change.
  */
 final class WorkerSessions {
+  private static final long IDLE_ACKNOWLEDGEMENT_MILLIS = 20;
+
   private final LeaderTerm term;
-  private final Placement placement;
+
   private final Map<Long, WorkerSession> sessions = new LinkedHashMap<>();
   private final Map<Link, WorkerSession> sessionsByLink = new HashMap<>();
 
-  WorkerSessions(LeaderTerm term, Placement placement) {
+  WorkerSessions(LeaderTerm term) {
     this.term = term;
-    this.placement = placement;
+    term.scheduleRepeating(
+        IDLE_ACKNOWLEDGEMENT_MILLIS,
+        () -> term.queues.getSessions().forEach(WorkerSession::acknowledgeIfIdle));
   }
 
   @Nullable WorkerSession getSession(Registration registration) {
@@ -49,24 +55,24 @@ final class WorkerSessions {
     session.pendingAttach = attach;
     sessions.put(registrationId, session);
     closeSession(sessionsByLink.put(link, session));
-    acknowledgeBatches(registration);
+    acknowledgeBatch(registration, 0);
   }
 
   void closeLink(Link link) {
     closeSession(sessionsByLink.remove(link));
   }
 
-  void acknowledgeBatches(Registration registration) {
+  void acknowledgeBatch(Registration registration, int byteCount) {
     WorkerSession session = sessions.get(registration.id);
     if (session == null) {
       return;
     }
     WorkerMessage.Attach attach = session.pendingAttach;
     if (attach == null) {
-      term.requestFlush(session);
+      session.countCommittedBatch(byteCount);
     } else if (registration.getLastBatchNumber() >= attach.lastBatchNumber()) {
       session.attach();
-      placement.addSession(session);
+      term.queues.addSession(session);
       reconcileLeases(session, attach.leases());
     }
   }
@@ -91,24 +97,31 @@ final class WorkerSessions {
     if (session != null) {
       session.close();
       sessions.remove(session.registration.id, session);
-      placement.removeSession(session);
+      term.queues.removeSession(session);
     }
   }
 
   private void reconcileLeases(WorkerSession session, List<WorkerMessage.Lease> claimedLeases) {
-    for (WorkerMessage.Lease lease : claimedLeases) {
-      StoredObject object = term.state.objects.getCached(lease.objectId());
-      if (object != null && object.isLeasedTo(session.registration, lease.epoch())) {
-        term.queues.getQueue(object).startDelivery(session);
+    List<StoredObject> owned = session.registration.objects;
+    List<ObjectKey> keys =
+        claimedLeases.stream().map(lease -> ObjectKey.of(lease.objectId())).toList();
+    BitSet claimed = new BitSet();
+    for (int index = 0; index < keys.size(); index++) {
+      term.state.objects.prefetchObjects(keys, index);
+      StoredObject object = term.state.objects.getCached(keys.get(index));
+      if (object != null
+          && object.isLeasedTo(session.registration, claimedLeases.get(index).epoch())) {
+        claimed.set(object.getOwnerIndex());
+        term.queues.startDelivery(object, session, term.state.messages.stored);
       } else {
-        session.send(new WorkerMessage.Revoked(lease));
+        session.send(new WorkerMessage.Revoked(claimedLeases.get(index)));
       }
     }
     // The grants of the remaining objects were lost with the previous link.
-    for (StoredObject object : session.registration.objects) {
-      if (term.queues.findSession(object) == null) {
-        term.proposer.propose(new Command.Revoke(object.id, object.getEpoch()));
-      }
+    for (int index = claimed.nextClearBit(0);
+        index < owned.size();
+        index = claimed.nextClearBit(index + 1)) {
+      term.proposer.propose(new Command.Revoke(owned.get(index).id, owned.get(index).getEpoch()));
     }
   }
 }

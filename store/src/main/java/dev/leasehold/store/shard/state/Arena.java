@@ -36,16 +36,24 @@ final class Arena {
     return end;
   }
 
+  long getSize() {
+    return end - start;
+  }
+
   boolean contains(long position) {
     return position >= start;
   }
 
-  /** Returns the position of the new fragment. */
   long append(long previous, long tag, byte[] data) {
+    return append(previous, tag, data, 0, data.length);
+  }
+
+  /** Returns the position of the new fragment. */
+  long append(long previous, long tag, byte[] source, int offset, int length) {
     long position = end;
-    header.putLong(0, previous).putLong(Long.BYTES, tag).putInt(2 * Long.BYTES, data.length);
-    appendBytes(headerBytes);
-    appendBytes(data);
+    header.putLong(0, previous).putLong(Long.BYTES, tag).putInt(2 * Long.BYTES, length);
+    appendBytes(headerBytes, 0, HEADER_BYTES);
+    appendBytes(source, offset, offset + length);
     return position;
   }
 
@@ -132,14 +140,14 @@ final class Arena {
     return (int) (position / PAGE_BYTES - start / PAGE_BYTES);
   }
 
-  private void appendBytes(byte[] source) {
-    int copied = 0;
-    while (copied < source.length) {
+  private void appendBytes(byte[] source, int sourceStart, int sourceEnd) {
+    int copied = sourceStart;
+    while (copied < sourceEnd) {
       if (getPageIndex(end) == pages.size()) {
         pages.add(freePages.isEmpty() ? new byte[PAGE_BYTES] : freePages.remove());
       }
       int offset = (int) (end % PAGE_BYTES);
-      int length = Math.min(source.length - copied, PAGE_BYTES - offset);
+      int length = Math.min(sourceEnd - copied, PAGE_BYTES - offset);
       System.arraycopy(source, copied, pages.getLast(), offset, length);
       copied += length;
       end += length;

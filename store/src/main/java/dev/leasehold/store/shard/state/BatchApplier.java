@@ -1,16 +1,10 @@
 package dev.leasehold.store.shard.state;
 
-import dev.leasehold.protocol.ObjectIds;
-import dev.leasehold.protocol.codec.ByteReader;
-import dev.leasehold.protocol.codec.DecodingException;
-import dev.leasehold.protocol.shard.CallKey;
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.TurnInput;
-import dev.leasehold.protocol.shard.TurnRecord;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,8 +12,9 @@ import org.slf4j.LoggerFactory;
  * Fences and applies turn records.
  *
  * <p>A record is accepted only under a current lease, with the next version, and with an input that
- * was not consumed before. Otherwise the lease is revoked, so the activation's later records fail
- * too.
+ * exists and was not consumed before. Otherwise the lease is revoked, so the activation's later
+ * records fail too. A message exists only if its sender's record was accepted, so the effects of a
+ * message that was delivered early and then lost are rejected in turn.
  */
 final class BatchApplier {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchApplier.class);
@@ -34,149 +29,110 @@ final class BatchApplier {
     this.observer = observer;
   }
 
-  /**
-   * Skips a batch that was applied before. {@link Command.ResentBatch} explains {@code
-   * acceptsCalls}.
-   */
-  void applyBatch(Command.Batch batch, boolean acceptsCalls) {
+  /** Skips a batch that was applied before. */
+  void applyBatch(Command.Batch batch, PreparedCommand prepared) {
     Registration registration = state.registrations.get(batch.registrationId());
     if (registration != null) {
       if (batch.batchNumber() != registration.lastBatchNumber + 1) {
+        prepared.messages.forEach(InboxMessage::markRemoved);
         return;
       }
       registration.lastBatchNumber++;
     }
-    ByteReader input = new ByteReader(batch.records());
-    List<TurnRecord> records = new ArrayList<>();
-    try {
-      while (input.hasRemaining()) {
-        records.add(TurnRecord.CODEC.read(input));
-      }
-    } catch (DecodingException error) {
-      LOGGER.error(
-          "Expiring registration {}: batch {} is malformed",
-          batch.registrationId(),
-          batch.batchNumber(),
-          error);
-      leases.expireRegistration(batch.registrationId());
-      return;
-    }
-    state.objects.prefetchObjects(records, TurnRecord::objectId);
-    for (TurnRecord record : records) {
-      StoredObject object = state.objects.getCached(record.objectId());
-      if (object == null || !object.isLeasedTo(registration, record.epoch())) {
-        state.rejectedRecordCount++;
-      } else if (isNextTurn(object, record)
-          && (acceptsCalls || !(record.input() instanceof TurnInput.Call))) {
-        applyRecord(object, record);
-      } else {
-        LOGGER.warn(
-            "Revoking {}: rejected version {}, release {} and input {}",
-            object.toHeader(),
-            record.version(),
-            record.release(),
-            record.input());
-        state.rejectedRecordCount++;
-        leases.revokeLease(object);
+    boolean acceptsCalls = !batch.isResent() || batch.settingsVersion() == state.settings.version();
+    int messageIndex = 0;
+    for (int index = 0; index < prepared.records.size(); index++) {
+      state.objects.prefetchObjects(prepared.recordKeys, index);
+      ParsedRecord record = prepared.records.get(index);
+      boolean isAccepted = tryApplyRecord(registration, record, batch.records(), acceptsCalls);
+      state.rejectedRecordCount += isAccepted ? 0 : 1;
+      while (messageIndex < record.messageEndIndex) {
+        InboxMessage message = prepared.messages.get(messageIndex++);
+        if (isAccepted) {
+          state.messages.addMessage(message);
+          state.localMessageCount++;
+        } else {
+          message.markRemoved();
+        }
       }
     }
     if (registration != null) {
-      observer.onBatchApplied(registration);
+      observer.onBatchApplied(registration, batch.records().length);
     }
   }
 
-  private boolean isNextTurn(StoredObject object, TurnRecord record) {
-    if (record.version() != object.version + 1 || record.release() < object.release) {
+  private boolean tryApplyRecord(
+      @Nullable Registration registration,
+      ParsedRecord record,
+      byte[] buffer,
+      boolean acceptsCalls) {
+    StoredObject object = state.objects.getCached(record.key);
+    if (object == null || !object.isLeasedTo(registration, record.epoch)) {
       return false;
     }
-    return switch (record.input()) {
-      case TurnInput.MessageId message ->
-          message.sourceShardId() >= 0
-              && message.sourceShardId() < state.consumedSets.length
-              && state.consumedSets[message.sourceShardId()].canAdd(message.sequence());
-      case TurnInput.Tick tick -> tick.tickNumber() == object.tickNumber + 1;
-      case TurnInput.Call call -> state.calls.canConsume(new CallIdentity(object.id, call.key()));
-      case TurnInput.None _ -> true;
-    };
-  }
-
-  private void applyRecord(StoredObject object, TurnRecord record) {
-    object.version = record.version();
-    object.release = record.release();
-    object.wakeTimeMillis = record.wakeTimeMillis();
-    state.setStatusFlags(object, record.flags());
-    if ((record.flags() & ObjectFlags.RECOVERING) == 0) {
-      object.failureCount = 0;
+    if (!object.isNextRecord(record) || !tryConsumeInput(object, record, acceptsCalls)) {
+      LOGGER.debug(
+          "Revoking {}: rejected version {}, release {} and input {}",
+          object.id,
+          record.version,
+          record.release,
+          record.input);
+      leases.revokeLease(object);
+      return false;
     }
-    state.objects.appendLog(object, record.data(), record.flags());
-    consumeInput(object, record.input());
-    for (int index = 0; index < record.messages().size(); index++) {
-      sendMessage(object.id, record.messages().get(index));
+    state.objects.markModified(object);
+    object.advanceHeader(record);
+    state.setStatusFlags(object, record.flags);
+    state.objects.appendLog(object, buffer, record.dataOffset, record.dataLength, record.flags);
+    if (record.extras != null) {
+      applyExtras(object, record.extras);
     }
-    for (int index = 0; index < record.events().size(); index++) {
-      state.appendEvent(object, record.events().get(index));
-      observer.onEvent(object, record.events().get(index));
-    }
-    for (int index = 0; index < record.replies().size(); index++) {
-      saveReply(object, record.input(), record.replies().get(index));
-    }
-    if (record.deadLetter() != null) {
-      state.deadLetters.put(object.id, object.version, record.deadLetter());
-    }
-    if ((record.flags() & ObjectFlags.RELEASE) != 0) {
+    if ((record.flags & ObjectFlags.RELEASE) != 0) {
       leases.endLease(object);
     }
+    return true;
   }
 
-  private void consumeInput(StoredObject object, TurnInput input) {
-    switch (input) {
-      case TurnInput.MessageId message -> {
-        state.consumedSets[message.sourceShardId()].add(message.sequence());
-        observer.onMessageConsumed(message);
+  /** Returns false, and changes nothing, if the input is not available. */
+  private boolean tryConsumeInput(StoredObject object, ParsedRecord record, boolean acceptsCalls) {
+    if (record.input instanceof TurnInput.MessageId id) {
+      if (!state.messages.consumeMessage(id, object)) {
+        return false;
       }
-      case TurnInput.Tick tick -> object.tickNumber = tick.tickNumber();
-      case TurnInput.Call call -> {
-        CallIdentity identity = new CallIdentity(object.id, call.key());
-        state.calls.startCall(identity, call.digest());
-        observer.onCallConsumed(identity, call.digest());
+      observer.onMessageConsumed(id);
+    } else if (record.input instanceof TurnInput.Tick tick) {
+      return tick.tickNumber() == object.tickNumber + 1;
+    } else if (record.input instanceof TurnInput.Call call) {
+      StoredCallKey key = requireNonNull(record.getExtras().consumedCall);
+      if (!acceptsCalls || !state.calls.canConsume(key)) {
+        return false;
       }
-      case TurnInput.None _ -> {}
+      state.calls.startCall(key, call.digest());
+      observer.onCallConsumed(key, call.digest());
+    } else if (record.input instanceof TurnInput.ChannelPosition position) {
+      return state.tryReceive(position.sourceShardId(), position.sequence());
     }
+    return true;
   }
 
-  private void saveReply(StoredObject object, TurnInput input, TurnRecord.CallReply reply) {
-    CallKey key =
-        reply.key() == null && input instanceof TurnInput.Call call ? call.key() : reply.key();
-    if (key == null) {
-      return;
+  private void applyExtras(StoredObject object, ParsedRecord.Extras extras) {
+    for (ParsedRecord.RemoteMessage message : extras.remoteMessages) {
+      observer.onMessageSent(
+          message.shardId(),
+          state.outboxes[message.shardId()].append(
+              message.sender(), message.targets(), message.payload()));
     }
-    CallIdentity identity = new CallIdentity(object.id, key);
-    if (state.calls.finishCall(identity, reply.reply())) {
-      observer.onCallFinished(identity, reply.reply());
+    for (byte[] event : extras.events) {
+      state.appendEvent(object, event);
+      observer.onEvent(object, event);
     }
-  }
-
-  private void sendMessage(String sender, TurnRecord.OutgoingMessage message) {
-    int shardCount = state.outboxes.length;
-    if (message.targets().size() == 1) {
-      appendToOutbox(
-          ObjectIds.getShardId(message.targets().getFirst(), shardCount),
-          sender,
-          message.targets(),
-          message.payload());
-      return;
+    for (ParsedRecord.Reply reply : extras.replies) {
+      if (state.calls.finishCall(reply.call(), reply.reply())) {
+        observer.onCallFinished(reply.call(), reply.reply());
+      }
     }
-    Map<Integer, List<String>> targetsByShard = new HashMap<>();
-    for (String target : message.targets()) {
-      targetsByShard
-          .computeIfAbsent(ObjectIds.getShardId(target, shardCount), _ -> new ArrayList<>())
-          .add(target);
+    if (extras.deadLetter != null) {
+      state.deadLetters.put(object.id, object.version, extras.deadLetter);
     }
-    targetsByShard.forEach(
-        (shardId, targets) -> appendToOutbox(shardId, sender, targets, message.payload()));
-  }
-
-  private void appendToOutbox(int shardId, String sender, List<String> targets, byte[] payload) {
-    observer.onMessageSent(shardId, state.outboxes[shardId].append(sender, targets, payload));
   }
 }

@@ -5,7 +5,7 @@ import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.shard.CallKey;
 
 /** The scope within which a call takes effect at most once. */
-public record CallIdentity(String objectId, CallKey key) {
+record CallIdentity(String objectId, CallKey key) {
   private static final Codec<CallIdentity> CODEC = Codec.of(CallIdentity.class);
 
   static CallIdentity fromStorageKey(byte[] key) {
@@ -14,10 +14,6 @@ public record CallIdentity(String objectId, CallKey key) {
 
   long getTimestampMillis() {
     return CallIds.getTimestampMillis(key.callId());
-  }
-
-  public boolean isExpired(long watermarkMillis) {
-    return getTimestampMillis() < watermarkMillis;
   }
 
   byte[] toStorageKey() {

@@ -29,7 +29,7 @@ public final class CallTable {
    */
   private static final long EXPIRY_MARGIN_MILLIS = 60_000;
 
-  private final Map<CallIdentity, Long> runningDigests;
+  private final Map<StoredCallKey, Long> runningDigests = new HashMap<>();
 
   /** Each finished call is a key fragment, whose tag is the position of its value fragment. */
   private final Arena arena = new Arena();
@@ -58,19 +58,29 @@ public final class CallTable {
 
   CallTable(StorageView view, Row row) {
     this.view = view;
-    runningDigests = new HashMap<>(row.runningDigests());
+    row.runningDigests()
+        .forEach(
+            (call, digest) ->
+                runningDigests.put(new StoredCallKey(call.objectId(), call.key()), digest));
     watermarkMillis = row.watermarkMillis();
     storedCalls = StoredCallFilter.readFrom(view, row.filterBoundMillis());
     capturedBoundMillis = storedCalls.getBoundMillis();
   }
 
   Row toRow() {
-    return new Row(watermarkMillis, capturedBoundMillis, new HashMap<>(runningDigests));
+    Map<CallIdentity, Long> running = new HashMap<>();
+    runningDigests.forEach(
+        (call, digest) -> running.put(CallIdentity.fromStorageKey(call.bytes), digest));
+    return new Row(watermarkMillis, capturedBoundMillis, running);
   }
 
   /** Returns the timestamp below which new attempts are refused. */
   public long getWatermarkMillis() {
     return watermarkMillis;
+  }
+
+  long getUnsavedBytes() {
+    return arena.getSize();
   }
 
   void advanceWatermark(long timeMillis) {
@@ -81,18 +91,17 @@ public final class CallTable {
    * Returns whether a record may consume {@code call}. The answer does not depend on when
    * checkpoints happened.
    */
-  boolean canConsume(CallIdentity call) {
-    return call.getTimestampMillis() >= watermarkMillis - EXPIRY_MARGIN_MILLIS
-        && findCall(call) == null;
+  boolean canConsume(StoredCallKey call) {
+    return call.timestampMillis >= watermarkMillis - EXPIRY_MARGIN_MILLIS && findCall(call) == null;
   }
 
-  public @Nullable SavedCall findCall(CallIdentity call) {
+  public @Nullable SavedCall findCall(StoredCallKey call) {
     Long digest = runningDigests.get(call);
     if (digest != null) {
       return new SavedCall(digest, null);
     }
-    byte[] key = call.toStorageKey();
-    int hash = hashKey(key);
+    byte[] key = call.bytes;
+    int hash = call.hashCode();
     for (Int2LongOpenHashMap index : indexes) {
       long position = index.get(hash);
       while (position != Arena.NO_POSITION) {
@@ -103,30 +112,29 @@ public final class CallTable {
         position = fragment.previous();
       }
     }
-    byte[] value =
-        storedCalls.mayContain(StorageKeys.decodeTimedKeyTime(key), hash) ? view.get(key) : null;
+    byte[] value = storedCalls.mayContain(call.timestampMillis, hash) ? view.get(key) : null;
     return value == null ? null : SavedCall.CODEC.decode(value);
   }
 
-  void startCall(CallIdentity call, long digest) {
+  void startCall(StoredCallKey call, long digest) {
     runningDigests.put(call, digest);
   }
 
   /** Saves the reply. Returns false, and changes nothing, if {@code call} is not running. */
-  boolean finishCall(CallIdentity call, byte[] reply) {
+  boolean finishCall(StoredCallKey call, byte[] reply) {
     Long digest = runningDigests.remove(call);
     if (digest == null) {
       return false;
     }
-    byte[] key = call.toStorageKey();
-    long timestamp = StorageKeys.decodeTimedKeyTime(key);
+    byte[] key = call.bytes;
+    long timestamp = call.timestampMillis;
     if (timestamp != CallIds.PERMANENT) {
       latestTimestampMillis = Math.max(latestTimestampMillis, timestamp);
     }
     long valuePosition =
         arena.append(Arena.NO_POSITION, 0, SavedCall.CODEC.encode(new SavedCall(digest, reply)));
     Int2LongOpenHashMap index = indexes.getLast();
-    int hash = hashKey(key);
+    int hash = call.hashCode();
     index.put(hash, arena.append(index.get(hash), valuePosition, key));
     return true;
   }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Command {
   /** One entry of the replicated log. */
   record Entry(int formatVersion, List<Command> commands) {
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 2;
     public static final Codec<Entry> CODEC = Codec.of(Entry.class);
   }
 
@@ -36,12 +36,25 @@ public sealed interface Command {
   @Tag(4)
   record Revoke(String objectId, long epoch) implements Command {}
 
+  /** Of format version 1, in which messages within the shard passed through an outbox too. */
   @Tag(5)
-  record Batch(long registrationId, long batchNumber, byte[] records) implements Command {}
+  record Version1Batch(long registrationId, long batchNumber, byte[] records) implements Command {}
+
+  @Tag(20)
+  record Version1ResentBatch(Version1Batch batch, long settingsVersion) implements Command {}
+
+  /** Adds the messages of another shard that were not received before. */
+  @Tag(13)
+  record Receive(int sourceShardId, List<ChannelMessage.Envelope> envelopes) implements Command {}
+
+  /** Uses up a call ID without a turn, so that no delayed attempt can contradict {@code reply}. */
+  @Tag(14)
+  record RefuseCall(RuntimeRecord.UsedCallId call) implements Command {}
 
   /**
-   * A batch whose inputs an earlier link delivered. If the settings have changed since its turns
-   * ran, its clients' calls are rejected, because of this interleaving:
+   * Turn records. {@code isResent} means that an earlier link delivered their inputs. If the
+   * settings have changed since such a batch's turns ran, its clients' calls are rejected, because
+   * of this interleaving:
    *
    * <ol>
    *   <li>A new leader commits new settings, and {@code deploy} returns.
@@ -49,8 +62,10 @@ public sealed interface Command {
    *   <li>The executor runs it on the old release, and resends the record to the new leader.
    * </ol>
    */
-  @Tag(20)
-  record ResentBatch(Batch batch, long settingsVersion) implements Command {}
+  @Tag(12)
+  record Batch(
+      long registrationId, long batchNumber, boolean isResent, long settingsVersion, byte[] records)
+      implements Command {}
 
   @Tag(6)
   record TrimOutbox(int targetShardId, ChannelMessage.SequenceSet consumed) implements Command {}

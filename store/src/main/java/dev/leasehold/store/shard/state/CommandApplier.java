@@ -5,6 +5,7 @@ import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.protocol.shard.WorldSettings;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +30,13 @@ public final class CommandApplier {
     imports = new ImportApplier(state, leases, observer);
   }
 
-  public ShardResponse applyCommand(Command command) {
-    switch (command) {
-      case Command.Batch batch -> batches.applyBatch(batch, true);
-      case Command.ResentBatch resent ->
-          batches.applyBatch(resent.batch(), resent.settingsVersion() == state.settings.version());
+  public ShardResponse applyCommand(PreparedCommand prepared) {
+    switch (prepared.command) {
+      case Command.Batch batch -> batches.applyBatch(batch, prepared);
+      case Command.Receive receive -> receiveMessages(receive.sourceShardId(), prepared.messages);
+      case Command.Version1Batch _, Command.Version1ResentBatch _ ->
+          throw new IllegalStateException("A batch of format version 1 was not converted");
+      case Command.RefuseCall refusal -> imports.saveUsedCallId(refusal.call());
       case Command.Barrier _ -> {}
       case Command.Register register -> {
         long id = ++state.lastRegistrationId;
@@ -49,7 +52,7 @@ public final class CommandApplier {
         }
       }
       case Command.TrimOutbox trim ->
-          state.outboxes[trim.targetShardId()].trim(new ConsumedSet(trim.consumed()));
+          state.outboxes[trim.targetShardId()].trim(ConsumedSet.findFirstMissing(trim.consumed()));
       case Command.AdvanceWatermark advance -> state.calls.advanceWatermark(advance.timeMillis());
       case Command.SetSettings set -> setSettings(set.settings());
       case Command.SetQuarantine set ->
@@ -71,6 +74,24 @@ public final class CommandApplier {
     return DONE;
   }
 
+  /** Brings the messages in memory within their limits. Call it after each log entry. */
+  public void spillMessages() {
+    state.messages.spillMessages(observer);
+    for (Outbox outbox : state.outboxes) {
+      outbox.spillEnvelopes();
+    }
+  }
+
+  private void receiveMessages(int sourceShardId, List<InboxMessage> messages) {
+    for (InboxMessage message : messages) {
+      if (state.tryReceive(sourceShardId, message.id.batchNumber() + message.id.index())) {
+        state.messages.addMessage(message);
+      } else {
+        message.markRemoved();
+      }
+    }
+  }
+
   private void setSettings(WorldSettings settings) {
     if (settings.version() <= state.settings.version()) {
       return;
@@ -89,8 +110,8 @@ public final class CommandApplier {
   private void clearMigrationFailures() {
     for (StoredObject object : state.objects.getCachedObjects()) {
       if (object.hasAnyFlag(ObjectFlags.MIGRATION_FAILED)) {
-        object.flags &= ~ObjectFlags.MIGRATION_FAILED;
         state.objects.markModified(object);
+        object.flags &= ~ObjectFlags.MIGRATION_FAILED;
       }
     }
   }
@@ -109,6 +130,7 @@ public final class CommandApplier {
   }
 
   private void setQuarantine(StoredObject object, @Nullable Quarantine quarantine) {
+    state.objects.markModified(object);
     object.quarantine = isObsolete(quarantine) ? null : quarantine;
     object.failureCount = 0;
     object.flags &= ~ObjectFlags.PROBING;

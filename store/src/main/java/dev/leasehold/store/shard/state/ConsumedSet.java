@@ -6,11 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The consumed sequence numbers of one channel. Its size follows the number of unconsumed messages
- * below the highest consumed one.
+ * The sequence numbers of one channel that this shard has received. Only format version 1, which
+ * recorded consumption, has left gaps; the size follows their number.
  */
 public final class ConsumedSet {
-  /** Over twice the messages at which an outbox throttles. It bounds what one record allocates. */
+  /** Bounds what one message allocates. */
   private static final long MAX_GAP = 1L << 22;
 
   private final Long2LongOpenHashMap missingWords = new Long2LongOpenHashMap();
@@ -34,13 +34,12 @@ public final class ConsumedSet {
     return !contains(sequence) && sequence - end < MAX_GAP;
   }
 
-  boolean containsRange(long firstSequence, int count) {
-    for (long sequence = firstSequence + count - 1; sequence >= firstSequence; sequence--) {
-      if (!contains(sequence)) {
-        return false;
-      }
-    }
-    return true;
+  /** Returns the lowest number that {@code set} lacks. */
+  static long findFirstMissing(ChannelMessage.SequenceSet set) {
+    return set.missing().stream()
+        .mapToLong(word -> word.index() * Long.SIZE + Long.numberOfTrailingZeros(word.bits()))
+        .min()
+        .orElse(set.end());
   }
 
   /** Adds a sequence number for which {@link #canAdd} is true. */

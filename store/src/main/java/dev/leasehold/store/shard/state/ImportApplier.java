@@ -29,6 +29,7 @@ final class ImportApplier {
       if (!object.isAbsent()) {
         existingObjectIds.add(objectId);
       } else if (object.hasAnyFlag(ObjectFlags.IMPORT_RESERVED) != command.isReserved()) {
+        state.objects.markModified(object);
         object.flags ^= ObjectFlags.IMPORT_RESERVED;
         leases.revokeLease(object);
       }
@@ -54,7 +55,11 @@ final class ImportApplier {
       object.wakeTimeMillis = imported.wakeTimeMillis();
       state.setStatusFlags(object, imported.flags());
       state.objects.appendLog(
-          object, imported.data(), ObjectFlags.BEGIN_SNAPSHOT | ObjectFlags.END_SNAPSHOT);
+          object,
+          imported.data(),
+          0,
+          imported.data().length,
+          ObjectFlags.BEGIN_SNAPSHOT | ObjectFlags.END_SNAPSHOT);
       leases.revokeLease(object);
     }
     return new ShardResponse.Imported(existingObjectIds);
@@ -71,8 +76,9 @@ final class ImportApplier {
   }
 
   private void importRuntimeRecord(StoredObject object, RuntimeRecord record) {
+    state.objects.markModified(object);
     switch (record) {
-      case RuntimeRecord.UsedCallId call -> importCall(call);
+      case RuntimeRecord.UsedCallId call -> saveUsedCallId(call);
       case RuntimeRecord.DeadLetter letter -> {
         long version =
             state.deadLetters.importLetter(object.id, letter.version(), letter.payload());
@@ -81,10 +87,8 @@ final class ImportApplier {
         object.version = Math.max(object.version, version);
         leases.revokeLease(object);
       }
-      case RuntimeRecord.EventCount events -> {
-        object.eventCount = Math.max(object.eventCount, events.eventCount());
-        state.objects.markModified(object);
-      }
+      case RuntimeRecord.EventCount events ->
+          object.eventCount = Math.max(object.eventCount, events.eventCount());
       case RuntimeRecord.DestroyedId _ -> {
         // A reserved ID has a line that was added to the file after the export.
         if (!object.hasAnyFlag(ObjectFlags.IMPORT_RESERVED)) {
@@ -95,8 +99,8 @@ final class ImportApplier {
     }
   }
 
-  private void importCall(RuntimeRecord.UsedCallId call) {
-    CallIdentity identity = new CallIdentity(call.objectId(), call.key());
+  void saveUsedCallId(RuntimeRecord.UsedCallId call) {
+    StoredCallKey identity = new StoredCallKey(call.objectId(), call.key());
     if (state.calls.canConsume(identity)) {
       state.calls.startCall(identity, call.digest());
       state.calls.finishCall(identity, call.reply());

@@ -22,7 +22,6 @@ final class LeaseApplier {
       if (object.owner == null && !object.hasAnyFlag(ObjectFlags.IMPORT_RESERVED)) {
         raiseEpoch(object);
         registration.addObject(object);
-        state.objects.markModified(object);
         state.objects.updateTimerIndex(object);
       } else {
         state.objects.evictIfUnused(object);
@@ -31,6 +30,7 @@ final class LeaseApplier {
   }
 
   void raiseEpoch(StoredObject object) {
+    state.objects.markModified(object);
     if (object.epoch == 0) {
       // The ID may have had a header that was deleted.
       object.epoch = state.maxDeletedEpoch;
@@ -47,6 +47,7 @@ final class LeaseApplier {
     observer.onExpired(registration);
     while (!registration.objects.isEmpty()) {
       StoredObject object = registration.objects.getLast();
+      state.objects.markModified(object);
       object.failureCount++;
       endLease(object);
     }
@@ -60,13 +61,13 @@ final class LeaseApplier {
   }
 
   void endLease(StoredObject object) {
+    state.objects.markModified(object);
     if (object.owner != null) {
       object.owner.removeObject(object);
     }
     if (object.flags == 0 && !object.toHeader().hasContent()) {
       deleteHeader(object);
     }
-    state.objects.markModified(object);
     state.objects.updateTimerIndex(object);
     observer.onUnowned(object);
   }
@@ -82,6 +83,6 @@ final class LeaseApplier {
     object.version = 0;
     object.release = 0;
     state.objects.appendLog(
-        object, StorageKeys.EMPTY, ObjectFlags.BEGIN_SNAPSHOT | ObjectFlags.END_SNAPSHOT);
+        object, StorageKeys.EMPTY, 0, 0, ObjectFlags.BEGIN_SNAPSHOT | ObjectFlags.END_SNAPSHOT);
   }
 }

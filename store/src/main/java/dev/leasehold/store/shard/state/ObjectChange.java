@@ -2,6 +2,7 @@ package dev.leasehold.store.shard.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.store.group.StorageWriter;
 import java.util.List;
 
@@ -19,6 +20,8 @@ record ObjectChange(
     boolean isResident,
     long previousTimerMillis,
     long timerMillis) {
+  static final Codec<ObjectChange> CODEC = Codec.of(ObjectChange.class);
+
   void writeHeader(StorageWriter writer) {
     byte[] key = StorageKeys.encodeObjectKey(StorageKeys.HEADER, objectId);
     if (row.header().epoch() > 0 || row.header().hasContent()) {

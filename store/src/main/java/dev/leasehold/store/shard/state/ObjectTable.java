@@ -2,19 +2,15 @@ package dev.leasehold.store.shard.state;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.leasehold.protocol.ObjectMap;
 import dev.leasehold.store.group.Checkpoint;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.group.StorageWriter;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,15 +18,9 @@ import org.jspecify.annotations.Nullable;
  * active set.
  */
 public final class ObjectTable {
-  private static final int PREFETCHED_CHAIN_COUNT = 32;
+  private static final int PREFETCHED_OBJECT_COUNT = 32;
 
-  private final ObjectMap<StoredObject> objects =
-      new ObjectMap<>(
-          object ->
-              object.epoch
-                  + object.lastFragment
-                  + object.modifiedGeneration
-                  + object.getAttachmentIndex());
+  private final ObjectIndex objects = new ObjectIndex();
   private final Arena arena = new Arena();
 
   /** The unowned objects in memory that have a timer; storage may not index them yet. */
@@ -40,6 +30,9 @@ public final class ObjectTable {
   private StorageView view;
   private int generation = 1;
   private int completedGeneration;
+
+  /** The capture of the previous generation, until it is complete. */
+  private @Nullable ObjectCapture capture;
 
   private long capturedArenaEnd = arena.getEnd();
 
@@ -51,7 +44,7 @@ public final class ObjectTable {
         (key, _) -> {
           StoredObject.Row row = requireNonNull(readRow(StorageKeys.decodeObjectKey(key)));
           StoredObject object = new StoredObject(row, registrations.get(row.registrationId()));
-          objects.put(object.id, object);
+          objects.addObject(object);
           updateTimerIndex(object);
           return true;
         });
@@ -62,7 +55,7 @@ public final class ObjectTable {
   }
 
   public Collection<StoredObject> getCachedObjects() {
-    return objects.values();
+    return objects.listObjects();
   }
 
   public Set<StoredObject> getUnownedWithTimers() {
@@ -71,7 +64,11 @@ public final class ObjectTable {
 
   /** Returns the object if it is in memory, as every owned object is. */
   public @Nullable StoredObject getCached(String objectId) {
-    return objects.get(objectId);
+    return getCached(ObjectKey.of(objectId));
+  }
+
+  public @Nullable StoredObject getCached(ObjectKey key) {
+    return objects.findObject(key);
   }
 
   /**
@@ -79,11 +76,15 @@ public final class ObjectTable {
    * queue or calls {@link #evictIfUnused}.
    */
   public StoredObject load(String objectId) {
-    StoredObject object = objects.get(objectId);
+    return load(ObjectKey.of(objectId));
+  }
+
+  public StoredObject load(ObjectKey key) {
+    StoredObject object = objects.findObject(key);
     if (object == null) {
-      StoredObject.Row row = readRow(objectId);
-      object = row == null ? new StoredObject(objectId) : new StoredObject(row, null);
-      objects.put(object.id, object);
+      StoredObject.Row row = readRow(key.toObjectId());
+      object = row == null ? new StoredObject(key) : new StoredObject(row, null);
+      objects.addObject(object);
     }
     return object;
   }
@@ -93,20 +94,32 @@ public final class ObjectTable {
     return value == null ? null : StoredObject.Row.CODEC.decode(value);
   }
 
-  public <T> void prefetchObjects(List<T> elements, Function<T, String> idReader) {
-    objects.prefetchEntries(elements, idReader);
+  /** Call this for each {@code index} in order, before the lookup of that key. */
+  public void prefetchObjects(List<ObjectKey> keys, int index) {
+    if (index % PREFETCHED_OBJECT_COUNT == 0) {
+      objects.prefetchObjects(keys, index, Math.min(keys.size(), index + PREFETCHED_OBJECT_COUNT));
+    }
   }
 
+  /** Returns the memory that completed checkpoints would free. */
+  long getUnsavedBytes() {
+    return arena.getSize();
+  }
+
+  /** Must precede every change to {@code object}, which a capture may not have copied yet. */
   void markModified(StoredObject object) {
     if (object.modifiedGeneration != generation) {
+      if (object.isUncaptured) {
+        requireNonNull(capture).copyObject(object);
+      }
       object.modifiedGeneration = generation;
+      object.isUncaptured = true;
       modified.add(object);
     }
   }
 
-  void appendLog(StoredObject object, byte[] data, int recordFlags) {
-    markModified(object);
-    object.appendLog(arena, data, recordFlags);
+  void appendLog(StoredObject object, byte[] source, int offset, int length, int recordFlags) {
+    object.appendLog(arena, source, offset, length, recordFlags);
   }
 
   /** Call this after the owner of {@code object} has changed, or its timer while it is unowned. */
@@ -122,7 +135,7 @@ public final class ObjectTable {
     if (!object.isResident()
         && object.getAttachmentIndex() == 0
         && object.modifiedGeneration <= completedGeneration) {
-      objects.remove(object.id, object);
+      objects.removeObject(object);
       unownedWithTimers.remove(object);
     }
   }
@@ -138,43 +151,41 @@ public final class ObjectTable {
     return new ObjectLogs.PartialImage(object.toHeader(), object.firstSegment, storedLength, tail);
   }
 
-  Checkpoint captureCheckpoint() {
-    List<StoredObject> captured = modified;
-    modified = new ArrayList<>();
-    List<ObjectChange> changes = new ArrayList<>(captured.size());
-    List<StoredObject> evictable = new ArrayList<>();
-    for (StoredObject object : captured) {
-      changes.add(object.captureChange());
-      if (!object.isResident()) {
-        evictable.add(object);
-      }
+  private boolean continueCapture() {
+    if (capture != null && !capture.copyNextObjects(generation - 1)) {
+      capture = null;
     }
+    return capture != null;
+  }
+
+  Checkpoint captureCheckpoint() {
+    while (capture != null) {
+      continueCapture();
+    }
+    ObjectCapture started = new ObjectCapture(modified, arena, capturedArenaEnd);
+    capture = started;
+    modified = new ArrayList<>(modified.size());
     int capturedGeneration = generation++;
-    Arena fragments = arena.createView(capturedArenaEnd);
-    capturedArenaEnd = arena.getEnd();
+    long arenaEnd = arena.getEnd();
+    capturedArenaEnd = arenaEnd;
     return new Checkpoint() {
       @Override
+      public boolean continueCapture() {
+        return started.equals(capture) && ObjectTable.this.continueCapture();
+      }
+
+      @Override
       public void writeTo(StorageWriter writer) {
-        // Ordered keys save RocksDB slightly more than the sort costs.
-        changes.sort(Comparator.comparing(ObjectChange::objectId));
-        changes.forEach(change -> change.writeHeader(writer));
-        changes.stream()
-            .gather(Gatherers.windowFixed(PREFETCHED_CHAIN_COUNT))
-            .forEach(
-                group -> {
-                  fragments.prefetchChains(
-                      group.stream().mapToLong(ObjectChange::lastFragment).toArray());
-                  group.forEach(change -> change.writeLog(writer, fragments));
-                });
-        changes.forEach(change -> change.writeIndexes(writer));
+        started.writeTo(writer);
       }
 
       @Override
       public void complete(StorageView newView) {
         view = newView;
         completedGeneration = capturedGeneration;
-        arena.discardBefore(fragments.getEnd());
-        evictable.forEach(ObjectTable.this::evictIfUnused);
+        arena.discardBefore(arenaEnd);
+
+        started.getEvictable().forEach(ObjectTable.this::evictIfUnused);
       }
     };
   }

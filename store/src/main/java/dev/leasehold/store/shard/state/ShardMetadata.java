@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.state;
 
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.Codec;
@@ -27,9 +28,10 @@ record ShardMetadata(
     Map<Long, ImportPhase> importPhases,
     CallTable.Row calls,
     List<Outbox.Row> outboxes,
-    List<ChannelMessage.SequenceSet> consumedSets) {
+    List<ChannelMessage.SequenceSet> consumedSets,
+    @Added long localMessageCount) {
   /** Covers all of the shard's keys and values. */
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private static final Codec<ShardMetadata> CODEC = Codec.of(ShardMetadata.class);
 
@@ -46,16 +48,17 @@ record ShardMetadata(
           0,
           Map.of(),
           new CallTable.Row(0, 0, Map.of()),
-          Collections.nCopies(shardCount, new Outbox.Row(0, List.of())),
-          Collections.nCopies(shardCount, new ChannelMessage.SequenceSet(0, List.of())));
+          Collections.nCopies(shardCount, Outbox.Row.EMPTY),
+          Collections.nCopies(shardCount, new ChannelMessage.SequenceSet(0, List.of())),
+          0);
     }
     ByteReader input = new ByteReader(value);
     int formatVersion = input.readInt();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new IllegalStateException(
           "The shard's data has format version "
               + formatVersion
-              + "; this program reads version "
+              + "; this program reads versions 1 to "
               + FORMAT_VERSION);
     }
     ShardMetadata metadata = CODEC.read(input);

@@ -7,7 +7,7 @@ import dev.leasehold.protocol.shard.TurnInput;
 public interface ShardObserver {
   ShardObserver NONE = new ShardObserver() {};
 
-  default void onBatchApplied(Registration registration) {}
+  default void onBatchApplied(Registration registration, int byteCount) {}
 
   default void onExpired(Registration registration) {}
 
@@ -16,11 +16,14 @@ public interface ShardObserver {
   /** The object's lease has ended, or it has changed while it had no owner. */
   default void onUnowned(StoredObject object) {}
 
-  default void onCallConsumed(CallIdentity call, long digest) {}
+  default void onCallConsumed(StoredCallKey call, long digest) {}
 
-  default void onCallFinished(CallIdentity call, byte[] reply) {}
+  default void onCallFinished(StoredCallKey call, byte[] reply) {}
 
   default void onMessageConsumed(TurnInput.MessageId message) {}
+
+  /** The message has moved from memory to {@link StoredMessages}. */
+  default void onMessageSpilled(InboxMessage message) {}
 
   default void onMessageSent(int targetShardId, ChannelMessage.Envelope envelope) {}
 

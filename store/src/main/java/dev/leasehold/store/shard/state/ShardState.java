@@ -24,11 +24,14 @@ public final class ShardState {
   public final CallTable calls;
   public final DeadLetterTable deadLetters;
 
+  public final MessageTable messages;
+  private final OverlayTable overlay;
+
   /** Indexed by target shard. */
   public final Outbox[] outboxes;
 
   /** Indexed by source shard. */
-  public final ConsumedSet[] consumedSets;
+  private final ConsumedSet[] consumedSets;
 
   /** The running imports by ID. */
   public final Map<Long, ImportPhase> importPhases = new LinkedHashMap<>();
@@ -38,6 +41,7 @@ public final class ShardState {
   long objectCount;
   long openWorkCount;
   long rejectedRecordCount;
+  long localMessageCount;
 
   // A new header counts on from these, so that no epoch or dead letter key of an ID is used twice.
   long maxDeletedEpoch;
@@ -49,13 +53,25 @@ public final class ShardState {
    */
   private final Arena events = new Arena();
 
-  public ShardState(StorageView view, int shardCount) {
+  /**
+   * {@code maxMessageBytes} limits the messages in memory: once to this shard, and once to all
+   * others.
+   */
+  public ShardState(StorageView view, int shardCount, long maxMessageBytes) {
     ShardMetadata metadata = ShardMetadata.readFrom(view, shardCount);
     metadata.registrations().forEach(row -> registrations.put(row.id(), new Registration(row)));
     objects = new ObjectTable(view, registrations);
     calls = new CallTable(view, metadata.calls());
-    deadLetters = new DeadLetterTable(view);
-    outboxes = metadata.outboxes().stream().map(Outbox::new).toArray(Outbox[]::new);
+    overlay = new OverlayTable(view);
+    deadLetters = new DeadLetterTable(overlay);
+    messages = new MessageTable(view, overlay, maxMessageBytes);
+    outboxes = new Outbox[shardCount];
+    Arrays.setAll(
+        outboxes,
+        shardId ->
+            new Outbox(
+                shardId, metadata.outboxes().get(shardId), overlay, maxMessageBytes / shardCount));
+    localMessageCount = metadata.localMessageCount();
     consumedSets =
         metadata.consumedSets().stream().map(ConsumedSet::new).toArray(ConsumedSet[]::new);
     settings = metadata.settings();
@@ -76,11 +92,38 @@ public final class ShardState {
   }
 
   public long getOutboxSize() {
-    return Arrays.stream(outboxes).mapToLong(outbox -> outbox.getEnvelopes().size()).sum();
+    return Arrays.stream(outboxes).mapToLong(Outbox::getEnvelopeCount).sum();
   }
 
   public long getSentMessageCount() {
-    return Arrays.stream(outboxes).mapToLong(Outbox::getSentCount).sum();
+    return localMessageCount + Arrays.stream(outboxes).mapToLong(Outbox::getSentCount).sum();
+  }
+
+  /** Returns the size of the messages that wait in storage. */
+  public long getStoredMessageBytes() {
+    return messages.stored.getByteCount()
+        + Arrays.stream(outboxes).mapToLong(Outbox::getStoredBytes).sum();
+  }
+
+  /** Returns the memory that completed checkpoints would free. */
+  public long getUnsavedBytes() {
+    return objects.getUnsavedBytes() + calls.getUnsavedBytes() + overlay.getUnsavedBytes();
+  }
+
+  /** Returns the number above the highest one that was received from {@code sourceShardId}. */
+  public long getReceivedEnd(int sourceShardId) {
+    return consumedSets[sourceShardId].getEnd();
+  }
+
+  /** Records a message from another shard. Returns false if it was received before. */
+  boolean tryReceive(int sourceShardId, long sequence) {
+    if (sourceShardId < 0
+        || sourceShardId >= consumedSets.length
+        || !consumedSets[sourceShardId].canAdd(sequence)) {
+      return false;
+    }
+    consumedSets[sourceShardId].add(sequence);
+    return true;
   }
 
   /** Sets the status bits of {@code object} to those in {@code flags}, and updates the counts. */
@@ -114,7 +157,8 @@ public final class ShardState {
         List.of(
             objects.captureCheckpoint(),
             calls.captureCheckpoint(localTimeMillis),
-            deadLetters.captureCheckpoint());
+            messages.captureCheckpoint(),
+            overlay.captureCheckpoint());
     ShardMetadata metadata =
         new ShardMetadata(
             settings,
@@ -127,8 +171,14 @@ public final class ShardState {
             new LinkedHashMap<>(importPhases),
             calls.toRow(),
             Arrays.stream(outboxes).map(Outbox::toRow).toList(),
-            Arrays.stream(consumedSets).map(ConsumedSet::toSequenceSet).toList());
+            Arrays.stream(consumedSets).map(ConsumedSet::toSequenceSet).toList(),
+            localMessageCount);
     return new Checkpoint() {
+      @Override
+      public boolean continueCapture() {
+        return tables.stream().anyMatch(Checkpoint::continueCapture);
+      }
+
       @Override
       public void writeTo(StorageWriter writer) {
         tables.forEach(table -> table.writeTo(writer));

@@ -31,6 +31,24 @@ public final class StorageKeys {
   /** Object ID, version: the dead letter. */
   static final byte DEAD_LETTER = 'D';
 
+  /** One key: the part of {@link MessageTable} that is in memory. */
+  static final byte RECENT_MESSAGES = 'J';
+
+  /** Message ID: the target and position of one of {@link StoredMessages}. */
+  static final byte MESSAGE = 'I';
+
+  /** Object ID, position with the top bit set for a request: the {@link #MESSAGE} key. */
+  static final byte QUEUE = 'Q';
+
+  /** ID of the first message of a send: the content that its messages share. */
+  static final byte CONTENT = 'P';
+
+  /** The same ID: the number of stored messages with that content. */
+  static final byte REFERENCE_COUNT = 'N';
+
+  /** Target shard (1 byte), first sequence number: an envelope of an {@link Outbox}. */
+  static final byte OUTBOX = 'O';
+
   public static final byte[] EMPTY = {};
 
   private StorageKeys() {}

@@ -4,6 +4,7 @@ import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.Quarantine;
+import dev.leasehold.protocol.shard.TurnInput;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,8 @@ public final class StoredObject {
   private static final int MAX_SEGMENT_BYTES = 1 << 20;
 
   public final String id;
+  private final long keyLow;
+  private final long keyHigh;
   @Nullable Registration owner;
   int ownerIndex;
   long epoch;
@@ -39,6 +42,9 @@ public final class StoredObject {
 
   /** The number of the checkpoint that contains, or will contain, the latest change. */
   int modifiedGeneration;
+
+  /** Whether that checkpoint has yet to copy the header. */
+  boolean isUncaptured;
 
   /**
    * Not replicated: the leader's index for its own state of the object, or 0. Prevents eviction.
@@ -66,13 +72,15 @@ public final class StoredObject {
     public static final Codec<Row> CODEC = Codec.of(Row.class);
   }
 
-  StoredObject(String id) {
-    this.id = id;
+  StoredObject(ObjectKey key) {
+    id = key.toObjectId();
+    keyLow = key.low();
+    keyHigh = key.high();
   }
 
   public StoredObject(Row row, @Nullable Registration owner) {
+    this(ObjectKey.of(row.header().objectId()));
     ObjectHeader header = row.header();
-    id = header.objectId();
     epoch = header.epoch();
     version = header.version();
     release = header.release();
@@ -91,6 +99,41 @@ public final class StoredObject {
       owner.addObject(this);
     }
     recordCapturedKeys();
+  }
+
+  boolean hasKey(ObjectKey key) {
+    return keyLow == key.low() && keyHigh == key.high() && (keyHigh >= 0 || id.equals(key.text()));
+  }
+
+  ObjectKey toKey() {
+    return new ObjectKey(keyLow, keyHigh, keyHigh < 0 ? id : null);
+  }
+
+  /** Reads a field in each of this object's cache lines. The result has no meaning. */
+  long readCacheLines() {
+    return keyLow + firstSegment + capturedTimerMillis + (owner == null ? 0 : 1);
+  }
+
+  boolean isNextRecord(ParsedRecord record) {
+    return record.version == version + 1 && record.release >= release;
+  }
+
+  /** Takes over the counters of an accepted record. */
+  void advanceHeader(ParsedRecord record) {
+    if (record.epoch != epoch || !isNextRecord(record)) {
+      throw new IllegalStateException(
+          "%s: record has epoch %d and version %d; expected %d and %d"
+              .formatted(id, record.epoch, record.version, epoch, version + 1));
+    }
+    version = record.version;
+    release = record.release;
+    wakeTimeMillis = record.wakeTimeMillis;
+    if (record.input instanceof TurnInput.Tick tick) {
+      tickNumber = tick.tickNumber();
+    }
+    if ((record.flags & ObjectFlags.RECOVERING) == 0) {
+      failureCount = 0;
+    }
   }
 
   public boolean hasAnyFlag(int mask) {
@@ -144,16 +187,16 @@ public final class StoredObject {
   }
 
   /** Appends to the log and applies the snapshot bits of {@code recordFlags}. */
-  void appendLog(Arena arena, byte[] data, int recordFlags) {
+  void appendLog(Arena arena, byte[] source, int offset, int length, int recordFlags) {
     if ((recordFlags & ObjectFlags.BEGIN_SNAPSHOT) != 0) {
       endSegment();
       snapshotSegment = currentSegment;
       lengthBeforeSnapshot = logLength;
     }
-    if (data.length > 0) {
-      lastFragment = arena.append(lastFragment, currentSegment, data);
-      logLength += data.length;
-      currentSegmentLength += data.length;
+    if (length > 0) {
+      lastFragment = arena.append(lastFragment, currentSegment, source, offset, length);
+      logLength += length;
+      currentSegmentLength += length;
       if (currentSegmentLength >= MAX_SEGMENT_BYTES) {
         endSegment();
       }
@@ -166,6 +209,7 @@ public final class StoredObject {
   }
 
   ObjectChange captureChange() {
+    isUncaptured = false;
     endSegment();
     Row row =
         new Row(
@@ -235,5 +279,10 @@ public final class StoredObject {
 
   public long getWakeTimeMillis() {
     return wakeTimeMillis;
+  }
+
+  /** Returns the index in {@link Registration#objects} of the owner. */
+  public int getOwnerIndex() {
+    return ownerIndex;
   }
 }

@@ -29,9 +29,9 @@ class CallTableTest {
         StorageView emptyView = database.createView(_ -> {})) {
       CallTable table = new CallTable(emptyView, new CallTable.Row(0, 0, Map.of()));
       Random random = new Random(1);
-      CallIdentity finished = createIdentity(CallIds.createUuidV7(NOW_MILLIS, random));
-      CallIdentity running = createIdentity(CallIds.createUuidV7(NOW_MILLIS, random));
-      CallIdentity permanent = createIdentity("order-1");
+      StoredCallKey finished = createIdentity(CallIds.createUuidV7(NOW_MILLIS, random));
+      StoredCallKey running = createIdentity(CallIds.createUuidV7(NOW_MILLIS, random));
+      StoredCallKey permanent = createIdentity("order-1");
       List.of(finished, running, permanent).forEach(call -> table.startCall(call, 7));
       List.of(finished, permanent).forEach(call -> table.finishCall(call, new byte[] {1}));
 
@@ -56,22 +56,22 @@ class CallTableTest {
         StorageView emptyView = database.createView(_ -> {})) {
       CallTable table = new CallTable(emptyView, new CallTable.Row(0, 0, Map.of()));
       Random random = new Random(1);
-      List<CallIdentity> stored =
+      List<StoredCallKey> stored =
           Stream.of(NOW_MILLIS, NOW_MILLIS + 1, (1L << 48) - 1)
               .map(time -> createIdentity(CallIds.createUuidV7(time, random)))
               .toList();
-      for (CallIdentity call : stored) {
+      for (StoredCallKey call : stored) {
         table.startCall(call, 7);
         table.finishCall(call, new byte[] {1});
       }
       Checkpoint checkpoint = table.captureCheckpoint(NOW_MILLIS);
       database.writeChanges(checkpoint::writeTo);
       // The table does not know of this key, so only a read of storage can find it.
-      CallIdentity unrelated = createIdentity(CallIds.createUuidV7(NOW_MILLIS + 1, random));
+      StoredCallKey unrelated = createIdentity(CallIds.createUuidV7(NOW_MILLIS + 1, random));
       database.writeChanges(
           writer ->
               writer.put(
-                  unrelated.toStorageKey(),
+                  unrelated.bytes,
                   CallTable.SavedCall.CODEC.encode(new CallTable.SavedCall(7, new byte[0]))));
 
       try (StorageView view = database.createView(_ -> {})) {
@@ -84,7 +84,7 @@ class CallTableTest {
     }
   }
 
-  private static CallIdentity createIdentity(String callId) {
-    return new CallIdentity("orc/1", new CallKey("player/1", callId));
+  private static StoredCallKey createIdentity(String callId) {
+    return new StoredCallKey("orc/1", new CallKey("player/1", callId));
   }
 }

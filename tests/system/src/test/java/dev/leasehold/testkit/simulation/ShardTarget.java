@@ -44,7 +44,7 @@ public final class ShardTarget implements FuzzTarget {
           1,
           1,
           0,
-          new TurnInput.MessageId(1, 0),
+          new TurnInput.MessageId(1, 0, 0),
           ObjectFlags.EXISTS,
           5,
           new byte[3],
@@ -70,7 +70,7 @@ public final class ShardTarget implements FuzzTarget {
             new ChannelMessage.Transfer(
                 1, List.of(new ChannelMessage.Envelope(0, "a/1", List.of("a/2"), new byte[1]))),
             new GatewayMessage.Subscribe(1, "a/2", 0),
-            new WorkerMessage.Batch(1, 0, TurnRecord.CODEC.encode(TURN_RECORD)),
+            new WorkerMessage.Batch(1, 1, false, 0, TurnRecord.CODEC.encode(TURN_RECORD)),
             new LinkMessage.Request(1, ShardRequest.CODEC.encode(new ShardRequest.GetStatus())))) {
       CODEC.write(session, message);
     }
@@ -88,7 +88,8 @@ public final class ShardTarget implements FuzzTarget {
             replica.loop,
             replica.loop,
             () -> new ClusterRouter(replica.loop, (_, _, _) -> {}, List.of("unreachable:1")),
-            new CompositeMeterRegistry());
+            new CompositeMeterRegistry(),
+            20_000);
     try (GroupHost host = new GroupHost(0, replica.loop, view -> new Shard(context, view))) {
       replica.host = host;
       host.restoreState(new MemoryStorage());

@@ -1,0 +1,145 @@
+package dev.leasehold.store.shard.leader;
+
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.shard.ChainRoot;
+import dev.leasehold.protocol.shard.ChannelMessage;
+import dev.leasehold.protocol.shard.Message;
+import dev.leasehold.protocol.shard.WorkerMessage;
+import dev.leasehold.store.shard.state.InboxMessage;
+import dev.leasehold.store.shard.state.Outbox;
+import dev.leasehold.store.shard.state.StoredObject;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Stops the {@link ChainRoot}s whose chains lead to a congested object or outbox, until it has
+ * drained. Messages that were already sent always run, so no call inside a chain fails, and a cycle
+ * cannot deadlock.
+ *
+ * <p>An object is congested while some of its messages are in storage, or once it has had a backlog
+ * for 1.5 s although it has an owner. An outbox is congested while part of it is in storage.
+ */
+final class Backpressure {
+  private static final long REPORT_INTERVAL_MILLIS = 500;
+  private static final int THROTTLE_MILLIS = 750;
+  private static final int CONGESTED_REPORT_COUNT = 3;
+
+  /** Further roots of one receiver are limited by {@link #MAX_STORED_BYTES} alone. */
+  private static final int MAX_ROOTS_PER_RECEIVER = 1 << 19;
+
+  /** Each new root passes one chain before it is stopped. Above this, no chain begins. */
+  private static final long MAX_STORED_BYTES = 4L << 30;
+
+  private final LeaderTerm term;
+  private final BiConsumer<Integer, Message> channels;
+  private final Map<ObjectQueue, Receiver> queues = new LinkedHashMap<>();
+  private final Map<Outbox, Receiver> outboxes = new LinkedHashMap<>();
+
+  private boolean isStorageFull;
+
+  private static final class Receiver {
+    final Set<ChainRoot> roots = new LinkedHashSet<>();
+
+    /** Consecutive reports at which the object had a backlog and an owner. */
+    int reportCount;
+
+    void addRoot(byte[] content, String target) {
+      if (roots.size() < MAX_ROOTS_PER_RECEIVER) {
+        roots.add(ChainRoot.findRoot(content, target));
+      }
+    }
+  }
+
+  /** {@code channels} sends a message to the leader of another shard. */
+  Backpressure(LeaderTerm term, BiConsumer<Integer, Message> channels) {
+    this.term = term;
+    this.channels = channels;
+    term.scheduleRepeating(REPORT_INTERVAL_MILLIS, this::reportCongestion);
+  }
+
+  /** Returns whether other shards must keep their messages to this one in their outboxes. */
+  boolean isInboxFull() {
+    return term.state.messages.stored.getByteCount() > MAX_STORED_BYTES;
+  }
+
+  /** Returns whether no chain may begin. */
+  boolean isStorageFull() {
+    return isStorageFull;
+  }
+
+  void countArrival(ObjectQueue queue, InboxMessage message) {
+    Receiver receiver = queues.computeIfAbsent(queue, _ -> new Receiver());
+    if (queue.hasStoredMessages() || receiver.reportCount >= CONGESTED_REPORT_COUNT) {
+      receiver.addRoot(message.content, queue.object.id);
+    }
+  }
+
+  void countArrival(Outbox outbox, ChannelMessage.Envelope envelope) {
+    if (outbox.getStoredBytes() > 0) {
+      outboxes
+          .computeIfAbsent(outbox, _ -> new Receiver())
+          .addRoot(envelope.encodeContent(), envelope.targets().getFirst());
+    }
+  }
+
+  /** Stops {@code roots}, which are objects of this shard, until the next report is overdue. */
+  void throttleRoots(List<ChainRoot> roots) {
+    Map<WorkerSession, List<ChainRoot>> rootsBySession = new LinkedHashMap<>();
+    for (ChainRoot root : roots) {
+      StoredObject object = term.state.objects.getCached(root.objectId());
+      WorkerSession session = object == null ? null : term.queues.findSession(object);
+      if (session != null) {
+        rootsBySession.computeIfAbsent(session, _ -> new ArrayList<>()).add(root);
+      }
+    }
+    rootsBySession.forEach(
+        (session, owned) -> session.send(new WorkerMessage.Throttle(owned, THROTTLE_MILLIS)));
+  }
+
+  /** Stops the ticks and timers of the active objects that match {@code filter}. */
+  void throttleSchedules(Predicate<StoredObject> filter, int delayMillis) {
+    for (WorkerSession session : term.queues.getSessions()) {
+      List<ChainRoot> roots =
+          session.registration.objects.stream()
+              .filter(filter)
+              .map(object -> new ChainRoot(object.id, ChainRoot.SCHEDULE))
+              .toList();
+      session.send(new WorkerMessage.Throttle(roots, delayMillis));
+    }
+  }
+
+  private void reportCongestion() {
+    queues.keySet().removeIf(queue -> !queue.hasBacklog() && !queue.hasStoredMessages());
+    outboxes.keySet().removeIf(outbox -> outbox.getStoredBytes() == 0);
+    Set<ChainRoot> roots = new LinkedHashSet<>();
+    queues.forEach(
+        (queue, receiver) -> {
+          receiver.reportCount = queue.getSession() == null ? 0 : receiver.reportCount + 1;
+          roots.addAll(receiver.roots);
+        });
+    outboxes.values().forEach(receiver -> roots.addAll(receiver.roots));
+    roots.stream()
+        .collect(
+            Collectors.groupingBy(
+                root -> ObjectIds.getShardId(root.objectId(), term.context.shardCount())))
+        .forEach(
+            (shardId, shardRoots) -> {
+              if (shardId == term.context.shardId()) {
+                throttleRoots(shardRoots);
+              } else {
+                channels.accept(shardId, new ChannelMessage.Congestion(shardRoots));
+              }
+            });
+    isStorageFull = term.state.getStoredMessageBytes() > MAX_STORED_BYTES;
+    if (isStorageFull) {
+      throttleSchedules(_ -> true, THROTTLE_MILLIS);
+    }
+  }
+}

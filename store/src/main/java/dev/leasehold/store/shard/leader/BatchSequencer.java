@@ -1,0 +1,130 @@
+package dev.leasehold.store.shard.leader;
+
+import dev.leasehold.protocol.shard.Frame;
+import dev.leasehold.protocol.shard.TurnInput;
+import dev.leasehold.store.shard.state.Command;
+import dev.leasehold.store.shard.state.PreparedCommand;
+import dev.leasehold.store.shard.state.Registration;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Proposes each registration's batches once, in order, and after the messages that they consume.
+ *
+ * <p>After an election, a resent batch may consume a message that the previous leader delivered
+ * early, and whose own batch is yet to be resent. It is held until then. The previous leader's log
+ * ordered the batches, so they cannot wait for each other in a cycle, and an election alone rejects
+ * no record. A source that does not return is given up after a timeout; the applier then rejects
+ * only the records that depend on it.
+ */
+final class BatchSequencer {
+  private static final long SOURCE_TIMEOUT_NANOS = 200_000_000;
+
+  /** Ends a cycle, which only a defective worker can create. */
+  private static final long MAX_HOLD_NANOS = 5 * SOURCE_TIMEOUT_NANOS;
+
+  private static final long POLL_INTERVAL_NANOS = 2_000_000;
+
+  private final LeaderTerm term;
+  private final ChannelReceiver receiver;
+  private final Long2LongOpenHashMap proposedNumbers = new Long2LongOpenHashMap();
+  private final Map<Long, ArrayDeque<HeldBatch>> heldBatches = new LinkedHashMap<>();
+
+  private static final class HeldBatch {
+    final Command.Batch batch;
+    final PreparedCommand prepared;
+    final long arrivalNanos;
+
+    /** The inputs of the records before this one need no further wait. */
+    int recordIndex;
+
+    HeldBatch(Command.Batch batch, PreparedCommand prepared, long arrivalNanos) {
+      this.batch = batch;
+      this.prepared = prepared;
+      this.arrivalNanos = arrivalNanos;
+    }
+  }
+
+  BatchSequencer(LeaderTerm term, ChannelReceiver receiver) {
+    this.term = term;
+    this.receiver = receiver;
+  }
+
+  void submitBatch(PreparedCommand prepared) {
+    if (!(prepared.command instanceof Command.Batch batch)
+        || !term.state.registrations.containsKey(batch.registrationId())) {
+      term.proposer.propose(prepared, _ -> {});
+    } else if (batch.isResent()) {
+      if (heldBatches.isEmpty()) {
+        term.schedule(0, this::releaseBatches);
+      }
+      heldBatches
+          .computeIfAbsent(batch.registrationId(), _ -> new ArrayDeque<>())
+          .addLast(new HeldBatch(batch, prepared, term.loop.getNanoTime()));
+    } else {
+      proposeIfNext(batch, prepared);
+    }
+  }
+
+  void removeRegistration(Registration registration) {
+    proposedNumbers.remove(registration.id);
+  }
+
+  /** Drops a batch that also arrived on another link. */
+  private void proposeIfNext(Command.Batch batch, PreparedCommand prepared) {
+    if (batch.batchNumber() - 1 == getProposedNumber(batch.registrationId())) {
+      proposedNumbers.put(batch.registrationId(), batch.batchNumber());
+      term.proposer.propose(prepared, _ -> {});
+    }
+  }
+
+  /** Returns the maximum for an expired registration, from which nothing more is accepted. */
+  private long getProposedNumber(long registrationId) {
+    Registration registration = term.state.registrations.get(registrationId);
+    return registration == null
+        ? Long.MAX_VALUE
+        : Math.max(registration.getLastBatchNumber(), proposedNumbers.get(registrationId));
+  }
+
+  private void releaseBatches() {
+    boolean hasReleased = true;
+    while (hasReleased) {
+      hasReleased = false;
+      for (ArrayDeque<HeldBatch> batches : heldBatches.values()) {
+        while (!batches.isEmpty() && isReady(batches.getFirst())) {
+          HeldBatch held = batches.removeFirst();
+          proposeIfNext(held.batch, held.prepared);
+          hasReleased = true;
+        }
+      }
+      heldBatches.values().removeIf(ArrayDeque::isEmpty);
+    }
+    if (!heldBatches.isEmpty()) {
+      term.schedule(POLL_INTERVAL_NANOS, this::releaseBatches);
+    }
+  }
+
+  private boolean isReady(HeldBatch held) {
+    long heldNanos = term.loop.getNanoTime() - held.arrivalNanos;
+    for (; held.recordIndex < held.prepared.records.size(); held.recordIndex++) {
+      if (held.prepared.records.get(held.recordIndex).input instanceof TurnInput.MessageId id
+          && heldNanos < getTimeoutNanos(id)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns how long a batch may wait for the message {@code id}: 0 if it has been proposed. */
+  private long getTimeoutNanos(TurnInput.MessageId id) {
+    long registrationId = id.sourceId() - Frame.MAX_SHARD_COUNT;
+    if (registrationId < 0
+        ? receiver.hasProposed(id)
+        : id.batchNumber() <= getProposedNumber(registrationId)) {
+      return 0;
+    }
+    return heldBatches.containsKey(registrationId) ? MAX_HOLD_NANOS : SOURCE_TIMEOUT_NANOS;
+  }
+}

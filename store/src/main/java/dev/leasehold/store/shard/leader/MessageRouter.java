@@ -1,0 +1,116 @@
+package dev.leasehold.store.shard.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.shard.TurnInput;
+import dev.leasehold.store.shard.state.InboxMessage;
+import dev.leasehold.store.shard.state.MessageMap;
+import dev.leasehold.store.shard.state.ObjectTable;
+import dev.leasehold.store.shard.state.StoredMessages;
+
+/** Queues each message at its target, from its append until its consumption is committed. */
+final class MessageRouter {
+  private final ObjectTable objects;
+  private final StoredMessages stored;
+  private final ObjectQueues queues;
+  private final Placement placement;
+  private final Backpressure backpressure;
+
+  /** The messages in delivery windows. Those in a {@link Backlog} need no entry. */
+  private final MessageMap<QueuedMessage> queuedMessages = new MessageMap<>();
+
+  MessageRouter(LeaderTerm term, Placement placement, Backpressure backpressure) {
+    objects = term.state.objects;
+    stored = term.state.messages.stored;
+    queues = term.queues;
+    this.placement = placement;
+    this.backpressure = backpressure;
+    for (String objectId : stored.listTargets()) {
+      ObjectQueue queue = queues.getQueue(objects.load(objectId));
+      queue.getBacklog(false).markStored();
+      queue.getBacklog(true).markStored();
+      refillWindows(queue);
+    }
+    term.state.messages.listRecentMessages().forEach(this::routeMessage);
+  }
+
+  void routeMessage(InboxMessage message) {
+    ObjectQueue queue = queues.getQueue(objects.load(message.target));
+    if (queue.findBacklog(message.isRequest) == null && queue.hasRoom(message.isRequest)) {
+      addToWindow(queue, message);
+    } else {
+      queue.getBacklog(message.isRequest).addMessage(message);
+    }
+    if (queue.hasBacklog() || queue.storedCount > 0) {
+      backpressure.countArrival(queue, message);
+    }
+  }
+
+  /** Forgets a message that was consumed, or whose sender's record was rejected. */
+  void removeMessage(TurnInput.MessageId id) {
+    QueuedMessage message = queuedMessages.remove(id);
+    if (message != null) {
+      ObjectQueue queue = requireNonNull(message.queue);
+      queue.remove(message);
+      if (queue.hasBacklog()) {
+        refillWindows(queue);
+      }
+      placement.releaseQueue(queue);
+    }
+  }
+
+  /** Drops the references to the content of a message that has moved to storage. */
+  void markStored(InboxMessage message) {
+    ObjectQueue queue = queues.getQueue(objects.load(message.target));
+    QueuedMessage queued = queuedMessages.get(message.id);
+    if (queued == null) {
+      queue.getBacklog(message.isRequest).markStored();
+    } else {
+      markStored(queue, queued);
+    }
+  }
+
+  private static void markStored(ObjectQueue queue, QueuedMessage message) {
+    message.markStored();
+    queue.storedCount++;
+  }
+
+  private QueuedMessage addToWindow(ObjectQueue queue, InboxMessage message) {
+    QueuedMessage queued = new QueuedMessage(message);
+    queuedMessages.put(message.id, queued);
+    placement.addInput(queue, queued);
+    return queued;
+  }
+
+  private void refillWindows(ObjectQueue queue) {
+    refillWindow(queue, false);
+    refillWindow(queue, true);
+  }
+
+  private void refillWindow(ObjectQueue queue, boolean isRequest) {
+    Backlog backlog = queue.findBacklog(isRequest);
+    if (backlog == null || !queue.hasRoom(isRequest)) {
+      return;
+    }
+    // One seek in storage serves at least half a window.
+    if (backlog.mayHaveStored() && queue.isHalfEmpty(isRequest)) {
+      backlog.takeStored(
+          stored,
+          queue.object.id,
+          isRequest,
+          id -> {
+            boolean hasRoom = queue.hasRoom(isRequest);
+            if (hasRoom && queuedMessages.get(id) == null) {
+              markStored(queue, addToWindow(queue, stored.readMessage(id)));
+            }
+            return hasRoom;
+          });
+    }
+    while (!backlog.mayHaveStored() && !backlog.isEmpty() && queue.hasRoom(isRequest)) {
+      addToWindow(queue, backlog.takeRecent());
+    }
+    if (backlog.isEmpty()) {
+      queue.setBacklog(isRequest, null);
+    }
+  }
+}

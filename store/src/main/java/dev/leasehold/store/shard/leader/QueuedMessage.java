@@ -1,0 +1,46 @@
+package dev.leasehold.store.shard.leader;
+
+import dev.leasehold.protocol.shard.Delivery;
+import dev.leasehold.protocol.shard.TurnInput;
+import dev.leasehold.store.shard.state.InboxMessage;
+import dev.leasehold.store.shard.state.MessageTable;
+import dev.leasehold.store.shard.state.StoredMessages;
+import org.jspecify.annotations.Nullable;
+
+/** A message within the delivery window of its target. */
+final class QueuedMessage extends QueuedInput {
+  final boolean isRequest;
+  private final TurnInput.MessageId id;
+  private final int byteCount;
+
+  /** Null once the message is in storage. */
+  private @Nullable InboxMessage message;
+
+  QueuedMessage(InboxMessage message) {
+    this.message = message;
+    id = message.id;
+    isRequest = message.isRequest;
+    byteCount = MessageTable.MESSAGE_OVERHEAD_BYTES + message.contentLength;
+  }
+
+  boolean isStored() {
+    return message == null;
+  }
+
+  void markStored() {
+    message = null;
+  }
+
+  @Override
+  void deliverTo(WorkerSession session, long epoch, StoredMessages stored) {
+    InboxMessage sent = message == null ? stored.readMessage(id) : message;
+    session.addDelivery(
+        () -> new Delivery.ObjectMessage(sent.target.toObjectId(), epoch, sent.id, sent.content),
+        byteCount);
+  }
+
+  @Override
+  int getByteCount() {
+    return byteCount;
+  }
+}

@@ -1,0 +1,66 @@
+package dev.leasehold.store.shard.state;
+
+import dev.leasehold.protocol.codec.ByteReader;
+import dev.leasehold.protocol.shard.ChainRoot;
+import dev.leasehold.protocol.shard.TurnInput;
+
+/** A message to one object of this shard. Any thread may read its final fields. */
+public final class InboxMessage {
+  private static final long UNCOMMITTED = 0;
+  private static final long REMOVED = -1;
+
+  public final TurnInput.MessageId id;
+  public final ObjectKey target;
+
+  /**
+   * See {@link dev.leasehold.protocol.shard.Delivery.ObjectMessage}. Targets of one send share it.
+   */
+  public final byte[] content;
+
+  /** Saves the sequencer a cache miss at {@link #content}. */
+  public final int contentLength;
+
+  /** See {@link ChainRoot#isRequest}. */
+  public final boolean isRequest;
+
+  /** The {@code index} of the first message that shares {@link #content}. */
+  final int contentIndex;
+
+  /** The rank among the shard's messages while this instance is in the {@link MessageTable}. */
+  private long position = UNCOMMITTED;
+
+  InboxMessage(TurnInput.MessageId id, ObjectKey target, byte[] content, int contentIndex) {
+    this.id = id;
+    this.target = target;
+    this.content = content;
+    this.contentIndex = contentIndex;
+    contentLength = content.length;
+    ByteReader input = new ByteReader(content);
+    input.skipBytes(input.readLength());
+    isRequest = input.hasRemaining() && ChainRoot.isRequest(input.readByte());
+  }
+
+  public boolean isCommitted() {
+    return position > UNCOMMITTED;
+  }
+
+  /** Returns whether the message was consumed, moved to storage, or rejected with its record. */
+  public boolean isRemoved() {
+    return position == REMOVED;
+  }
+
+  long getPosition() {
+    return position;
+  }
+
+  void markCommitted(long newPosition) {
+    if (position != UNCOMMITTED) {
+      throw new IllegalStateException("%s already has position %d".formatted(id, position));
+    }
+    position = newPosition;
+  }
+
+  void markRemoved() {
+    position = REMOVED;
+  }
+}

@@ -1,0 +1,177 @@
+package dev.leasehold.testkit.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.store.shard.state.MessageTable;
+import dev.leasehold.worker.executor.ExecutorLimits;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Roots send without end to a receiver that consumes nothing, on shards with a heap of 8 MiB. */
+class BacklogTest {
+  private static final String SCRIPT =
+      """
+      import { defineObject } from "leasehold";
+      function produce(ctx) {
+        const { route } = ctx.state;
+        ctx.send(route[0], "relay", {
+          route: route.slice(1), root: ctx.id, number: ++ctx.state.count, padding: "x".repeat(1000),
+        });
+      }
+      export default defineObject({
+        tickIntervalMs: 100,
+        init: () => ({ count: 0, route: null, lastNumbers: {} }),
+        tick(ctx) {
+          if (ctx.state.trigger === "tick") produce(ctx);
+          else ctx.stopTicks();
+        },
+        methods: {
+          start(ctx, { trigger, route }) {
+            Object.assign(ctx.state, { trigger, route });
+            if (trigger === "timer") ctx.setTimer("next", 20, "repeat");
+          },
+          repeat(ctx) {
+            if (ctx.state.trigger !== "timer") return;
+            produce(ctx);
+            ctx.setTimer("next", 20, "repeat");
+          },
+          produce,
+          relay(ctx, message) {
+            if (message.route.length > 0) {
+              ctx.send(message.route[0], "relay", { ...message, route: message.route.slice(1) });
+            } else if (message.number === (ctx.state.lastNumbers[message.root] ?? 0) + 1) {
+              ctx.state.lastNumbers[message.root] = message.number;
+              ctx.state.count++;
+            }
+          },
+          getCount: (ctx) => ctx.state.count,
+        },
+      });
+      """;
+  private static final long HEAP_BYTES = 8 << 20;
+  private static final String SINK = "box/sink";
+  private static final List<String> ROOTS =
+      IntStream.range(0, 10).mapToObj(index -> "box/root-" + index).toList();
+
+  private final SimulatedWorld world =
+      new SimulatedWorld(List.of(Map.of("scripts/box.js", SCRIPT)));
+  private SimulatedCluster cluster;
+
+  @AfterEach
+  void closeWorld() {
+    world.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "1; tick; ['box/sink']",
+        "1; tick; ['box/a', 'box/sink']",
+        "3; timer; ['box/a', 'box/b', 'box/sink']",
+        "1; command; ['box/a', 'box/b', 'box/c', 'box/sink']",
+        "3; command; ['box/a', 'box/b', 'box/c', 'box/d', 'box/sink']",
+        "3; tick; ['box/a', 'box/b', 'box/a', 'box/root-0', 'box/sink']",
+        "1; timer; ['box/a', ['box/x', 'box/sink', 'box/y']]",
+      })
+  void backlogLevelsOffAndDrainsInOrderAfterARestart(int shardCount, String trigger, String route) {
+    startCluster(shardCount);
+    int sinkShardId = ObjectIds.getShardId(SINK, shardCount);
+    cluster.sendRequest(sinkShardId, new ShardRequest.ReserveIds(List.of(SINK), true));
+    startRoots(ROOTS, trigger, route);
+    runLoad(trigger, 6);
+    long sentCount = sumCounts(ROOTS);
+    assertThat(sentCount * (1000 + MessageTable.MESSAGE_OVERHEAD_BYTES))
+        .as("bytes, against the memory for messages")
+        .isGreaterThan(HEAP_BYTES / 32);
+
+    startRoots(List.of("box/other"), "tick", "['box/a', 'box/healthy']");
+    runLoad(trigger, 6);
+    assertThat(sumCounts(ROOTS)).isEqualTo(sentCount);
+    assertThat(sumCounts(List.of("box/healthy"))).as("through the same relay").isGreaterThan(55);
+
+    startRoots(ROOTS, "none", "[]");
+    startRoots(List.of("box/other"), "none", "[]");
+    restartStores();
+    cluster.sendRequest(sinkShardId, new ShardRequest.ReserveIds(List.of(SINK), false));
+    cluster.waitUntilIdle();
+    assertThat(sumCounts(List.of(SINK))).isEqualTo(sentCount);
+  }
+
+  @Test
+  void outboxToAnUnreachableShardLevelsOffAndDrainsInOrder() {
+    startCluster(2);
+    int sinkShardId = ObjectIds.getShardId(SINK, 2);
+    List<String> roots =
+        ROOTS.stream().filter(id -> ObjectIds.getShardId(id, 2) != sinkShardId).toList();
+    AtomicBoolean isDown = new AtomicBoolean(true);
+    cluster.scheduler.scheduleWhile(
+        Scheduler.MILLISECOND / 10,
+        () -> {
+          cluster.shards.get(sinkShardId).deposeLeader(Scheduler.MILLISECOND);
+          return isDown.get();
+        });
+    startRoots(roots, "timer", "['" + roots.getFirst() + "', 'box/sink']");
+    runLoad("timer", 4);
+    long sentCount = sumCounts(roots);
+    runLoad("timer", 4);
+    assertThat(sumCounts(roots)).isEqualTo(sentCount).isGreaterThan(HEAP_BYTES / 64 / 1000);
+
+    startRoots(roots, "none", "[]");
+    restartStores();
+    isDown.set(false);
+    cluster.waitUntilIdle();
+    assertThat(sumCounts(List.of(SINK))).isEqualTo(sentCount);
+  }
+
+  private void startCluster(int shardCount) {
+    cluster =
+        new SimulatedCluster(
+            1,
+            world,
+            new SimulatedCluster.Options(
+                3, shardCount, 2, 500_000, ExecutorLimits.DEFAULT, HEAP_BYTES));
+  }
+
+  private void restartStores() {
+    cluster.storeNames.forEach(cluster::killNode);
+    cluster.storeNames.forEach(cluster::startNode);
+  }
+
+  private void startRoots(List<String> roots, String trigger, String route) {
+    String arguments =
+        "{'trigger': '%s', 'route': %s}".formatted(trigger, route).replace('\'', '"');
+    for (String root : roots) {
+      assertThat(cluster.waitFor(cluster.submitCall(root, "start", arguments)))
+          .isInstanceOf(ObjectReply.Success.class);
+    }
+  }
+
+  private void runLoad(String trigger, int seconds) {
+    for (int step = 0; step < 10 * seconds; step++) {
+      if (trigger.equals("command")) {
+        ROOTS.forEach(root -> cluster.submitCall(root, "produce", "{}"));
+      }
+      cluster.runFor(Duration.ofMillis(100));
+    }
+  }
+
+  private long sumCounts(List<String> objectIds) {
+    return objectIds.stream()
+        .map(id -> (ObjectReply.Success) cluster.waitFor(cluster.submitCall(id, "getCount", "{}")))
+        .mapToLong(reply -> Long.parseLong(new String(reply.result(), UTF_8)))
+        .sum();
+  }
+}
