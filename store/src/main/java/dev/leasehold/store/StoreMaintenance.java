@@ -4,6 +4,7 @@ import dev.leasehold.store.node.MaintenanceRequest;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.peer.StoreMember;
+import dev.leasehold.store.replication.Replica;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.machine.Polling;
 import dev.leasehold.transport.netty.NettyEventLoop;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
  */
 public final class StoreMaintenance implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(5);
   private static final int REQUEST_TIMEOUT_SECONDS = 5;
 
   private final NettyEventLoop loop = new NettyEventLoop("store-maintenance");
@@ -85,7 +87,7 @@ public final class StoreMaintenance implements AutoCloseable {
 
   /** Permanently removes {@code name}, running or not, and waits until its replicas have moved. */
   public void removeNode(String name) throws IOException, InterruptedException {
-    List<NodeStatus> nodes = listNodes();
+    List<NodeStatus> nodes = waitForQuorums(name);
     NodeStatus contact =
         nodes.stream()
             .filter(node -> !node.name().equals(name))
@@ -102,6 +104,38 @@ public final class StoreMaintenance implements AutoCloseable {
           });
       progressListener.accept("Group " + groupId + " no longer uses " + name);
     }
+  }
+
+  /**
+   * Replicas move through their group's log, so a removal cannot help a group that has no quorum.
+   */
+  private List<NodeStatus> waitForQuorums(String removedName)
+      throws IOException, InterruptedException {
+    long deadlineNanos =
+        System.nanoTime() + Math.min(ELECTION_TIMEOUT.toNanos(), stepTimeout.toNanos());
+    while (true) {
+      List<NodeStatus> nodes = listNodes();
+      List<Integer> groupIds =
+          StoreNodeConfig.listGroupIds(nodes.getFirst().shardCount()).stream()
+              .filter(groupId -> !hasQuorum(nodes, groupId))
+              .toList();
+      if (groupIds.isEmpty()) {
+        return nodes;
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IllegalArgumentException(
+            "%s was not removed, because groups %s have no quorum. %s"
+                .formatted(removedName, groupIds, Replica.LOST_NODE_REMEDY));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private static boolean hasQuorum(List<NodeStatus> nodes, int groupId) {
+    ReplicaStatus leader = ReplicaStatus.findLeader(nodes, groupId);
+    return leader != null
+        && 2 * nodes.stream().filter(node -> node.hasCurrentReplica(groupId)).count()
+            > leader.voters().size();
   }
 
   private List<NodeStatus> listNodes() throws IOException, InterruptedException {

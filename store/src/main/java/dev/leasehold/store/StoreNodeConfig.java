@@ -3,6 +3,7 @@ package dev.leasehold.store;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.shard.Frame;
+import dev.leasehold.store.peer.StoreMember;
 import dev.leasehold.transport.netty.NettyNetwork;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     empty data directory
  * @param checkpointLogBytes the log growth, over all shards, between checkpoints. The log occupies
  *     up to about twice this size, and a restart replays up to this much
+ * @param replicaCount the replicas per group, which an existing cluster can only raise. If null, a
+ *     cluster that five or more nodes create has 5, and any other 3
  */
 public record StoreNodeConfig(
     String name,
@@ -32,7 +35,8 @@ public record StoreNodeConfig(
     String listenAddress,
     @Nullable String zone,
     boolean bootstrap,
-    long checkpointLogBytes) {
+    long checkpointLogBytes,
+    @Nullable Integer replicaCount) {
   public static final long DEFAULT_CHECKPOINT_LOG_BYTES = 1L << 30;
 
   public StoreNodeConfig {
@@ -55,6 +59,9 @@ public record StoreNodeConfig(
     if (shardCount < 1 || shardCount > Frame.MAX_SHARD_COUNT) {
       throw new IllegalArgumentException(
           "shardCount (%d) must be from 1 to %d".formatted(shardCount, Frame.MAX_SHARD_COUNT));
+    }
+    if (replicaCount != null) {
+      requireValidReplicaCount(replicaCount);
     }
     if (checkpointLogBytes < 1) {
       throw new IllegalArgumentException(
@@ -80,7 +87,15 @@ public record StoreNodeConfig(
         listenAddress,
         zone,
         bootstrap,
-        DEFAULT_CHECKPOINT_LOG_BYTES);
+        DEFAULT_CHECKPOINT_LOG_BYTES,
+        null);
+  }
+
+  public static void requireValidReplicaCount(int replicaCount) {
+    if (replicaCount != StoreMember.MIN_REPLICA_COUNT
+        && replicaCount != StoreMember.MAX_REPLICA_COUNT) {
+      throw new IllegalArgumentException("--replicas (%d) must be 3 or 5".formatted(replicaCount));
+    }
   }
 
   /** Returns the address at which peers reach this node. */

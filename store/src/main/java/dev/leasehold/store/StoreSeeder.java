@@ -24,7 +24,15 @@ public final class StoreSeeder {
         DatabaseOptions options = new DatabaseOptions()) {
       List<StoreMember> members =
           config.storeAddresses().entrySet().stream()
-              .map(store -> new StoreMember(store.getKey(), store.getValue(), null, false, 0))
+              .map(
+                  store ->
+                      new StoreMember(
+                          store.getKey(),
+                          store.getValue(),
+                          null,
+                          false,
+                          0,
+                          StoreMember.SEED_REPLICA_COUNT))
               .toList();
       directory.createCluster(members, options, initialState);
     }

@@ -38,6 +38,7 @@ final class StoreFixture implements AutoCloseable {
   final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
   final ClusterRouter router;
   long checkpointLogBytes = 20_000;
+
   int appendCount;
 
   private final Path directory;
@@ -80,7 +81,8 @@ final class StoreFixture implements AutoCloseable {
         addresses.get(name),
         null,
         bootstrap,
-        checkpointLogBytes);
+        checkpointLogBytes,
+        null);
   }
 
   void startNode(StoreNodeConfig config) throws IOException {

@@ -218,6 +218,74 @@ class StoreNodeTest {
   }
 
   @Test
+  void fiveReplicasContinueAfterLossRestartAndSecondLoss() throws Exception {
+    startCluster(1, "a", "b", "c", "d", "e");
+    cluster.stopNodes("a");
+    cluster.appendElements(1);
+    cluster.stopNodes("b");
+    cluster.appendElements(1);
+    cluster.startNodes("b");
+    cluster.waitUntilReady();
+    cluster.stopNodes("c");
+    cluster.appendElements(1);
+  }
+
+  @Test
+  void refusesRemovalWithoutQuorumAndRecoversWithEmptyNode() throws Exception {
+    startCluster(1, "a", "b", "c", "d");
+    cluster.waitUntil(
+        () ->
+            listReplicaNodes().size() == 3
+                && cluster.nodes.values().stream().allMatch(StoreNode::isReady));
+    List<String> names = listReplicaNodes();
+    String lostName = names.get(0);
+    String restartedName = names.get(1);
+    cluster.stopNodes(restartedName);
+    cluster.appendElements(1);
+    cluster.stopNodes(lostName);
+    DurableFiles.deleteRecursively(directory.resolve(lostName));
+    cluster.startNodes(restartedName);
+
+    try (StoreMaintenance maintenance =
+        new StoreMaintenance(
+            cluster.network,
+            List.copyOf(cluster.addresses.values()),
+            Duration.ofMillis(500),
+            _ -> {})) {
+      assertThatThrownBy(() -> maintenance.removeNode(lostName))
+          .hasMessageContainingAll("was not removed", "empty data directory");
+    }
+    cluster.startNodes(lostName);
+    cluster.appendElements(1);
+  }
+
+  private List<String> listReplicaNodes() {
+    return cluster.nodes.keySet().stream()
+        .filter(name -> cluster.nodes.get(name).getGroupIds().contains(0))
+        .toList();
+  }
+
+  @Test
+  void emptyMajorityElectsNoLeaderUntilLossIsAccepted() throws Exception {
+    startCluster(1, "a", "b", "c");
+    cluster.stopNodes("a");
+    cluster.appendElements(1);
+    cluster.stopNodes("b", "c");
+    DurableFiles.deleteRecursively(directory.resolve("b"));
+    DurableFiles.deleteRecursively(directory.resolve("c"));
+    cluster.startNodes("a", "b", "c");
+    assertUnavailable();
+
+    cluster.stopNodes("a");
+    DataDirectory.declareNodesLost(directory.resolve("a"), List.of());
+    cluster.startNodes("a");
+    cluster.appendCount--;
+    cluster.appendElements(1);
+    cluster.waitUntilReady();
+    cluster.waitUntil(() -> Files.notExists(directory.resolve("a/lost-nodes")));
+  }
+
+  @Test
   void emptyNodesWaitForSeededNode() throws Exception {
     cluster = new StoreFixture(directory, 1, "a", "b", "c");
     for (String name : List.of("a", "b", "c")) {

@@ -64,7 +64,8 @@ public final class NodeCommands {
   @Command(
       name = "remove",
       description = "Move a store node's replicas to other nodes and remove it permanently.",
-      footer = "%nThe node may be running or lost. Three other store nodes must be running.")
+      footer =
+          "%nThe node may be running or lost. Three other store nodes must be running, or five with five replicas.")
   static final class Remove extends AdminCommand {
     @Parameters(paramLabel = "NAME", description = "Name of a store node.")
     private String name = "";

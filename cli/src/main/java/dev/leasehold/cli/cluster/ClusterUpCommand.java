@@ -9,10 +9,12 @@ import dev.leasehold.admin.cluster.LocalNode;
 import dev.leasehold.admin.data.Restorer;
 import dev.leasehold.cli.OutputOptions;
 import dev.leasehold.protocol.control.NodeRole;
+import dev.leasehold.store.StoreNodeConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -61,6 +63,13 @@ final class ClusterUpCommand implements Callable<Integer> {
   private @Nullable Integer shardCount;
 
   @Option(
+      names = "--replicas",
+      paramLabel = "3|5",
+      description =
+          "Copies of each shard. Default: 5 for a new cluster with five or more store nodes, otherwise 3.")
+  private @Nullable Integer replicaCount;
+
+  @Option(
       names = "--port",
       paramLabel = "PORT",
       description = "First of the consecutive ports, or 0 for any free range. Default: 7400.")
@@ -81,6 +90,9 @@ final class ClusterUpCommand implements Callable<Integer> {
                 dataDirectory,
                 shardCount,
                 ClusterSize.getDefaultShardCount(Objects.requireNonNullElse(storeCount, 3))));
+    if (!LocalCluster.exists(dataDirectory)) {
+      validateReplicaCount(size.storeCount());
+    }
     try (FileChannel _ = DirectoryLock.acquire(dataDirectory)) {
       LocalCluster cluster =
           LocalCluster.exists(dataDirectory)
@@ -99,8 +111,21 @@ final class ClusterUpCommand implements Callable<Integer> {
     return 0;
   }
 
+  private void validateReplicaCount(int actualStoreCount) {
+    if (replicaCount != null) {
+      StoreNodeConfig.requireValidReplicaCount(replicaCount);
+      if (replicaCount > actualStoreCount) {
+        throw new IllegalArgumentException(
+            "--replicas (%d) must not exceed --stores (%d)"
+                .formatted(replicaCount, actualStoreCount));
+      }
+    }
+  }
+
   private LocalCluster reopenCluster() throws IOException {
     LocalCluster cluster = LocalCluster.open(dataDirectory);
+    validateReplicaCount(
+        Math.max(cluster.getStores().size(), Objects.requireNonNullElse(storeCount, 0)));
     warnIfIgnored("--shards", shardCount, cluster.getShardCount());
     while (storeCount != null && cluster.getStores().size() < storeCount) {
       cluster.addNode(NodeRole.STORE);
@@ -117,8 +142,18 @@ final class ClusterUpCommand implements Callable<Integer> {
   }
 
   private void startCluster(LocalCluster cluster) throws IOException, InterruptedException {
+    cluster
+        .getCommandLines()
+        .setExtraArguments(
+            node ->
+                replicaCount != null && node.role() == NodeRole.STORE
+                    ? List.of("--replicas=" + replicaCount)
+                    : List.of());
     List<LocalNode> startedNodes = cluster.startMissingNodes();
     PrintWriter progress = output.getErrorWriter();
+    if (replicaCount != null && Collections.disjoint(startedNodes, cluster.getStores())) {
+      progress.println("warning: --replicas is ignored; it takes effect when a store node starts");
+    }
     progress.println(
         startedNodes.isEmpty()
             ? "All nodes are already running."

@@ -17,7 +17,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "recover",
-    description = "Let a stopped store node start without peers that are permanently lost.",
+    description =
+        "Let a stopped store node continue although most of its peers, or their disks, are lost.",
     footer =
         "%nRun it on every surviving store node. If one node is lost and the cluster still serves calls, use 'node remove' instead.")
 public final class RecoverCommand implements Callable<Integer> {
@@ -30,10 +31,10 @@ public final class RecoverCommand implements Callable<Integer> {
 
   @Option(
       names = "--lost",
-      required = true,
       split = ",",
       paramLabel = "NAME",
-      description = "The lost store nodes. Their names cannot be used again.")
+      description =
+          "The lost store nodes. Their names cannot be used again. Omit it if they restart with empty directories.")
   private List<String> lostNames = new ArrayList<>();
 
   @Option(
@@ -45,9 +46,7 @@ public final class RecoverCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     if (!acceptsDataLoss) {
       throw new IllegalArgumentException(
-          "writes that only "
-              + lostNames
-              + " stored will be lost although they were acknowledged."
+          "writes that only the lost nodes stored will be lost although they were acknowledged."
               + " Shards may then disagree, so items can be duplicated or lost and calls between objects can hang."
               + " Restoring a backup gives a consistent but older world. To proceed, add --accept-data-loss");
     }
@@ -56,9 +55,11 @@ public final class RecoverCommand implements Callable<Integer> {
         .commandLine()
         .getOut()
         .println(
-            "At its next start the node proceeds without "
-                + lostNames
-                + ". Then run 'leasehold audit' and add store nodes under new names.");
+            lostNames.isEmpty()
+                ? "At its next start the node continues from its own data, which its empty peers copy. Then run 'leasehold audit'."
+                : "At its next start the node proceeds without "
+                    + lostNames
+                    + ". Then run 'leasehold audit' and add store nodes under new names.");
     return 0;
   }
 }

@@ -44,6 +44,13 @@ public final class StoreCommand implements Callable<Integer> {
   private int shardCount;
 
   @Option(
+      names = "--replicas",
+      paramLabel = "3|5",
+      description =
+          "Copies of each shard. An existing cluster's can be raised, not lowered. Default: 5 if five or more store nodes create the cluster, otherwise 3.")
+  private @Nullable Integer replicaCount;
+
+  @Option(
       names = "--bootstrap",
       description =
           "Create the cluster if every node of --stores is empty. Use it for the first start only.")
@@ -93,7 +100,8 @@ public final class StoreCommand implements Callable<Integer> {
             node.host + ":" + listenPort,
             node.zone,
             bootstrap,
-            checkpointLogBytes);
+            checkpointLogBytes,
+            replicaCount);
     return new StoreProcess(node, config, httpPort == null ? listenPort + 1 : httpPort);
   }
 }

@@ -43,6 +43,7 @@ public final class DataDirectory implements AutoCloseable {
   private final FileChannel lock;
   private final List<StoreMember> savedMembers;
   private final Set<String> lostNames;
+  private volatile boolean isDataLossAccepted;
 
   record Identity(
       String clusterId,
@@ -98,6 +99,7 @@ public final class DataDirectory implements AutoCloseable {
       raiseFormatVersion(identity.formatVersion());
     }
     byte[] lostNodes = DurableFiles.readChecked(root.resolve(LOST_NODES_FILE));
+    isDataLossAccepted = lostNodes != null;
     lostNames =
         lostNodes == null ? Set.of() : Set.copyOf(LOST_NODES_CODEC.decode(lostNodes).names());
     DurableFiles.deleteRecursively(getTemporaryDirectory());
@@ -121,7 +123,10 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
-  /** Makes the stopped node in {@code root} proceed without {@code lostNames} at its next start. */
+  /**
+   * Makes the stopped node in {@code root} continue from its data at its next start, without {@code
+   * lostNames} and even if its peers are empty.
+   */
   public static void declareNodesLost(Path root, List<String> lostNames) throws IOException {
     Identity identity = readIdentity(root);
     if (identity == null) {
@@ -186,9 +191,14 @@ public final class DataDirectory implements AutoCloseable {
     return lostNames;
   }
 
+  boolean isDataLossAccepted() {
+    return isDataLossAccepted;
+  }
+
   /** Ends the effect of {@link #declareNodesLost} for later starts. */
   void deleteLostNames() throws IOException {
     Files.deleteIfExists(root.resolve(LOST_NODES_FILE));
+    isDataLossAccepted = false;
   }
 
   /**

@@ -90,10 +90,10 @@ final class MaintenanceListener implements Connection.Listener {
                     !other.equals(name)
                         && (other.equals(nodeName) || transport.findStatus(other) != null))
             .count();
-    if (remainingCount < ReplicaPlacement.REPLICA_COUNT) {
+    if (remainingCount < membership.getReplicaCount()) {
       throw new IllegalArgumentException(
           "Removing %s would leave %d running store nodes; %d are required, so add one first"
-              .formatted(name, remainingCount, ReplicaPlacement.REPLICA_COUNT));
+              .formatted(name, remainingCount, membership.getReplicaCount()));
     }
     membership.removeMember(name);
   }
@@ -107,8 +107,7 @@ final class MaintenanceListener implements Connection.Listener {
     if (supervisor == null) {
       throw new IllegalArgumentException("groupId " + groupId + " does not exist");
     }
-    if (reconciler.getPlacement().getReplicaNames(groupId).size()
-        < ReplicaPlacement.REPLICA_COUNT) {
+    if (reconciler.getPlacement().getReplicaNames(groupId).size() < StoreMember.MIN_REPLICA_COUNT) {
       throw new IllegalArgumentException("Rebuilding a replica needs at least 3 store nodes");
     }
     Replica replica = supervisor.getReplica();
@@ -118,7 +117,7 @@ final class MaintenanceListener implements Connection.Listener {
     }
     ReplicaStatus leader = transport.findLeader(groupId);
     return leader != null
-        && leader.voters().size() >= ReplicaPlacement.REPLICA_COUNT
+        && leader.voters().size() >= StoreMember.MIN_REPLICA_COUNT
         && leader.voters().stream()
             .allMatch(name -> name.equals(nodeName) || transport.hasCurrentReplica(name, groupId))
         && supervisor.deleteReplica();

@@ -8,12 +8,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The store nodes that this node knows, merged from its peers' status messages. A node adds itself
  * by starting. Removal is permanent, so a removed node that restarts gets no replicas.
  */
 final class Membership {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
   private static final Comparator<StoreMember> PRECEDENCE =
       Comparator.comparing(StoreMember::isRemoved)
           .thenComparingLong(StoreMember::version)
@@ -25,10 +28,33 @@ final class Membership {
   /** Addresses from the command line or from the node itself, which override saved ones. */
   private final Map<String, String> currentAddresses;
 
+  private int replicaCount;
+
   Membership(StoreNodeConfig config, List<StoreMember> savedMembers) {
     this.config = config;
     this.currentAddresses = new TreeMap<>(config.storeAddresses());
+    replicaCount = Objects.requireNonNullElse(config.replicaCount(), StoreMember.MIN_REPLICA_COUNT);
     mergeMembers(savedMembers);
+    if (savedMembers.stream()
+        .anyMatch(
+            member ->
+                member.name().equals(config.name())
+                    && member.replicaCount() == StoreMember.SEED_REPLICA_COUNT)) {
+      chooseInitialReplicaCount();
+    }
+  }
+
+  /** Applies the default of a new cluster, on the node that creates it. */
+  void chooseInitialReplicaCount() {
+    if (config.replicaCount() == null
+        && config.storeAddresses().size() >= StoreMember.MAX_REPLICA_COUNT) {
+      replicaCount = StoreMember.MAX_REPLICA_COUNT;
+      updateLocalMember();
+    }
+  }
+
+  int getReplicaCount() {
+    return replicaCount;
   }
 
   void mergeMembers(List<StoreMember> others) {
@@ -38,9 +64,23 @@ final class Membership {
           other,
           (known, added) ->
               known.equals(added) || PRECEDENCE.compare(known, added) > 0 ? known : added);
+      if (other.replicaCount() > replicaCount) {
+        replicaCount = other.replicaCount();
+        if (config.replicaCount() != null) {
+          LOGGER.warn(
+              "--replicas {} is ignored; the cluster has {}, which cannot be lowered",
+              config.replicaCount(),
+              replicaCount);
+        }
+      }
     }
+    updateLocalMember();
+  }
+
+  private void updateLocalMember() {
     StoreMember self = members.get(config.name());
     if (self == null
+        || self.replicaCount() != replicaCount
         || !self.address().equals(config.getAddress())
         || !Objects.equals(self.zone(), config.zone())) {
       members.put(
@@ -50,7 +90,8 @@ final class Membership {
               config.getAddress(),
               config.zone(),
               self != null && self.isRemoved(),
-              self == null ? 1 : self.version() + 1));
+              self == null ? 1 : self.version() + 1,
+              replicaCount));
     }
   }
 

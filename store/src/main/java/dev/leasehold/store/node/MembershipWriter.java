@@ -69,25 +69,29 @@ final class MembershipWriter {
     if (!directoryWrite.isDone()) {
       return false;
     }
-    List<StoreMember> members = membership.listMembers();
+
     boolean clusterExists =
         hasJoined() || transport.listStatuses().stream().anyMatch(NodeStatus::hasJoined);
-    boolean isRecovered =
-        isReady && !directory.getLostNames().isEmpty() && !hasLostVoter(localStatus);
+    boolean isRecovered = isReady && directory.isDataLossAccepted() && !hasLostVoter(localStatus);
     if (clusterExists
-        ? members.equals(savedMembers) && !isRecovered
+        ? membership.listMembers().equals(savedMembers) && !isRecovered
         : !admission.shouldCreateCluster(transport.listStatuses())) {
       return false;
     }
+    if (!clusterExists) {
+      membership.chooseInitialReplicaCount();
+    }
+    List<StoreMember> members = membership.listMembers();
     directoryWrite =
         CompletableFuture.runAsync(
             () -> {
               try {
                 if (!clusterExists) {
                   LOGGER.info(
-                      "Creating cluster {} with {} shards",
+                      "Creating cluster {} with {} shards and up to {} replicas of each",
                       config.clusterId(),
-                      config.shardCount());
+                      config.shardCount(),
+                      membership.getReplicaCount());
                   directory.createCluster(members, context.databaseOptions(), (_, _) -> {});
                 } else if (!members.equals(savedMembers)) {
                   directory.saveMembers(members);

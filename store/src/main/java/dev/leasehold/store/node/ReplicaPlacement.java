@@ -17,18 +17,21 @@ import java.util.Map;
  * members: distinct zones first, then even replica counts, then rendezvous hashing.
  */
 final class ReplicaPlacement {
-  static final int REPLICA_COUNT = 3;
 
   private final Map<Integer, List<String>> replicaNames = new HashMap<>();
 
   ReplicaPlacement(List<Integer> groupIds, Collection<StoreMember> members) {
+    int replicaCount =
+        members.stream()
+            .mapToInt(StoreMember::replicaCount)
+            .reduce(StoreMember.MIN_REPLICA_COUNT, Math::max);
     Map<String, Integer> replicaCounts = new HashMap<>();
     for (int groupId : groupIds) {
       List<StoreMember> candidates =
           new ArrayList<>(members.stream().filter(member -> !member.isRemoved()).toList());
       List<String> names = new ArrayList<>();
       List<String> zones = new ArrayList<>();
-      while (names.size() < REPLICA_COUNT && !candidates.isEmpty()) {
+      while (names.size() < replicaCount && !candidates.isEmpty()) {
         StoreMember chosen =
             Collections.min(
                 candidates,

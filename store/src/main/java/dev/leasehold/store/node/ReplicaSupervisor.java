@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.google.protobuf.Message;
 import dev.leasehold.store.group.GroupHost;
 import dev.leasehold.store.peer.PeerTransport;
+import dev.leasehold.store.replication.AcknowledgementBound;
 import dev.leasehold.store.replication.Replica;
 import dev.leasehold.store.replication.ReplicaContext;
 import dev.leasehold.store.storage.CorruptDataException;
@@ -35,6 +36,7 @@ final class ReplicaSupervisor {
   private final DataDirectory dataDirectory;
   private final Path directory;
   private final Consumer<Throwable> fatalErrorHandler;
+  private final AcknowledgementBound bound = new AcknowledgementBound();
   private volatile @Nullable Replica replica;
 
   /** The open, close or delete operation that runs in the background. */
@@ -116,7 +118,15 @@ final class ReplicaSupervisor {
     if (current == null) {
       if (isAssigned && System.nanoTime() - nextOpenNanos >= 0) {
         startOperation(
-            () -> replica = new Replica(context, host, directory, dataDirectory.getLostNames()));
+            () ->
+                replica =
+                    new Replica(
+                        context,
+                        host,
+                        directory,
+                        dataDirectory.getLostNames(),
+                        dataDirectory.isDataLossAccepted(),
+                        bound));
       }
       return;
     }
@@ -184,6 +194,7 @@ final class ReplicaSupervisor {
           new IOException(
               error.getMessage() + "; there is no other replica, so restore a backup", error));
     } else {
+      bound.recoverFromLog(directory);
       try {
         LOGGER.error(
             "The replica of group {} is corrupt: {}. It was moved to {} and is rebuilt from its peers",

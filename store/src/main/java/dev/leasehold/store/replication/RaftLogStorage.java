@@ -53,6 +53,10 @@ final class RaftLogStorage implements LogStorage {
     return hasFailed;
   }
 
+  boolean hasDataEntries() {
+    return log.getLastIndex() - log.getFirstIndex() + 1 > configurations.size();
+  }
+
   @Nullable LogEntry findLastConfiguration() {
     Map.Entry<Long, LogEntry> last = configurations.lastEntry();
     return last == null ? null : last.getValue();

@@ -7,9 +7,23 @@ import java.util.List;
  * What a replica tells a restarted peer.
  *
  * @param oldVoters the other half of a joint configuration, or empty
+ * @param lostPosition an upper bound of the entries that it acknowledged before it lost its files
+ * @param isAuthoritative whether the group may continue from this log although most replicas have
+ *     lost their files: it has had no write since it was created, or an operator has accepted the
+ *     loss
  */
 record RecoveryReport(
-    long term, LogPosition lastPosition, List<String> voters, List<String> oldVoters) {
+    long term,
+    LogPosition lastPosition,
+    List<String> voters,
+    List<String> oldVoters,
+    LogPosition lostPosition,
+    boolean isAuthoritative) {
   static final Codec<RecoveryReport> CODEC = Codec.of(RecoveryReport.class);
-  static final RecoveryReport EMPTY = new RecoveryReport(0, LogPosition.NONE, List.of(), List.of());
+  static final RecoveryReport EMPTY =
+      new RecoveryReport(0, LogPosition.NONE, List.of(), List.of(), LogPosition.MAX, false);
+
+  RecoveryReport(long term, LogPosition lastPosition, List<String> voters, List<String> oldVoters) {
+    this(term, lastPosition, voters, oldVoters, LogPosition.NONE, false);
+  }
 }

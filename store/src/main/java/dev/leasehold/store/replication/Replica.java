@@ -2,6 +2,7 @@ package dev.leasehold.store.replication;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.google.protobuf.Message;
 import dev.leasehold.store.group.GroupHost;
@@ -31,12 +32,19 @@ public final class Replica implements AutoCloseable {
   /** The interval at which the node calls {@link #checkElection}. */
   public static final long CHECK_INTERVAL_NANOS = 20_000_000L;
 
+  /** The advice for a group that waits for a store node. */
+  public static final String LOST_NODE_REMEDY =
+      "Start the missing store nodes. If one is permanently lost, start a node under its name with an empty data directory;"
+          + " that loses no acknowledged write if the other nodes have their current disks";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
   private final int groupId;
   private final ReplicaContext context;
   private final GroupHost host;
   private final Set<String> lostNames;
+  private final boolean isDataLossAccepted;
+  private final AcknowledgementBound bound;
   private final ReplicaFiles files;
   private final RecoveryReport initialReport;
   private final Checkpointer checkpointer;
@@ -55,7 +63,10 @@ public final class Replica implements AutoCloseable {
 
   // Written on the transport's loop.
   private ReplicaRecovery recovery;
-  private boolean hasCaughtUp;
+  private volatile boolean hasCaughtUp;
+
+  /** See {@link RecoveryReport#lostPosition}. */
+  private volatile LogPosition lostPosition;
 
   // Written on the group's loop.
   private final CheckpointSchedule checkpointSchedule;
@@ -63,14 +74,23 @@ public final class Replica implements AutoCloseable {
   /**
    * Opens the files in {@code directory}, which may take seconds.
    *
-   * @param lostNames the nodes that an operator declared lost, accepting the loss of data
+   * @param lostNames the nodes that an operator declared lost
+   * @param isDataLossAccepted whether an operator allowed the group to continue from this replica
    */
-  public Replica(ReplicaContext context, GroupHost host, Path directory, Set<String> lostNames)
+  public Replica(
+      ReplicaContext context,
+      GroupHost host,
+      Path directory,
+      Set<String> lostNames,
+      boolean isDataLossAccepted,
+      AcknowledgementBound bound)
       throws IOException {
     this.groupId = host.getGroupId();
     this.context = context;
     this.host = host;
     this.lostNames = lostNames;
+    this.isDataLossAccepted = isDataLossAccepted;
+    this.bound = bound;
     executor = new ReplicaExecutor(host.getLoop(), () -> getLeadership().stopLeading());
     files =
         new ReplicaFiles(
@@ -79,14 +99,15 @@ public final class Replica implements AutoCloseable {
             context.blockingExecutor(),
             executor::reportFailure);
     try {
-      initialReport = files.createReport();
+      RecoveryReport stored = files.createReport();
+      lostPosition =
+          stored.lastPosition().equals(LogPosition.NONE) ? bound.getPosition() : LogPosition.NONE;
+      initialReport = completeReport(stored, LogPosition.NONE);
     } catch (IOException error) {
       files.close();
       throw error;
     }
-    recovery =
-        createRecovery(
-            merged -> context.blockingExecutor().execute(() -> startUnlessStopped(merged)));
+    recovery = createRecovery(this::finishRecovery);
     checkpointer =
         new Checkpointer(host, executor, context.blockingExecutor(), executor::reportFailure);
     checkpointSchedule = new CheckpointSchedule(context.checkpointLogBytes(), System.nanoTime());
@@ -149,12 +170,26 @@ public final class Replica implements AutoCloseable {
       // The most complete log may have been lost since it was reported, and no candidate could then
       // match it. New reports are as valid as those that another restart would collect.
       recovery =
-          createRecovery(merged -> elections.lowerMinCandidatePosition(merged.lastPosition()));
+          createRecovery(
+              gate -> elections.lowerMinCandidatePosition(gate.mergeReports().lastPosition()));
     }
     recovery.queryPeers(peerNames);
   }
 
-  private ReplicaRecovery createRecovery(Consumer<RecoveryReport> resultConsumer) {
+  private void finishRecovery(RecoveryGate gate) {
+    RecoveryReport merged = gate.mergeReports();
+    if (!gate.listEmptyVoters().isEmpty() && context.transport().findLeader(groupId) == null) {
+      LOGGER.warn(
+          "Group {} continues from {} without the data of {}. If another store node's disk is an earlier copy, acknowledged writes may be lost",
+          groupId,
+          merged.lastPosition(),
+          gate.listEmptyVoters());
+    }
+    lostPosition = Collections.min(List.of(lostPosition, merged.lastPosition()));
+    context.blockingExecutor().execute(() -> startUnlessStopped(merged));
+  }
+
+  private ReplicaRecovery createRecovery(Consumer<RecoveryGate> resultConsumer) {
     return new ReplicaRecovery(
         groupId,
         context.transport(),
@@ -233,15 +268,25 @@ public final class Replica implements AutoCloseable {
       leaderPosition = isLeader ? new LogPosition(term, node.getLastLogIndex()) : LogPosition.NONE;
     } while (term != getTerm());
     try {
-      RecoveryReport stored = files.createReport();
-      return new RecoveryReport(
-          stored.term(),
-          Collections.max(List.of(stored.lastPosition(), leaderPosition)),
-          stored.voters(),
-          stored.oldVoters());
+      return completeReport(files.createReport(), leaderPosition);
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
+  }
+
+  private RecoveryReport completeReport(RecoveryReport stored, LogPosition leaderPosition) {
+    SnapshotMeta snapshot = files.getSnapshot();
+    boolean isUnwritten =
+        snapshot != null
+            && snapshot.getLastIncludedIndex() == 1
+            && !files.logStorage.hasDataEntries();
+    return new RecoveryReport(
+        stored.term(),
+        Collections.max(List.of(stored.lastPosition(), leaderPosition)),
+        stored.voters(),
+        stored.oldVoters(),
+        lostPosition,
+        isUnwritten || (isDataLossAccepted && !hasCaughtUp));
   }
 
   private void maintainGroup() {
@@ -311,6 +356,12 @@ public final class Replica implements AutoCloseable {
       Thread.currentThread().interrupt();
     }
     release.join();
+    try {
+      bound.setPosition(
+          Collections.max(List.of(lostPosition, files.createReport().lastPosition())));
+    } catch (IOException _) {
+      bound.setPosition(LogPosition.MAX);
+    }
     files.close();
   }
 }

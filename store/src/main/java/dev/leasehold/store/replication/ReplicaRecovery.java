@@ -18,19 +18,25 @@ final class ReplicaRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRecovery.class);
   private static final long WAIT_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /**
+   * Of five replicas, two may have old disks. The last report can reveal that, so it is awaited.
+   */
+  private static final long LAST_REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final int groupId;
   private final PeerTransport transport;
   private final RecoveryGate gate;
-  private final Consumer<RecoveryReport> resultConsumer;
+  private final Consumer<RecoveryGate> resultConsumer;
   private long waitLogNanos = System.nanoTime();
+  private long lastClosedNanos = System.nanoTime();
   private boolean isComplete;
 
-  /** {@code resultConsumer} gets the merged reports once. */
+  /** {@code resultConsumer} gets the gate once, when it has opened. */
   ReplicaRecovery(
       int groupId,
       PeerTransport transport,
       RecoveryGate gate,
-      Consumer<RecoveryReport> resultConsumer) {
+      Consumer<RecoveryGate> resultConsumer) {
     this.groupId = groupId;
     this.transport = transport;
     this.gate = gate;
@@ -71,9 +77,15 @@ final class ReplicaRecovery {
   }
 
   private void checkGate(Collection<String> peerNames) {
-    if (!isComplete && gate.isOpen(peerNames)) {
+    if (isComplete) {
+      return;
+    }
+    if (!gate.isOpen(peerNames)) {
+      lastClosedNanos = System.nanoTime();
+    } else if (gate.haveAllVotersReported()
+        || System.nanoTime() - lastClosedNanos > LAST_REPORT_TIMEOUT_NANOS) {
       isComplete = true;
-      resultConsumer.accept(gate.mergeReports());
+      resultConsumer.accept(gate);
     }
   }
 }

@@ -17,7 +17,7 @@ class ReplicaPlacementTest {
     return new ReplicaPlacement(
         GROUP_IDS,
         IntStream.range(0, nodeCount)
-            .mapToObj(index -> new StoreMember("n" + index, "", zones.apply(index), false, 1))
+            .mapToObj(index -> new StoreMember("n" + index, "", zones.apply(index), false, 1, 3))
             .toList());
   }
 
@@ -30,6 +30,16 @@ class ReplicaPlacementTest {
       assertThat(GROUP_IDS.stream().filter(id -> placement.getReplicaNames(id).contains(name)))
           .hasSizeBetween(72 / nodeCount, 72 / nodeCount + 1);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 6})
+  void givesTwoShardsDisjointNodesOfSix(int zoneCount) {
+    ReplicaPlacement placement =
+        createPlacement(6, index -> zoneCount == 0 ? null : "zone" + index % zoneCount);
+    assertThat(placement.getReplicaNames(0))
+        .hasSize(3)
+        .doesNotContainAnyElementsOf(placement.getReplicaNames(1));
   }
 
   @Test

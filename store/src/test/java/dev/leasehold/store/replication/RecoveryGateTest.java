@@ -27,7 +27,9 @@ class RecoveryGateTest {
     for (int reporters = 0; reporters < subsetCount; reporters += 2) {
       RecoveryGate gate = new RecoveryGate("a", createReport(1, 1, voters, ""), Set.of());
       BitSet.valueOf(new long[] {reporters}).stream()
-          .forEach(bit -> gate.addReport(voters.substring(bit, bit + 1), RecoveryReport.EMPTY));
+          .forEach(
+              bit ->
+                  gate.addReport(voters.substring(bit, bit + 1), createReport(1, 1, voters, "")));
       boolean expected = true;
       for (int majority = 1; majority < subsetCount; majority += 2) {
         expected &=
@@ -43,6 +45,30 @@ class RecoveryGateTest {
     gate.addReport("b", RecoveryReport.EMPTY);
     gate.addReport("c", RecoveryReport.EMPTY);
     assertThat(gate.isOpen(splitNames("bc"))).isFalse();
+  }
+
+  @Test
+  void waitsForOnlyIntactMemberOfMajorityWithTwoEmptyReplicas() {
+    RecoveryGate gate = new RecoveryGate("a", RecoveryReport.EMPTY, Set.of());
+    gate.addReport("b", RecoveryReport.EMPTY);
+    gate.addReport("d", createReport(1, 5, "abcde", ""));
+    gate.addReport("e", createReport(1, 5, "abcde", ""));
+    assertThat(gate.isOpen(splitNames("bcde"))).isFalse();
+
+    gate.addReport("c", RecoveryReport.EMPTY);
+    assertThat(gate.isOpen(splitNames("bcde"))).isFalse();
+    assertThat(gate.describeWait(splitNames("bcde"))).contains("[a, b, c]", "--accept-data-loss");
+
+    gate.addReport("c", createReport(1, 9, "abcde", ""));
+    assertThat(gate.isOpen(splitNames("bcde"))).isTrue();
+  }
+
+  @Test
+  void namesMissingVoterThatIsNoLongerMember() {
+    RecoveryGate gate = new RecoveryGate("a", createReport(1, 5, "abc", ""), Set.of());
+    gate.addReport("b", createReport(1, 5, "abc", ""));
+    gate.addReport("d", RecoveryReport.EMPTY);
+    assertThat(gate.describeWait(splitNames("bd"))).contains("[c]", "empty data directory");
   }
 
   @Test
