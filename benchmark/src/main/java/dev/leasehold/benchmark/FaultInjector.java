@@ -104,7 +104,7 @@ final class FaultInjector {
     LocalCluster local = cluster.getLocalCluster();
     return planProbedFault(
         nodes,
-        _ -> {},
+        System::nanoTime,
         _ -> {
           for (Node node : nodes) {
             if (failure == Failure.KILL) {
@@ -135,17 +135,12 @@ final class FaultInjector {
     List<Node> nodes = fault.nodeNames().stream().map(cluster::getRunningNode).toList();
     return planProbedFault(
         nodes,
-        _ -> {
+        () -> {
           nodes.forEach(cluster::excludeStoppedNode);
-          Duration delay = Duration.between(Instant.now(), fault.time());
-          if (delay.isNegative()) {
-            throw new IllegalStateException(
-                "the benchmark was ready "
-                    + -delay.toMillis()
-                    + " ms after the external fault at "
-                    + fault.time());
-          }
-          Thread.sleep(delay);
+          long signalNanos =
+              System.nanoTime() + Duration.between(Instant.now(), fault.time()).toNanos();
+          Polling.sleepUntil(signalNanos);
+          return signalNanos;
         },
         _ -> {},
         _ -> {});
@@ -222,9 +217,10 @@ final class FaultInjector {
     }
   }
 
+  /** {@code awaitSignalTime} returns the time from which the recovery counts, once it has come. */
   private PhasePlan planProbedFault(
       List<Node> nodes,
-      PhasePlan.Action preparation,
+      LongSupplier awaitSignalTime,
       PhasePlan.Action signal,
       PhasePlan.Action repair)
       throws IOException, InterruptedException {
@@ -241,10 +237,9 @@ final class FaultInjector {
         failedObjects,
         statistics -> {
           try (prober) {
-            preparation.run(statistics);
             statistics
                 .getRecoveryMeter()
-                .markSignal(probedObjects.size() + " objects", System.nanoTime());
+                .markSignal(probedObjects.size() + " objects", awaitSignalTime.getAsLong());
             signal.run(statistics);
             prober.sendProbes(statistics.getRecoveryMeter());
             prober.awaitAcknowledgements();

@@ -48,16 +48,26 @@ record PhaseSchedule(
       applyFault(fault);
     }
     for (WorldOptions.ExternalFault fault : options.externalFaults()) {
-      Thread.sleep(Duration.between(Instant.now(), fault.time().minus(EXTERNAL_PLANNING_TIME)));
-      PhasePlan plan = injector.planExternalFault(fault);
-      Thread.sleep(Duration.between(Instant.now(), fault.time().minus(EXTERNAL_LEAD_TIME)));
-      runner.runPhase(
-          "external " + fault.nodeNames().getFirst(),
-          getRate(),
-          1,
-          options.faultDuration().plus(EXTERNAL_LEAD_TIME),
-          plan);
+      observeExternalFault(fault);
     }
+  }
+
+  /**
+   * A fault that comes too early is reported as missed, and the run continues to its final check.
+   */
+  private void observeExternalFault(WorldOptions.ExternalFault fault)
+      throws IOException, InterruptedException {
+    String name = "external " + fault.nodeNames().getFirst();
+    Instant phaseStart = fault.time().minus(EXTERNAL_LEAD_TIME);
+    if (Instant.now().isAfter(phaseStart)) {
+      fault.nodeNames().stream().map(cluster::getRunningNode).forEach(cluster::excludeStoppedNode);
+      runner.runPhase("MISSED " + name, getRate(), 1, options.faultDuration(), PhasePlan.NONE);
+      return;
+    }
+    Thread.sleep(Duration.between(Instant.now(), fault.time().minus(EXTERNAL_PLANNING_TIME)));
+    PhasePlan plan = injector.planExternalFault(fault);
+    Thread.sleep(Duration.between(Instant.now(), phaseStart));
+    runner.runPhase(name, getRate(), 1, options.faultDuration().plus(EXTERNAL_LEAD_TIME), plan);
   }
 
   private void applyFault(Fault fault) throws IOException, InterruptedException {

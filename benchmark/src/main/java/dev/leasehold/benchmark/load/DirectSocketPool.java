@@ -29,7 +29,9 @@ import org.slf4j.LoggerFactory;
 final class DirectSocketPool implements SocketPool {
   private static final Logger LOGGER = LoggerFactory.getLogger(DirectSocketPool.class);
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
-  private static final int HANDSHAKE_TIMEOUT_MILLIS = 4000;
+
+  /** Lets a full {@link HandshakeQueue} progress at 25 ms per handshake, as on cold JVMs. */
+  private static final int HANDSHAKE_TIMEOUT_MILLIS = 7000;
 
   private final EventLoop loop;
   private final Listener listener;

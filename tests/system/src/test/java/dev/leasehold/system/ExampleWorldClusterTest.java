@@ -3,9 +3,11 @@ package dev.leasehold.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.admin.cluster.Ports;
 import dev.leasehold.cli.Main;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,45 @@ class ExampleWorldClusterTest {
     CommandResult.execute("bench", "plot", reportFile, plotFile).requireSuccess();
     var plot = DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(plotFile.toFile());
     assertThat(plot.getElementsByTagName("title").getLength()).isEqualTo(9);
+  }
+
+  @Test
+  void benchVerifiesMeshThroughRelayAcrossPauseAndMigration() throws Exception {
+    String keyOption =
+        "--relay-key-file=" + Files.writeString(directory.resolve("relay.key"), "secret");
+    String addressOption = "--relay-address=127.0.0.1:" + Ports.reserveRange(1);
+    var relay =
+        CompletableFuture.supplyAsync(
+            () -> CommandResult.execute("bench", "relay", addressOption, keyOption),
+            Thread::startVirtualThread);
+    JsonNode report =
+        CommandResult.execute(
+                "bench",
+                "--workload=mesh",
+                "--scale=0.001",
+                "--stored-objects=1",
+                "--workers=2",
+                "--stores=1",
+                "--warm-up=0.3",
+                "--duration=0.5",
+                "--load-factor=3",
+                "--faults=worker-pause,hot-swap",
+                "--fault-duration=0.5",
+                "--repair-duration=0.1",
+                "--relays=1",
+                addressOption,
+                keyOption,
+                "--json",
+                "--data-dir",
+                directory.resolve("cluster"))
+            .requireJson();
+
+    relay.join().requireSuccess();
+    assertThat(report.get("violations")).isEmpty();
+    assertThat(report.at("/phases/3/recovery/partSeconds/writes").doubleValue()).isPositive();
+    assertThat(report.get("phases")).anyMatch(phase -> phase.at("/events/count").intValue() > 0);
+    assertThat(report.at("/threadUsage/workers/0/cores").doubleValue()).isPositive();
+    assertThat(report.at("/idleChain/p50Millis").doubleValue()).isPositive();
   }
 
   @Test
