@@ -56,6 +56,8 @@ public final class GatewayServer implements AutoCloseable {
   private final Authenticator authenticator = new Authenticator(System::currentTimeMillis);
   private final HttpServer httpServer;
   private final Future<?> quotaCleanup;
+  private final Readiness readiness = new Readiness();
+  private final Future<?> readinessPoll;
   private volatile boolean isClosing;
 
   /**
@@ -105,6 +107,20 @@ public final class GatewayServer implements AutoCloseable {
             .loop()
             .scheduleWithFixedDelay(
                 () -> quotas.removeIdlePlayers(clock.getNanoTime()), 1, 1, TimeUnit.MINUTES);
+    LoopState first = loops.getFirst();
+    readinessPoll =
+        first
+            .reactor()
+            .loop()
+            .scheduleWithFixedDelay(
+                () -> {
+                  if (first.forwarder().reachesAnyShard()) {
+                    readiness.recordContact(System.nanoTime());
+                  }
+                },
+                0,
+                100,
+                TimeUnit.MILLISECONDS);
     registerGauges(registry);
   }
 
@@ -132,11 +148,16 @@ public final class GatewayServer implements AutoCloseable {
   }
 
   /**
-   * Returns whether calls would be forwarded at once. It blocks, so it must not run on a gateway
-   * loop.
+   * Returns the {@link Readiness} of the worker. It blocks, so it must not run on a gateway loop.
+   *
+   * @param areExecutorsReady whether the worker can run turns for every shard
    */
-  public boolean isReady() {
-    return !isClosing && authenticator.hasKeys() && testEveryForwarder(Forwarder::isReady);
+  public boolean isReady(boolean areExecutorsReady) {
+    return !isClosing
+        && authenticator.hasKeys()
+        && readiness.isReady(
+            areExecutorsReady && testEveryForwarder(Forwarder::reachesEveryShard),
+            System.nanoTime());
   }
 
   /**

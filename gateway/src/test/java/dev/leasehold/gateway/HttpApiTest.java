@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.gateway.http.RouteResponse;
+import dev.leasehold.protocol.CallIds;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.transport.machine.Polling;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -39,6 +41,9 @@ class HttpApiTest {
     "GET /v1/objects/orc/1, 403, forbidden",
     "GET /v1/ws, 400, invalid_request",
     "GET /console/..%2Fopenapi.json, 404, not_found",
+    "GET /v1/objects/orc/1/calls/echo, 405, method_not_allowed",
+    "DELETE /v1/objects/orc/1, 405, method_not_allowed",
+    "POST /openapi.json, 405, method_not_allowed",
     "GET /nothing, 404, not_found"
   })
   void reportsProblemAndKeepsConnection(String requestLine, int expectedStatus, String expectedCode)
@@ -69,6 +74,38 @@ class HttpApiTest {
                 .sendRequest(ECHO, token, "[2]", "Idempotency-Key: a", "Leasehold-Caller: orc/2")
                 .status())
         .isEqualTo(200);
+  }
+
+  @Test
+  void acceptsPlayersQuotedCallId() throws Exception {
+    String callId = CallIds.createUuidV7(System.currentTimeMillis(), new SplittableRandom(1));
+    String header = "Idempotency-Key: \"" + callId + "\"";
+    assertThat(client.sendRequest(ECHO, gateway.issueToken(Role.PLAYER), "", header).status())
+        .isEqualTo(200);
+  }
+
+  @Test
+  void namesAllowedMethodDespiteFallbackRoute() throws Exception {
+    gateway.routes.addAdmin("POST", "/deploy", _ -> RouteResponse.text(200, ""));
+    gateway.routes.addPublic("/{file}", _ -> RouteResponse.text(200, ""));
+    assertThat(client.sendRequest("GET /deploy", null, null).head())
+        .contains(" 405 ", "allow: POST");
+    assertThat(client.sendRequest("GET /other", null, null).status()).isEqualTo(200);
+    assertThat(client.sendRequest("POST /other", null, "").status()).isEqualTo(404);
+  }
+
+  @Test
+  void allowsOtherOriginsOnlyForObjects() throws Exception {
+    String origin = "Origin: https://game.example";
+    String permission = "access-control-allow-origin: *";
+    assertThat(client.sendRequest(ECHO.replace("POST", "OPTIONS"), null, null, origin).head())
+        .contains(" 204 ", permission, "Authorization", "Idempotency-Key", "Last-Event-ID");
+    assertThat(client.sendRequest(ECHO, token, "", origin).head()).contains(" 200 ", permission);
+    assertThat(client.sendRequest(ECHO, null, "", origin).head()).contains(" 401 ", permission);
+    assertThat(client.sendRequest("GET /console", null, null, origin).head())
+        .doesNotContain(permission);
+    assertThat(client.sendRequest("GET /v1/objects/orc/1/events", token, null, origin).head())
+        .contains("text/event-stream", permission);
   }
 
   @Test

@@ -29,6 +29,8 @@ final class RawClient implements AutoCloseable {
     }
   }
 
+  record Frame(int opcode, byte[] payload) {}
+
   RawClient(Socket socket) throws IOException {
     this.socket = socket;
     socket.setSoTimeout(20_000);
@@ -103,28 +105,35 @@ final class RawClient implements AutoCloseable {
     return this;
   }
 
-  /**
-   * Sends {@code json}, in which single quotes stand for double quotes, and returns the next
-   * message.
-   */
-  JsonNode exchangeMessage(String json) throws IOException {
+  /** Sends {@code json}, in which single quotes stand for double quotes. */
+  void sendMessage(String json) throws IOException {
     byte[] payload = json.replace('\'', '"').getBytes(UTF_8);
     writeBytes(encodeFrame(0x81, payload.length, payload));
+  }
+
+  /** Sends {@code json} as {@link #sendMessage} does, and returns the next message. */
+  JsonNode exchangeMessage(String json) throws IOException {
+    sendMessage(json);
     return readMessage();
   }
 
   /** Returns the next message, or an object with {@code closeCode}. */
   JsonNode readMessage() throws IOException {
+    Frame frame = readFrame();
+    return frame.opcode() == 8
+        ? MAPPER.createObjectNode().put("closeCode", ByteBuffer.wrap(frame.payload()).getShort())
+        : MAPPER.readTree(frame.payload());
+  }
+
+  Frame readFrame() throws IOException {
     int opcode = input.readUnsignedByte() & 0xF;
     int length = input.readUnsignedByte();
-    byte[] payload =
+    return new Frame(
+        opcode,
         input.readNBytes(
             length == 127
                 ? (int) input.readLong()
-                : length == 126 ? input.readUnsignedShort() : length);
-    return opcode == 8
-        ? MAPPER.createObjectNode().put("closeCode", ByteBuffer.wrap(payload).getShort())
-        : MAPPER.readTree(payload);
+                : length == 126 ? input.readUnsignedShort() : length));
   }
 
   @Override

@@ -28,7 +28,7 @@ final class TestGateway implements AutoCloseable {
   final GatewayServer server;
 
   private final MeterRegistry registry = new SimpleMeterRegistry();
-  private final TokenKey key = TokenKey.generate(Role.ADMIN);
+  final TokenKey key = TokenKey.generate(Role.ADMIN);
   private final NettyEventLoop loop = new NettyEventLoop("gateway");
   private final List<RawClient> clients = new ArrayList<>();
 
@@ -53,7 +53,7 @@ final class TestGateway implements AutoCloseable {
             registry);
     server.setTokenKeys(List.of(key));
     server.updateWorld(TestWorlds.createWorld(1));
-    Polling.awaitCondition("the gateway is ready", server::isReady);
+    Polling.awaitCondition("the gateway is ready", () -> server.isReady(true));
   }
 
   /** Returns a token for the subject {@code orc/me}. */

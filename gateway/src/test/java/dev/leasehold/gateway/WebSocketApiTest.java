@@ -90,6 +90,33 @@ class WebSocketApiTest {
   }
 
   @Test
+  void sendsLargeMessageInPartsOfWholeCharacters() throws Exception {
+    service.exchangeMessage(
+        "{'id':1,'op':'authenticate','acceptsParts':true,'token':'"
+            + gateway.issueToken(Role.SERVICE)
+            + "'}");
+    String text = "é€🗡".repeat(10_000);
+    service.sendMessage(ECHO + ",'args':'" + text + "'}");
+    List<String> parts = new ArrayList<>();
+    RawClient.Frame frame;
+    do {
+      frame = service.readFrame();
+      parts.add(new String(frame.payload(), UTF_8));
+    } while (frame.opcode() == 2);
+    assertThat(parts).hasSizeGreaterThan(10);
+    assertThat(String.join("", parts))
+        .isEqualTo("{\"id\":1,\"result\":\"" + text + "\",\"version\":7}");
+  }
+
+  @Test
+  void sendsNoEventAfterKeyIsRemoved() throws Exception {
+    service.exchangeMessage(SUBSCRIBE);
+    gateway.server.setTokenKeys(List.of(TokenKey.generate(Role.ADMIN)));
+    gateway.store.emitEvent("secret", "1");
+    assertThat(service.readMessage().path("closeCode").asInt()).isEqualTo(1008);
+  }
+
+  @Test
   void restrictsPlayers() throws Exception {
     RawClient player = connectAs(Role.PLAYER);
     String futureId =

@@ -1,8 +1,10 @@
 package dev.leasehold.protocol;
 
 import java.util.HexFormat;
+import java.util.Locale;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 
 /**
  * A UUIDv7 call ID is retained for {@link #RETENTION_MILLIS} after its timestamp; any other ID is
@@ -15,6 +17,9 @@ public final class CallIds {
   /** The timestamp of an ID that is not a UUIDv7. No watermark passes it. */
   public static final long PERMANENT = Long.MAX_VALUE;
 
+  private static final Pattern QUOTED_STRING = Pattern.compile("\"(?:[^\"\\\\]|\\\\[\"\\\\])++\"");
+  private static final Pattern ESCAPE = Pattern.compile("\\\\(.)");
+
   private CallIds() {}
 
   public static String createUuidV7(long timeMillis, RandomGenerator random) {
@@ -24,26 +29,37 @@ public final class CallIds {
         .toString();
   }
 
+  /**
+   * Returns the spelling under which a call is saved: without the quotes of an RFC 8941 string,
+   * which the Idempotency-Key header may have, and in lower case if it is a UUID. Idempotent.
+   */
+  public static String normalize(String callId) {
+    if (callId.startsWith("\"") && QUOTED_STRING.matcher(callId).matches()) {
+      return normalize(ESCAPE.matcher(callId.substring(1, callId.length() - 1)).replaceAll("$1"));
+    }
+    return isUuid(callId) ? callId.toLowerCase(Locale.ROOT) : callId;
+  }
+
   /** Returns the timestamp of a UUIDv7, or {@link #PERMANENT}. */
   public static long getTimestampMillis(String callId) {
-    if (callId.length() != 36
-        || callId.charAt(14) != '7'
-        || "89abAB".indexOf(callId.charAt(19)) < 0) {
+    if (!isUuid(callId) || callId.charAt(14) != '7' || "89abAB".indexOf(callId.charAt(19)) < 0) {
       return PERMANENT;
     }
-    long timestamp = 0;
+    return (HexFormat.fromHexDigitsToLong(callId, 0, 8) << 16)
+        | HexFormat.fromHexDigitsToLong(callId, 9, 13);
+  }
+
+  private static boolean isUuid(String callId) {
+    if (callId.length() != 36) {
+      return false;
+    }
     for (int index = 0; index < 36; index++) {
       char next = callId.charAt(index);
-      if (index == 8 || index == 13 || index == 18 || index == 23) {
-        if (next != '-') {
-          return PERMANENT;
-        }
-      } else if (!HexFormat.isHexDigit(next)) {
-        return PERMANENT;
-      } else if (index < 13) {
-        timestamp = (timestamp << 4) | HexFormat.fromHexDigit(next);
+      boolean isSeparator = index == 8 || index == 13 || index == 18 || index == 23;
+      if (isSeparator ? next != '-' : !HexFormat.isHexDigit(next)) {
+        return false;
       }
     }
-    return timestamp;
+    return true;
   }
 }

@@ -15,7 +15,8 @@ public enum ErrorCode {
   UNAUTHENTICATED(401),
   FORBIDDEN(403),
   NOT_FOUND(404),
-  TOO_LARGE(413);
+  TOO_LARGE(413),
+  METHOD_NOT_ALLOWED(405);
 
   private final int httpStatus;
   private final String wireName = name().toLowerCase(Locale.ROOT);

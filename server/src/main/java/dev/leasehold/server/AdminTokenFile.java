@@ -25,8 +25,7 @@ final class AdminTokenFile {
   /** Replaces the token unless one of {@code keys} signed it and it is far from expiry. */
   static void refreshToken(Path file, List<TokenKey> keys) throws IOException {
     if (!Files.exists(file) || !isUsable(PrivateFiles.read(file), keys)) {
-      TokenKey newestKey =
-          keys.stream().filter(key -> key.maxRole() == Role.ADMIN).toList().getLast();
+      TokenKey newestKey = Tokens.selectSigningKey(keys);
       PrivateFiles.write(
           file, Tokens.issue(newestKey, Role.ADMIN, "admin", Instant.now(), LIFETIME));
     }

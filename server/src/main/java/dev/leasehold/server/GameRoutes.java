@@ -3,6 +3,7 @@ package dev.leasehold.server;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.admin.ClusterAccess;
 import dev.leasehold.gateway.auth.Tokens;
+import dev.leasehold.gateway.http.Hosts;
 import dev.leasehold.gateway.http.RouteRequest;
 import dev.leasehold.gateway.http.RouteResponse;
 import dev.leasehold.gateway.http.Routes;
@@ -42,6 +43,12 @@ public final class GameRoutes {
     routes.addPublic(
         "/guest-token",
         request -> {
+          // A site whose DNS name is rebound to this machine would be of the same origin.
+          if (!Hosts.isLoopback(request.host())) {
+            throw new ApiException(
+                ErrorCode.FORBIDDEN,
+                "Host (" + request.host() + ") must be localhost or a loopback address");
+          }
           ClusterConfiguration configuration = control.getConfiguration();
           int release = configuration.settings().activeRelease();
           List<TypeManifest> types =
@@ -52,7 +59,7 @@ public final class GameRoutes {
                   + UUID.randomUUID();
           String token =
               Tokens.issue(
-                  configuration.tokenKeys().getLast(),
+                  Tokens.selectSigningKey(configuration.tokenKeys()),
                   Role.PLAYER,
                   player,
                   Instant.now(),

@@ -154,7 +154,7 @@ public final class WorkerProcess implements NodeAgent, AutoCloseable {
   }
 
   public boolean isReady() {
-    return isConfigured && !isDraining && worker.isReady() && gateway.isReady();
+    return isConfigured && !isDraining && gateway.isReady(worker.isReady());
   }
 
   public CompletableFuture<?> drain() {

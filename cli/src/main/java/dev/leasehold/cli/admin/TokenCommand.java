@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.admin.PrivateFiles;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.cli.Table;
+import dev.leasehold.protocol.auth.IdentityProvider;
 import dev.leasehold.protocol.auth.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -107,19 +109,56 @@ public final class TokenCommand {
     @Override
     void execute(AdminClient client) throws IOException, InterruptedException {
       JsonNode listing = client.get(KEYS_PATH);
-      output.print(listing, Table.format(listing.path("keys"), "id", "maxRole"));
+      output.print(
+          listing,
+          Table.format(
+              listing.path("keys"), "id", "maxRole", "issuer", "audience", "subjectPrefix"));
     }
+  }
+
+  static final class ProviderOptions {
+    @Option(
+        names = "--jwks-url",
+        required = true,
+        paramLabel = "URL",
+        description = "The provider's JSON Web Key Set.")
+    String jwksUrl = "";
+
+    @Option(
+        names = "--issuer",
+        required = true,
+        paramLabel = "ISSUER",
+        description = "The required value of the claim iss.")
+    String issuer = "";
+
+    @Option(
+        names = "--audience",
+        required = true,
+        paramLabel = "AUDIENCE",
+        description = "A required value of the claim aud.")
+    String audience = "";
+
+    @Option(
+        names = "--subject-prefix",
+        required = true,
+        paramLabel = "PREFIX",
+        description = "Precedes the claim sub in the player's object ID, such as player/google-.")
+    String subjectPrefix = "";
   }
 
   @Command(name = "add", description = "Add a key. Tokens signed by the other keys stay valid.")
   static final class AddKey extends AdminCommand {
+    @ArgGroup(
+        exclusive = false,
+        heading = "%nTo accept an identity provider's RS256 and ES256 tokens as players:%n")
+    @Nullable ProviderOptions provider;
+
     @Option(
         names = "--max-role",
         completionCandidates = RoleNames.class,
-        required = true,
         paramLabel = "ROLE",
         description = "The highest role that the key can grant; player for a login server.")
-    Role maxRole = Role.PLAYER;
+    @Nullable Role maxRole;
 
     @Option(
         names = "--output",
@@ -130,6 +169,28 @@ public final class TokenCommand {
 
     @Override
     void execute(AdminClient client) throws IOException, InterruptedException {
+      JsonNode key = provider == null ? addSigningKey(client) : addProvider(client, provider);
+      String keyId = key.path("kid").asText();
+      output.print(
+          JsonNodeFactory.instance.objectNode().put("id", keyId), "Added key " + keyId + ".");
+    }
+
+    private JsonNode addProvider(AdminClient client, ProviderOptions options)
+        throws IOException, InterruptedException {
+      if (outputFile != null || (maxRole != null && maxRole != Role.PLAYER)) {
+        throw new IllegalArgumentException(
+            "--jwks-url allows neither --output nor a --max-role other than player");
+      }
+      return client.post(
+          KEYS_PATH,
+          new IdentityProvider(
+              options.jwksUrl, options.issuer, options.audience, options.subjectPrefix));
+    }
+
+    private JsonNode addSigningKey(AdminClient client) throws IOException, InterruptedException {
+      if (maxRole == null) {
+        throw new IllegalArgumentException("either --max-role or --jwks-url is required");
+      }
       if (outputFile == null && maxRole != Role.ADMIN) {
         throw new IllegalArgumentException(
             "--output is required, because only its holder can sign with this key");
@@ -141,9 +202,7 @@ public final class TokenCommand {
       if (outputFile != null) {
         PrivateFiles.write(outputFile, key.toString());
       }
-      String keyId = key.path("kid").asText();
-      output.print(
-          JsonNodeFactory.instance.objectNode().put("id", keyId), "Added key " + keyId + ".");
+      return key;
     }
   }
 

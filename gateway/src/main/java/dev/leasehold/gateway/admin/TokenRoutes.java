@@ -1,11 +1,13 @@
 package dev.leasehold.gateway.admin;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.leasehold.gateway.ApiException;
+import dev.leasehold.gateway.auth.ProviderVerifier;
 import dev.leasehold.gateway.auth.Tokens;
 import dev.leasehold.gateway.http.RouteResponse;
 import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.auth.IdentityProvider;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.auth.TokenKey;
 import dev.leasehold.protocol.control.ControlChange;
@@ -20,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** Issues tokens, and adds, lists and removes the keys that sign them. */
 final class TokenRoutes {
   private static final Duration DEFAULT_LIFETIME = Duration.ofDays(1);
-  private static final Duration MAX_LIFETIME = Duration.ofDays(3650);
 
   private record TokenBody(
       @Nullable String role, @Nullable String subject, @Nullable Long lifetimeSeconds) {}
@@ -28,9 +29,15 @@ final class TokenRoutes {
   private record IssuedToken(
       String token, String role, String subject, String expiresAt, String keyId) {}
 
-  private record KeyBody(@Nullable String maxRole) {}
+  private record KeyBody(
+      @Nullable String maxRole,
+      @Nullable String jwksUrl,
+      @Nullable String issuer,
+      @Nullable String audience,
+      @Nullable String subjectPrefix) {}
 
-  private record KeyRow(String id, String maxRole) {}
+  private record KeyRow(
+      String id, String maxRole, @JsonUnwrapped @Nullable IdentityProvider provider) {}
 
   /** A JSON Web Key (RFC 7517), which JWT libraries load directly. */
   private record ExportedKey(String kty, String alg, String kid, String k) {}
@@ -58,22 +65,13 @@ final class TokenRoutes {
     String subject = Objects.requireNonNullElse(body.subject(), role.getExternalName());
     long lifetimeSeconds =
         Objects.requireNonNullElse(body.lifetimeSeconds(), DEFAULT_LIFETIME.toSeconds());
+    String subjectError = Tokens.findSubjectError(role, subject);
+    checkArgument(subjectError == null, String.valueOf(subjectError));
     checkArgument(
-        role != Role.PLAYER || ObjectIds.isValid(subject),
-        "a player's subject must be the ID of its object, such as player/ann");
-    checkArgument(
-        !subject.isEmpty() && subject.length() <= Tokens.MAX_SUBJECT_LENGTH,
-        "subject must have 1 to " + Tokens.MAX_SUBJECT_LENGTH + " characters");
-    checkArgument(
-        lifetimeSeconds > 0 && lifetimeSeconds <= MAX_LIFETIME.toSeconds(),
+        lifetimeSeconds > 0 && lifetimeSeconds <= Tokens.MAX_LIFETIME.toSeconds(),
         "lifetime (%d s) must be from 1 s to %d days"
-            .formatted(lifetimeSeconds, MAX_LIFETIME.toDays()));
-    // Keys with a lower role belong to login servers, and may be removed independently.
-    TokenKey key =
-        fetchKeys().stream()
-            .filter(candidate -> candidate.maxRole() == Role.ADMIN)
-            .toList()
-            .getLast();
+            .formatted(lifetimeSeconds, Tokens.MAX_LIFETIME.toDays()));
+    TokenKey key = Tokens.selectSigningKey(fetchKeys());
     Instant now = Instant.ofEpochSecond(Instant.now().getEpochSecond());
     String token = Tokens.issue(key, role, subject, now, Duration.ofSeconds(lifetimeSeconds));
     return RouteResponse.json(
@@ -90,12 +88,20 @@ final class TokenRoutes {
         Map.of(
             "keys",
             fetchKeys().stream()
-                .map(key -> new KeyRow(key.id(), key.maxRole().getExternalName()))
+                .map(key -> new KeyRow(key.id(), key.maxRole().getExternalName(), key.provider()))
                 .toList()));
   }
 
   /** This is the only response that contains the key's secret. */
   private RouteResponse addKey(KeyBody body) {
+    if (body.jwksUrl() != null) {
+      return addProvider(
+          new IdentityProvider(
+              body.jwksUrl(),
+              RequestChecks.requireField(body.issuer(), "issuer"),
+              RequestChecks.requireField(body.audience(), "audience"),
+              RequestChecks.requireField(body.subjectPrefix(), "subjectPrefix")));
+    }
     TokenKey key = TokenKey.generate(parseRole(body.maxRole(), "maxRole"));
     cluster.applyChange(new ControlChange.AddTokenKey(key));
     return RouteResponse.json(
@@ -104,6 +110,13 @@ final class TokenRoutes {
             "HS256",
             key.id(),
             Base64.getUrlEncoder().withoutPadding().encodeToString(key.secret())));
+  }
+
+  private RouteResponse addProvider(IdentityProvider provider) {
+    ProviderVerifier.validateProvider(provider);
+    TokenKey key = TokenKey.createForProvider(provider);
+    cluster.applyChange(new ControlChange.AddTokenKey(key));
+    return RouteResponse.json(Map.of("kid", key.id()));
   }
 
   private RouteResponse removeKey(String keyId) {

@@ -20,7 +20,10 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves {@code /v1/objects} and {@code /v1/ws} on the event loop, and delegates other requests.
@@ -29,36 +32,36 @@ public final class ApiEndpoint implements Endpoint {
   private static final List<String> WEBSOCKET_PATH = List.of("v1", "ws");
   private static final List<String> OBJECTS_PATH = List.of("v1", "objects");
 
+  /** The wildcard, which tracing headers need, does not cover Authorization. */
+  private static final String CROSS_ORIGIN_HEADERS =
+      "Authorization, Content-Type, Idempotency-Key, Last-Event-ID, Leasehold-Caller, Leasehold-Timeout-Ms, *";
+
   private final ObjectApi api;
   private final Authenticator authenticator;
-  private final Endpoint routeEndpoint;
+  private final RouteEndpoint routeEndpoint;
 
   public ApiEndpoint(ObjectApi api, Authenticator authenticator, Routes routes) {
     this.api = api;
     this.authenticator = authenticator;
-    this.routeEndpoint =
-        new RouteEndpoint(
-            routes, exchange -> authenticator.requireAdmin(exchange.getBearerToken()));
+    this.routeEndpoint = new RouteEndpoint(routes);
   }
 
   @Override
   public BodyHandler acceptRequest(HttpExchange exchange) {
-    List<String> path = exchange.getPathSegments();
-    HttpMethod method = exchange.getRequest().method();
-    boolean isGet = method.equals(HttpMethod.GET);
-    if (path.size() >= 4 && path.subList(0, 2).equals(OBJECTS_PATH)) {
-      String objectId = path.get(2) + "/" + path.get(3);
-      if (method.equals(HttpMethod.POST) && path.size() == 6 && path.get(4).equals("calls")) {
-        return acceptCall(exchange, objectId, path.get(5));
-      } else if (isGet && path.size() == 5 && path.get(4).equals("events")) {
-        return acceptSubscription(exchange, objectId);
-      } else if (isGet && path.size() == 4) {
-        return acceptInspection(exchange, objectId);
-      }
-    } else if (isGet && path.equals(WEBSOCKET_PATH)) {
-      return acceptWebSocket(exchange);
+    if (exchange.getRequest().uri().startsWith("/v1/objects/")) {
+      exchange.allowAnyOrigin();
     }
-    return routeEndpoint.acceptRequest(exchange);
+    String token = exchange.getBearerToken();
+    CompletableFuture<Principal> verification = authenticator.startVerification(token);
+    if (verification == null) {
+      return routeRequest(exchange, () -> authenticator.authenticate(token));
+    }
+    return new BodyHandler(
+        Arguments.MAX_BYTES,
+        body ->
+            verification.whenCompleteAsync(
+                (_, _) -> serveVerifiedRequest(exchange, verification, body),
+                exchange.getConnection().getChannel().eventLoop()));
   }
 
   @Override
@@ -66,8 +69,46 @@ public final class ApiEndpoint implements Endpoint {
     api.countRefusal(error);
   }
 
-  private BodyHandler acceptCall(HttpExchange exchange, String objectId, String method) {
-    Principal principal = authenticator.authenticate(exchange.getBearerToken());
+  private void serveVerifiedRequest(
+      HttpExchange exchange, CompletableFuture<Principal> verification, byte[] body) {
+    if (!exchange.getConnection().getChannel().isActive()) {
+      return;
+    }
+    try {
+      routeRequest(exchange, () -> Authenticator.getPrincipal(verification)).action().accept(body);
+    } catch (ApiException error) {
+      onRefusal(error);
+      exchange.sendProblem(error.getFailure());
+    }
+  }
+
+  /** {@code principal} throws an {@link ApiException} unless the request has a valid token. */
+  private BodyHandler routeRequest(HttpExchange exchange, Supplier<Principal> principal) {
+    List<String> path = exchange.getPathSegments();
+    if (path.size() >= 4 && path.subList(0, 2).equals(OBJECTS_PATH)) {
+      String objectId = path.get(2) + "/" + path.get(3);
+      if (exchange.getRequest().method().equals(HttpMethod.OPTIONS)) {
+        return new BodyHandler(0, _ -> exchange.sendPreflightResponse(CROSS_ORIGIN_HEADERS));
+      } else if (path.size() == 6 && path.get(4).equals("calls")) {
+        exchange.requireMethod(HttpMethod.POST);
+        return acceptCall(exchange, principal.get(), objectId, path.get(5));
+      } else if (path.size() == 5 && path.get(4).equals("events")) {
+        exchange.requireMethod(HttpMethod.GET);
+        return acceptSubscription(exchange, principal.get(), objectId);
+      } else if (path.size() == 4) {
+        exchange.requireMethod(HttpMethod.GET);
+        principal.get().requireAdmin();
+        return acceptInspection(exchange, objectId);
+      }
+    } else if (path.equals(WEBSOCKET_PATH)) {
+      exchange.requireMethod(HttpMethod.GET);
+      return acceptWebSocket(exchange, exchange.getBearerToken() == null ? null : principal.get());
+    }
+    return routeEndpoint.acceptRequest(exchange, () -> principal.get().requireAdmin());
+  }
+
+  private BodyHandler acceptCall(
+      HttpExchange exchange, Principal principal, String objectId, String method) {
     HttpHeaders headers = exchange.getRequest().headers();
     String caller = headers.get("Leasehold-Caller");
     String callId = headers.get("Idempotency-Key");
@@ -104,7 +145,6 @@ public final class ApiEndpoint implements Endpoint {
   }
 
   private BodyHandler acceptInspection(HttpExchange exchange, String objectId) {
-    authenticator.requireAdmin(exchange.getBearerToken());
     Consumer<ObjectReply> responder =
         reply -> {
           switch (reply) {
@@ -127,8 +167,8 @@ public final class ApiEndpoint implements Endpoint {
                 responder));
   }
 
-  private BodyHandler acceptSubscription(HttpExchange exchange, String objectId) {
-    Principal principal = authenticator.authenticate(exchange.getBearerToken());
+  private BodyHandler acceptSubscription(
+      HttpExchange exchange, Principal principal, String objectId) {
     long afterNumber =
         parseLongHeader(exchange.getRequest().headers(), "Last-Event-ID", Subscription.FROM_NOW);
     return new BodyHandler(
@@ -142,9 +182,7 @@ public final class ApiEndpoint implements Endpoint {
         });
   }
 
-  private BodyHandler acceptWebSocket(HttpExchange exchange) {
-    String token = exchange.getBearerToken();
-    Principal principal = token == null ? null : authenticator.authenticate(token);
+  private BodyHandler acceptWebSocket(HttpExchange exchange, @Nullable Principal principal) {
     return new BodyHandler(
         0,
         _ ->

@@ -36,18 +36,19 @@ public final class CallMetrics {
     }
   }
 
-  void countReply(ObjectReply reply) {
+  void recordReply(ObjectReply reply, long latencyNanos) {
     calls.increment();
-    if (reply instanceof ObjectReply.Failure failure) {
-      countError(failure.code());
+    ErrorCode code = reply instanceof ObjectReply.Failure failure ? failure.code() : null;
+    if (code != null) {
+      countError(code);
+    }
+    // Immediate refusals would hide the latency of the calls that ran.
+    if (code != ErrorCode.OVERLOADED) {
+      latency.record(latencyNanos, TimeUnit.NANOSECONDS);
     }
   }
 
   void countError(ErrorCode code) {
     requireNonNull(errors.get(code)).increment();
-  }
-
-  void recordLatency(long nanos) {
-    latency.record(nanos, TimeUnit.NANOSECONDS);
   }
 }

@@ -44,8 +44,8 @@ final class EventStream implements Subscriber, HttpExchange.StreamListener {
   }
 
   @Override
-  public boolean isCongested() {
-    return exchange.getConnection().isCongested();
+  public boolean shouldSkipEvents() {
+    return exchange.getConnection().isCongested() || !isTokenValid.getAsBoolean();
   }
 
   @Override

@@ -34,8 +34,11 @@ public final class ObjectApi {
   private final PlayerQuotas quotas;
   private final CallMetrics metrics;
 
-  /** Assigned call IDs must be unique across gateways, but need not be unpredictable. */
-  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  /** A player that could predict the ID of a service's call on its behalf could read the reply. */
+  private final RandomGenerator secureRandom = new SecureRandom();
+
+  /** Other assigned call IDs need only be unique across gateways. */
+  private final RandomGenerator random = new SplittableRandom(secureRandom.nextLong());
 
   private boolean isStopping;
 
@@ -59,7 +62,7 @@ public final class ObjectApi {
       @Nullable String callId,
       Consumer<ObjectReply> replyConsumer) {
     InvocationRequest.validateObjectId(objectId);
-    CallKey key = new CallKey(OPERATOR, callId == null ? createCallId() : callId);
+    CallKey key = new CallKey(OPERATOR, callId == null ? createCallId(random) : callId);
     long digest = Arrays.hashCode(ObjectRequest.CODEC.encode(request));
     forwarder.submitCall(
         new Call(
@@ -73,7 +76,10 @@ public final class ObjectApi {
     long startNanos = loop.getNanoTime();
     admitRequest(principal, invocation.arguments().json().length, startNanos);
     String caller = invocation.caller() == null ? principal.subject() : invocation.caller();
-    String callId = invocation.callId() == null ? createCallId() : invocation.callId();
+    String callId =
+        invocation.callId() == null
+            ? createCallId(invocation.caller() == null ? random : secureRandom)
+            : invocation.callId();
     int timeoutMillis = (int) invocation.timeoutMillis();
     if (principal.role() == Role.PLAYER) {
       // With the rate limit, this bounds a player's share of the pending calls.
@@ -81,7 +87,7 @@ public final class ObjectApi {
       if (!caller.equals(principal.subject())) {
         throw new ApiException(ErrorCode.FORBIDDEN, "a player cannot act for another caller");
       }
-      PlayerQuotas.requireExpiringCallId(callId, loop.getTimeMillis());
+      PlayerQuotas.requireExpiringCallId(CallIds.normalize(callId), loop.getTimeMillis());
     }
     forwarder.submitCall(
         Call.createInvocation(
@@ -92,22 +98,9 @@ public final class ObjectApi {
             new CallKey(caller, callId),
             timeoutMillis),
         reply -> {
-          metrics.countReply(reply);
-          metrics.recordLatency(loop.getNanoTime() - startNanos);
-          replyConsumer.accept(
-              principal.role() == Role.PLAYER ? hideScriptError(reply, callId) : reply);
+          metrics.recordReply(reply, loop.getNanoTime() - startNanos);
+          replyConsumer.accept(reply);
         });
-  }
-
-  /** A script error's message can quote state, source paths and an operator's quarantine reason. */
-  private static ObjectReply hideScriptError(ObjectReply reply, String callId) {
-    return reply instanceof ObjectReply.Failure failure && failure.code() == ErrorCode.SCRIPT_ERROR
-        ? new ObjectReply.Failure(
-            ErrorCode.SCRIPT_ERROR,
-            "the script failed in call "
-                + callId
-                + "; a player token does not get the cause. See 'leasehold logs --errors'")
-        : reply;
   }
 
   /**
@@ -154,7 +147,7 @@ public final class ObjectApi {
     }
   }
 
-  private String createCallId() {
-    return CallIds.createUuidV7(loop.getTimeMillis(), random);
+  private String createCallId(RandomGenerator source) {
+    return CallIds.createUuidV7(loop.getTimeMillis(), source);
   }
 }

@@ -21,6 +21,7 @@ final class WebSocketRequest {
   @Nullable String operation;
   @Nullable String objectId;
   @Nullable String token;
+  boolean acceptsParts;
   long afterNumber = Subscription.FROM_NOW;
 
   private byte @Nullable [] idJson;
@@ -86,6 +87,7 @@ final class WebSocketRequest {
         case "timeoutMs" -> timeoutMillis = readInteger(parser);
         case "after" -> afterNumber = readInteger(parser);
         case "token" -> token = readString(parser);
+        case "acceptsParts" -> acceptsParts = parser.currentToken() == JsonToken.VALUE_TRUE;
         default -> parser.skipChildren();
       }
     }

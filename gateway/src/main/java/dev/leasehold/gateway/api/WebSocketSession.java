@@ -1,5 +1,7 @@
 package dev.leasehold.gateway.api;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.auth.Authenticator;
 import dev.leasehold.gateway.auth.Principal;
@@ -14,9 +16,11 @@ import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.protocol.object.ObjectReply;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One client's requests and subscriptions in the protocol of {@code docs/websocket.md}. */
@@ -35,6 +39,9 @@ final class WebSocketSession implements WebSocketConnection.Listener {
   private int unauthenticatedSeconds;
   private boolean hasSkippedEvents;
 
+  /** While a token is being verified: the requests that were read after it. */
+  private @Nullable List<byte[]> deferredMessages;
+
   WebSocketSession(
       WebSocketConnection socket,
       ObjectApi api,
@@ -48,6 +55,10 @@ final class WebSocketSession implements WebSocketConnection.Listener {
 
   @Override
   public void onMessage(byte[] message) {
+    if (deferredMessages != null) {
+      deferredMessages.add(message);
+      return;
+    }
     WebSocketRequest request = new WebSocketRequest();
     try {
       request.parseMessage(message);
@@ -71,8 +82,7 @@ final class WebSocketSession implements WebSocketConnection.Listener {
                 "op must be call, subscribe, unsubscribe, authenticate or ping");
       }
     } catch (ApiException error) {
-      api.countRefusal(error);
-      sendReply(request.getIdJson(), error.getFailure());
+      refuseRequest(request, error);
     }
   }
 
@@ -117,15 +127,43 @@ final class WebSocketSession implements WebSocketConnection.Listener {
     return principal;
   }
 
+  private void refuseRequest(WebSocketRequest request, ApiException error) {
+    api.countRefusal(error);
+    sendReply(request.getIdJson(), error.getFailure());
+  }
+
   private void authenticate(WebSocketRequest request) {
-    Principal next =
-        authenticator.authenticate(WebSocketRequest.requireMember("token", request.token));
+    String token = WebSocketRequest.requireMember("token", request.token);
+    CompletableFuture<Principal> verification = authenticator.startVerification(token);
+    if (verification == null) {
+      adoptPrincipal(request, authenticator.authenticate(token));
+      return;
+    }
+    List<byte[]> laterMessages = new ArrayList<>();
+    deferredMessages = laterMessages;
+    socket.pauseUntil(
+        verification,
+        () -> {
+          try {
+            adoptPrincipal(request, Authenticator.getPrincipal(verification));
+          } catch (ApiException error) {
+            refuseRequest(request, error);
+          }
+          deferredMessages = null;
+          laterMessages.forEach(this::onMessage);
+        });
+  }
+
+  private void adoptPrincipal(WebSocketRequest request, Principal next) {
     // Subscriptions were authorized for the first principal, and must not outlive its tokens.
     if (principal != null
         && !(principal.role() == next.role() && principal.subject().equals(next.subject()))) {
       throw new ApiException(ErrorCode.FORBIDDEN, "a connection cannot change its subject or role");
     }
     principal = next;
+    if (request.acceptsParts) {
+      socket.enableParts();
+    }
     socket.sendMessage(
         beginResult(request.getIdJson())
             .putString("role", next.role().getExternalName())
@@ -133,6 +171,7 @@ final class WebSocketSession implements WebSocketConnection.Listener {
             .putNumber("expiresAt", next.expiresAtMillis())
             .putNumber("serverTime", api.getTimeMillis())
             .endObject());
+    onWritable();
   }
 
   private void subscribe(WebSocketRequest request) {
@@ -209,10 +248,11 @@ final class WebSocketSession implements WebSocketConnection.Listener {
     }
 
     @Override
-    public boolean isCongested() {
-      boolean isCongested = socket.isCongested();
-      hasSkippedEvents |= isCongested;
-      return isCongested;
+    public boolean shouldSkipEvents() {
+      boolean shouldSkip =
+          socket.isCongested() || !authenticator.isValid(requireNonNull(principal));
+      hasSkippedEvents |= shouldSkip;
+      return shouldSkip;
     }
 
     @Override

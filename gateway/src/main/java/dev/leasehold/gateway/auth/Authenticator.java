@@ -1,12 +1,15 @@
 package dev.leasehold.gateway.auth;
 
+import com.nimbusds.jwt.SignedJWT;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.auth.TokenKey;
+import java.text.ParseException;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -19,32 +22,110 @@ public final class Authenticator {
   private final Map<String, Principal> verifiedTokens = new ConcurrentHashMap<>();
   private volatile List<TokenKey> keys = List.of();
 
+  /** By key ID, in the order of {@link #keys}. */
+  private volatile Map<String, ProviderVerifier> providers = Map.of();
+
   public Authenticator(LongSupplier clockMillis) {
     this.clockMillis = clockMillis;
   }
 
   public void setKeys(List<TokenKey> currentKeys) {
+    Map<String, ProviderVerifier> current = new LinkedHashMap<>();
+    for (TokenKey key : currentKeys) {
+      if (key.provider() != null) {
+        ProviderVerifier existing = providers.get(key.id());
+        current.put(
+            key.id(), existing == null ? new ProviderVerifier(key, key.provider()) : existing);
+      }
+    }
     keys = List.copyOf(currentKeys);
+    providers = current;
   }
 
   public boolean hasKeys() {
     return !keys.isEmpty();
   }
 
+  /**
+   * Verifies an identity provider's new token on another thread, because its keys may have to be
+   * fetched. Pass the completed future to {@link #getPrincipal}. Returns null for any other token,
+   * which {@link #authenticate} decides at once.
+   */
+  public @Nullable CompletableFuture<Principal> startVerification(@Nullable String token) {
+    if (providers.isEmpty()
+        || token == null
+        || token.length() > Tokens.MAX_TOKEN_LENGTH
+        || findCachedPrincipal(token) != null) {
+      return null;
+    }
+    try {
+      SignedJWT jwt = SignedJWT.parse(token);
+      for (ProviderVerifier provider : providers.values()) {
+        if (ProviderVerifier.ALGORITHMS.contains(jwt.getHeader().getAlgorithm())
+            && provider.matchesClaims(jwt.getJWTClaimsSet())) {
+          return verifyInBackground(provider, token, jwt);
+        }
+      }
+      return null;
+    } catch (ParseException | RuntimeException _) {
+      // authenticate reports the malformed token.
+      return null;
+    }
+  }
+
+  /** Returns the result of a completed {@code verification}, or throws its {@link ApiException}. */
+  public static Principal getPrincipal(CompletableFuture<Principal> verification) {
+    if (verification.isCompletedExceptionally()) {
+      throw (ApiException) verification.exceptionNow();
+    }
+    return verification.resultNow();
+  }
+
   /** Returns the principal of a valid token, or throws an {@link ApiException}. */
   public Principal authenticate(@Nullable String token) {
     if (token == null) {
-      throw new ApiException(ErrorCode.UNAUTHENTICATED, "the request has no bearer token");
+      throw new ApiException(ErrorCode.UNAUTHENTICATED, "expected Authorization: Bearer TOKEN");
     }
-    Principal principal = verifiedTokens.get(token);
-    if (principal != null && isValid(principal)) {
+    Principal principal = findCachedPrincipal(token);
+    if (principal != null) {
       return principal;
     }
     if (!hasKeys()) {
       throw ApiException.createGatewayUnavailable(
           "this worker has not received the token keys yet");
     }
-    principal = Tokens.verify(token, keys, Instant.ofEpochMilli(clockMillis.getAsLong()));
+    return cachePrincipal(token, Tokens.verify(token, keys, getTime()));
+  }
+
+  /** Returns whether the principal's token has neither expired nor lost its key. */
+  public boolean isValid(Principal principal) {
+    return clockMillis.getAsLong() < principal.expiresAtMillis()
+        && Tokens.findKey(keys, principal.keyId()) != null;
+  }
+
+  private CompletableFuture<Principal> verifyInBackground(
+      ProviderVerifier provider, String token, SignedJWT jwt) {
+    CompletableFuture<Principal> result = new CompletableFuture<>();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            result.complete(cachePrincipal(token, provider.verifyToken(jwt, getTime())));
+          } catch (ApiException error) {
+            result.completeExceptionally(error);
+          } catch (RuntimeException error) {
+            result.completeExceptionally(
+                new ApiException(ErrorCode.UNAUTHENTICATED, "token has malformed claims", error));
+          }
+        });
+    return result;
+  }
+
+  private @Nullable Principal findCachedPrincipal(String token) {
+    Principal principal = verifiedTokens.get(token);
+    return principal != null && isValid(principal) ? principal : null;
+  }
+
+  private Principal cachePrincipal(String token, Principal principal) {
     if (verifiedTokens.size() >= MAX_CACHED_TOKENS) {
       verifiedTokens.clear();
     }
@@ -52,16 +133,7 @@ public final class Authenticator {
     return principal;
   }
 
-  /** Throws an {@link ApiException} unless {@code token} is a valid admin token. */
-  public void requireAdmin(@Nullable String token) {
-    if (authenticate(token).role() != Role.ADMIN) {
-      throw new ApiException(ErrorCode.FORBIDDEN, "this request requires the admin role");
-    }
-  }
-
-  /** Returns whether the principal's token has neither expired nor lost its key. */
-  public boolean isValid(Principal principal) {
-    return clockMillis.getAsLong() < principal.expiresAtMillis()
-        && Tokens.findKey(keys, principal.keyId()) != null;
+  private Instant getTime() {
+    return Instant.ofEpochMilli(clockMillis.getAsLong());
   }
 }

@@ -10,6 +10,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.auth.TokenKey;
 import java.text.ParseException;
@@ -30,12 +31,32 @@ public final class Tokens {
   /** The limit on a subject, and on a caller that a service names, in UTF-16 units. */
   public static final int MAX_SUBJECT_LENGTH = 256;
 
+  public static final Duration MAX_LIFETIME = Duration.ofDays(3650);
+
   /** How far an issuer's clock may be ahead of ours before its {@code nbf} claim is refused. */
   private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(60);
 
   private static final String ROLE_CLAIM = "role";
 
   private Tokens() {}
+
+  /**
+   * Returns the key with which the cluster signs. Keys with a lower role belong to login servers,
+   * and may be removed independently.
+   */
+  public static TokenKey selectSigningKey(List<TokenKey> keys) {
+    return keys.stream().filter(key -> key.maxRole() == Role.ADMIN).toList().getLast();
+  }
+
+  /** Returns why a token with {@code role} cannot have {@code subject}, or null if it can. */
+  public static @Nullable String findSubjectError(Role role, String subject) {
+    if (role == Role.PLAYER && !ObjectIds.isValid(subject)) {
+      return "a player's subject must be the ID of its object, such as player/ann";
+    }
+    return subject.isEmpty() || subject.length() > MAX_SUBJECT_LENGTH
+        ? "subject must have 1 to " + MAX_SUBJECT_LENGTH + " characters"
+        : null;
+  }
 
   /** Returns a token that expires at {@code now + lifetime}. */
   public static String issue(
@@ -76,10 +97,11 @@ public final class Tokens {
     try {
       SignedJWT jwt = SignedJWT.parse(token);
       if (!JWSAlgorithm.HS256.equals(jwt.getHeader().getAlgorithm())) {
-        throw createError("token header alg must be HS256");
+        throw createError(
+            "token header alg must be HS256, unless iss and aud match an identity provider");
       }
       TokenKey key = findKey(keys, jwt.getHeader().getKeyID());
-      if (key == null || !jwt.verify(new MACVerifier(key.secret()))) {
+      if (key == null || key.provider() != null || !jwt.verify(new MACVerifier(key.secret()))) {
         throw createError("token is not signed by a current key of this cluster");
       }
       return readClaims(jwt.getJWTClaimsSet(), key, now);
@@ -108,18 +130,30 @@ public final class Tokens {
     if (subject == null || roleName == null || claims.getExpirationTime() == null) {
       throw createError("token must have the claims sub, role and exp");
     }
-    if (subject.isEmpty() || subject.length() > MAX_SUBJECT_LENGTH) {
-      throw createError("token claim sub must have 1 to " + MAX_SUBJECT_LENGTH + " characters");
+    return createPrincipal(Role.parse(roleName), subject, claims, key, now);
+  }
+
+  /** Applies the rules for every token whose signature is verified and whose claims have exp. */
+  static Principal createPrincipal(
+      Role role, String subject, JWTClaimsSet claims, TokenKey key, Instant now) {
+    String subjectError = findSubjectError(role, subject);
+    if (subjectError != null) {
+      throw createError("token claim sub is invalid: " + subjectError);
     }
     Instant expiresAt = claims.getExpirationTime().toInstant();
     if (!now.isBefore(expiresAt)) {
       throw createError("token expired at " + expiresAt);
     }
+    if (expiresAt.isAfter(now.plus(MAX_LIFETIME).plus(MAX_CLOCK_SKEW))) {
+      throw createError(
+          "token claim exp (%d) is more than %d days ahead; its unit is seconds, not milliseconds"
+              .formatted(expiresAt.getEpochSecond(), MAX_LIFETIME.toDays()));
+    }
     Date notBefore = claims.getNotBeforeTime();
     if (notBefore != null && now.plus(MAX_CLOCK_SKEW).isBefore(notBefore.toInstant())) {
       throw createError("token is not valid before " + notBefore.toInstant());
     }
-    Role role = Role.parse(roleName);
+
     if (!key.maxRole().includes(role)) {
       throw createError(describeExcessRole(key, role));
     }
@@ -131,7 +165,7 @@ public final class Tokens {
         .formatted(role.getExternalName(), key.id(), key.maxRole().getExternalName());
   }
 
-  private static ApiException createError(String message) {
+  static ApiException createError(String message) {
     return new ApiException(ErrorCode.UNAUTHENTICATED, message);
   }
 }

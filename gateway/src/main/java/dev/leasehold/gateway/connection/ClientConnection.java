@@ -2,11 +2,15 @@ package dev.leasehold.gateway.connection;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.channel.epoll.EpollChannelOption;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +26,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final int MAX_WRITE_STALL_SECONDS = 30;
   private static final int MAX_UNFLUSHED_BYTES = 64 << 10;
   private static final int CONGESTION_BYTES = 2 << 20;
+  private static final int SOCKET_BUFFER_BYTES = 256 << 10;
 
   /** Netty's bookkeeping for one queued write, which dominates for small messages. */
   private static final int WRITE_OVERHEAD_BYTES = 96;
@@ -53,6 +58,17 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   public Channel getChannel() {
     return channel;
+  }
+
+  /**
+   * Bounds the kernel's buffers, which otherwise grow to several MiB, and reads at most once per
+   * loop iteration, so that a client that pipelines requests delays other clients only briefly.
+   */
+  public void limitSocketBuffers() {
+    ChannelConfig config = channel.config();
+    config.setOption(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES);
+    config.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) SOCKET_BUFFER_BYTES);
+    config.<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator().maxMessagesPerRead(1);
   }
 
   /** Queues {@code message}, which has {@code byteCount} bytes, until the loop iteration ends. */

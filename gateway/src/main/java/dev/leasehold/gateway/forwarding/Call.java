@@ -11,6 +11,7 @@ import java.util.function.Function;
  *
  * @param digest identifies the request's content; a retry of {@code key} must repeat it
  * @param planner runs before every attempt, with the gateway's latest settings
+ * @param isFromPlayer whether the client must not see the runtime's error messages
  */
 public record Call(
     String objectId,
@@ -18,8 +19,20 @@ public record Call(
     long digest,
     ObjectRequest request,
     int timeoutMillis,
-    Function<WorldView, CallPlan> planner) {
+    Function<WorldView, CallPlan> planner,
+    boolean isFromPlayer) {
   public static final int DEFAULT_TIMEOUT_MILLIS = 10_000;
+
+  /** Creates a request of an operator, or of the gateway itself. */
+  public Call(
+      String objectId,
+      CallKey key,
+      long digest,
+      ObjectRequest request,
+      int timeoutMillis,
+      Function<WorldView, CallPlan> planner) {
+    this(objectId, key, digest, request, timeoutMillis, planner, false);
+  }
 
   /** Returns a call of a script's method or query by {@code key.caller()}, who has {@code role}. */
   public static Call createInvocation(
@@ -35,6 +48,7 @@ public record Call(
         arguments.computeDigest(method),
         new ObjectRequest.Invoke(method, arguments.json(), key.caller()),
         timeoutMillis,
-        world -> world.planCall(role, key.caller(), objectId, method));
+        world -> world.planCall(role, key.caller(), objectId, method),
+        role == Role.PLAYER);
   }
 }

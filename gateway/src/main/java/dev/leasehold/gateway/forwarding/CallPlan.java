@@ -25,6 +25,10 @@ public record CallPlan(CallMode mode, ObjectReply.@Nullable Failure refusal, Str
           null,
           "; a player token creates only its own object, so a script or a service token must call this one first");
 
+  boolean isWrite() {
+    return mode == CallMode.CREATE || mode == CallMode.WRITE;
+  }
+
   public static CallPlan allow(CallMode mode) {
     return new CallPlan(mode, null, "");
   }

@@ -4,25 +4,47 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.gateway.json.JsonOutput;
+import dev.leasehold.protocol.CallIds;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
 import dev.leasehold.protocol.shard.GatewayMessage.CallRequest;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A call from its submission to its answer, and what is known about its attempts. */
 final class ForwardedCall {
   private static final long NANOS_PER_MILLI = 1_000_000;
+  private static final int MAX_RESENDS = 1024;
+
+  /** Equal for a call and its resends. */
+  record Identity(String objectId, CallKey key, long digest) {}
 
   final long requestId;
-  final Consumer<ObjectReply> replyConsumer;
+  final Identity identity;
 
+  private final Consumer<ObjectReply> replyConsumer;
   private final Call call;
-  private final byte[] payload;
-  private final long deadlineNanos;
-  private @Nullable CallPlan plan;
+  private final long submitNanos;
+  private final FunctionLoad load;
+  private CallPlan plan;
+
+  /** Later submissions of this call, which wait for its answer and are not forwarded. */
+  private @Nullable Set<ForwardedCall> resends;
+
+  /** The call whose {@link #resends} has this one. */
+  private @Nullable ForwardedCall original;
+
+  /**
+   * Format version 1 saved call IDs as the client spelled them. An ID that normalization changes is
+   * therefore first looked up in that spelling.
+   */
+  private boolean needsLiteralLookup;
 
   /** Whether the latest attempt is on the open link, and has no verdict yet. */
   private boolean isInFlight;
@@ -33,32 +55,97 @@ final class ForwardedCall {
   private long sentSettingsVersion;
   private long minSettingsVersion;
 
-  ForwardedCall(long requestId, Call call, long nowNanos, Consumer<ObjectReply> replyConsumer) {
+  ForwardedCall(
+      long requestId,
+      Call call,
+      CallPlan plan,
+      FunctionLoad load,
+      long nowNanos,
+      Consumer<ObjectReply> replyConsumer) {
     this.requestId = requestId;
     this.call = call;
-    this.payload = ObjectRequest.CODEC.encode(call.request());
-    this.deadlineNanos = nowNanos + call.timeoutMillis() * NANOS_PER_MILLI;
+    this.plan = plan;
+    this.load = load;
+    this.submitNanos = nowNanos;
     this.replyConsumer = replyConsumer;
+    CallKey key = new CallKey(call.key().caller(), CallIds.normalize(call.key().callId()));
+    identity = new Identity(call.objectId(), key, call.digest());
+    needsLiteralLookup = !key.equals(call.key());
   }
 
-  int getPayloadBytes() {
-    return payload.length;
+  FunctionLoad getLoad() {
+    return load;
+  }
+
+  int getArgumentBytes() {
+    return call.request() instanceof ObjectRequest.Invoke invoke ? invoke.arguments().length : 0;
+  }
+
+  long getAgeNanos(long nowNanos) {
+    return nowNanos - submitNanos;
+  }
+
+  /** Returns whether the call runs no script function on a client's behalf. */
+  boolean isOperatorRequest() {
+    return !(call.request() instanceof ObjectRequest.Invoke) && plan.mode() != CallMode.LOOKUP;
+  }
+
+  boolean isResend() {
+    return original != null;
+  }
+
+  boolean canAddResend() {
+    return resends == null || resends.size() < MAX_RESENDS;
+  }
+
+  void addResend(ForwardedCall resend) {
+    if (resends == null) {
+      resends = new LinkedHashSet<>();
+    }
+    resends.add(resend);
+    resend.original = this;
+  }
+
+  /** Ends this resend's wait for the original call, which may still be executed. */
+  void leaveOriginal() {
+    requireNonNull(requireNonNull(original).resends).remove(this);
+    original = null;
+    hasLostAttempt = true;
+  }
+
+  /** Returns the resends, oldest first. They inherit what is known of this call's attempts. */
+  List<ForwardedCall> detachResends() {
+    List<ForwardedCall> detached = resends == null ? List.of() : List.copyOf(resends);
+    resends = null;
+    for (ForwardedCall resend : detached) {
+      resend.original = null;
+      resend.hasLostAttempt |= hasLostAttempt;
+    }
+    return detached;
+  }
+
+  /** Passes on an answer that the gateway wrote. */
+  void sendFailure(ObjectReply.Failure failure) {
+    replyConsumer.accept(failure);
+  }
+
+  /** Passes on an answer that a worker wrote. */
+  void sendWorkerReply(ObjectReply reply) {
+    replyConsumer.accept(
+        call.isFromPlayer() ? PlayerReplies.redactReply(reply, identity.key().callId()) : reply);
   }
 
   boolean isInFlight() {
     return isInFlight;
   }
 
-  boolean hasLostAttempt() {
-    return hasLostAttempt;
-  }
-
   long getRemainingNanos(long nowNanos) {
-    return deadlineNanos - nowNanos;
+    return call.timeoutMillis() * NANOS_PER_MILLI - getAgeNanos(nowNanos);
   }
 
   boolean canStartAttempt(WorldView world, long nowNanos) {
     return !isInFlight
+        && !isResend()
         && world.getVersion() >= minSettingsVersion
         && getRemainingNanos(nowNanos) > 0;
   }
@@ -70,12 +157,21 @@ final class ForwardedCall {
     return new CallRequest(
         requestId,
         call.objectId(),
-        plan.mode(),
-        call.key(),
+        isLiteralLookup() ? CallMode.LOOKUP : plan.mode(),
+        isLiteralLookup() ? call.key() : identity.key(),
         call.digest(),
         (int) Math.ceilDiv(getRemainingNanos(nowNanos), NANOS_PER_MILLI),
         sentSettingsVersion,
-        payload);
+        ObjectRequest.CODEC.encode(call.request()));
+  }
+
+  /** Returns whether the latest attempt only looked for the client's spelling of the call ID. */
+  boolean isLiteralLookup() {
+    return needsLiteralLookup && plan.mode() != CallMode.READ;
+  }
+
+  void finishLiteralLookup() {
+    needsLiteralLookup = false;
   }
 
   /** Records that the shard answered the attempt. */
@@ -86,8 +182,7 @@ final class ForwardedCall {
   /** Records that the attempt in flight, if any, will get no verdict. */
   void abandonAttempt() {
     if (isInFlight) {
-      CallMode mode = requireNonNull(plan).mode();
-      hasLostAttempt |= mode == CallMode.CREATE || mode == CallMode.WRITE;
+      hasLostAttempt |= plan.isWrite();
       isInFlight = false;
     }
   }
@@ -97,7 +192,7 @@ final class ForwardedCall {
   }
 
   ObjectReply.Failure createNotFoundFailure() {
-    ObjectReply.Failure refusal = requireNonNull(plan).refusal();
+    ObjectReply.Failure refusal = plan.refusal();
     return refusal == null
         ? new ObjectReply.Failure(
             ErrorCode.NOT_FOUND,

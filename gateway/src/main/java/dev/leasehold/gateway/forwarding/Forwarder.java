@@ -1,7 +1,6 @@
 package dev.leasehold.gateway.forwarding;
 
 import dev.leasehold.gateway.ApiException;
-import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
@@ -22,8 +21,6 @@ import java.util.function.IntPredicate;
  * router.start(forwarder::joinCluster)}.
  */
 public final class Forwarder implements Link.Listener {
-  private static final int MAX_PENDING_CALLS = 100_000;
-  private static final long MAX_PENDING_BYTES = 64L << 20;
 
   /** No client's call has this key, because a caller is never empty. */
   private static final CallKey UNUSED_KEY = new CallKey("", "settings-check");
@@ -32,10 +29,8 @@ public final class Forwarder implements Link.Listener {
   private final IntPredicate leaseCheck;
   private final List<ShardCalls> shardCalls = new ArrayList<>();
   private final List<ShardSubscriptions> shardSubscriptions = new ArrayList<>();
+  private final CallBudget budget = new CallBudget();
   private WorldView world = WorldView.INITIAL;
-  private long lastRequestId;
-  private int pendingCallCount;
-  private long pendingBytes;
   private int subscriptionCount;
 
   /** {@code leaseCheck} tells whether this worker currently has a confirmed lease on a shard. */
@@ -47,19 +42,24 @@ public final class Forwarder implements Link.Listener {
   /** Learns the shard count, and returns the listener for the shard links. */
   public Link.Listener joinCluster(LinkMessage.Welcome cluster) {
     for (int shardId = 0; shardId < cluster.shardCount(); shardId++) {
-      shardCalls.add(new ShardCalls(shardId, loop, () -> world, leaseCheck));
-      shardSubscriptions.add(new ShardSubscriptions(shardId, loop));
+      ShardCalls calls = new ShardCalls(shardId, loop, () -> world, leaseCheck, budget);
+      shardCalls.add(calls);
+      shardSubscriptions.add(new ShardSubscriptions(shardId, loop, calls::isCutOff));
     }
     return this;
   }
 
   /** Returns whether a call to any shard would be forwarded at once. */
-  public boolean isReady() {
+  public boolean reachesEveryShard() {
     return !shardCalls.isEmpty() && shardCalls.stream().allMatch(ShardCalls::isReachable);
   }
 
+  public boolean reachesAnyShard() {
+    return shardCalls.stream().anyMatch(ShardCalls::isReachable);
+  }
+
   public int getPendingCallCount() {
-    return pendingCallCount;
+    return budget.getCallCount();
   }
 
   public int getSubscriptionCount() {
@@ -84,28 +84,7 @@ public final class Forwarder implements Link.Listener {
       replyConsumer.accept(createNotConnectedFailure());
       return;
     }
-    if (pendingCallCount >= MAX_PENDING_CALLS || pendingBytes >= MAX_PENDING_BYTES) {
-      replyConsumer.accept(
-          new ObjectReply.Failure(
-              ErrorCode.OVERLOADED, "this gateway has too many unanswered calls"));
-      return;
-    }
-    int byteCount =
-        call.request() instanceof ObjectRequest.Invoke invoke ? invoke.arguments().length : 0;
-    pendingCallCount++;
-    pendingBytes += byteCount;
-    long nowNanos = loop.getNanoTime();
-    ForwardedCall pending =
-        new ForwardedCall(
-            ++lastRequestId,
-            call,
-            nowNanos,
-            reply -> {
-              pendingCallCount--;
-              pendingBytes -= byteCount;
-              replyConsumer.accept(reply);
-            });
-    shardCalls.get(getShardId(call.objectId())).submitCall(pending, nowNanos);
+    shardCalls.get(getShardId(call.objectId())).submitCall(call, replyConsumer);
   }
 
   /** Starts or fails {@code subscription}, possibly before returning. */

@@ -8,11 +8,15 @@ import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.protocol.shard.GatewayMessage.CallRequest;
 import dev.leasehold.protocol.shard.GatewayMessage.CallResponse;
+import dev.leasehold.protocol.shard.GatewayMessage.Verdict;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Link;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +25,16 @@ import org.jspecify.annotations.Nullable;
  * The unanswered calls to one shard. A call waits here while the shard has no leader, while the
  * worker's lease is unconfirmed, or for newer settings. It is sent again on every new link, in
  * submission order, until it has a verdict or its timeout passes.
+ *
+ * <p>A client's resend of an unanswered method call waits for the answer to the original, and is
+ * forwarded only if that ends without a reply. Queries ignore the call ID, so each is forwarded.
  */
 final class ShardCalls {
-  /** How long a shard may be unreachable, as in an election, before clients are sent elsewhere. */
-  static final long ELECTION_WAIT_NANOS = 3_000_000_000L;
+  /**
+   * How long a shard may be unreachable, as in an election, before clients are sent elsewhere. With
+   * one scan to notice the outage and one to answer, a call waits at most 3 s.
+   */
+  private static final long ELECTION_WAIT_NANOS = 2_900_000_000L;
 
   /** How long after a call's timeout the shard's "not executed" verdict is still awaited. */
   private static final long VERDICT_WAIT_NANOS = 500_000_000L;
@@ -34,22 +44,40 @@ final class ShardCalls {
 
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
+  private static final ObjectReply.Failure QUEUE_TOO_LONG =
+      new ObjectReply.Failure(ErrorCode.OVERLOADED, "calls arrive faster than they are answered");
+  private static final ObjectReply.Failure BUDGET_EXHAUSTED =
+      new ObjectReply.Failure(ErrorCode.OVERLOADED, "this gateway has too many unanswered calls");
+
   private final int shardId;
   private final EventLoop loop;
   private final Supplier<WorldView> world;
   private final IntPredicate leaseCheck;
   private final Long2ObjectLinkedOpenHashMap<ForwardedCall> calls =
       new Long2ObjectLinkedOpenHashMap<>();
+
+  /** The members of {@link #calls} that a resend may wait for. */
+  private final Map<ForwardedCall.Identity, ForwardedCall> originals = new HashMap<>();
+
+  private final CallBudget budget;
+  private final AdmissionLimit limit = new AdmissionLimit();
   private final List<CallRequest> batch = new ArrayList<>();
   private final Runnable sendBatchTask = this::sendBatch;
   private @Nullable Link link;
   private int batchBytes;
   private boolean isScanScheduled;
+  private long lastRequestId;
 
   /** When the shard was found unreachable; null once the calls held since then have been sent. */
   private @Nullable Long outageStartNanos;
 
-  ShardCalls(int shardId, EventLoop loop, Supplier<WorldView> world, IntPredicate leaseCheck) {
+  ShardCalls(
+      int shardId,
+      EventLoop loop,
+      Supplier<WorldView> world,
+      IntPredicate leaseCheck,
+      CallBudget budget) {
+    this.budget = budget;
     this.shardId = shardId;
     this.loop = loop;
     this.world = world;
@@ -60,9 +88,38 @@ final class ShardCalls {
     return link != null && leaseCheck.test(shardId);
   }
 
-  void submitCall(ForwardedCall call, long nowNanos) {
-    calls.put(call.requestId, call);
+  /** Returns whether the shard has been unreachable for longer than an election takes. */
+  boolean isCutOff() {
+    if (isReachable()) {
+      return false;
+    }
     scheduleScan();
+    return measureOutageNanos(loop.getNanoTime()) > ELECTION_WAIT_NANOS;
+  }
+
+  void submitCall(Call request, Consumer<ObjectReply> replyConsumer) {
+    long nowNanos = loop.getNanoTime();
+    CallPlan plan = request.planner().apply(world.get());
+    ForwardedCall call =
+        new ForwardedCall(
+            ++lastRequestId, request, plan, limit.findLoad(request, plan), nowNanos, replyConsumer);
+    ForwardedCall original = plan.isWrite() ? originals.get(call.identity) : null;
+    ObjectReply.Failure refusal = findRefusal(call, original, nowNanos);
+    if (refusal != null) {
+      call.sendFailure(refusal);
+      return;
+    }
+    calls.put(call.requestId, call);
+    budget.addCall(call);
+    scheduleScan();
+    if (original != null) {
+      original.addResend(call);
+      return;
+    }
+    limit.addCall(call);
+    if (plan.isWrite()) {
+      originals.put(call.identity, call);
+    }
     if (!isReachable()) {
       if (measureOutageNanos(nowNanos) > ELECTION_WAIT_NANOS) {
         expireCall(call);
@@ -106,24 +163,43 @@ final class ShardCalls {
       return;
     }
     call.finishAttempt();
-    switch (response.verdict()) {
-      case REPLY -> finishCall(call, ObjectReply.CODEC.decode(response.reply()));
-      case NOT_FOUND -> finishCall(call, call.createNotFoundFailure());
+    Verdict verdict = response.verdict();
+    long nowNanos = loop.getNanoTime();
+    if (call.isLiteralLookup()
+        && (verdict == Verdict.NOT_FOUND || verdict == Verdict.CALL_ID_EXPIRED)) {
+      call.finishLiteralLookup();
+      startAttemptIfPossible(call);
+      return;
+    }
+    switch (verdict) {
+      case REPLY -> {
+        limit.recordAnswer(call, /* isRefusal= */ false, nowNanos);
+        ObjectReply reply = ObjectReply.CODEC.decode(response.reply());
+        answerWithResends(call, answered -> answered.sendWorkerReply(reply));
+      }
+      case OVERLOADED -> {
+        limit.recordAnswer(call, /* isRefusal= */ true, nowNanos);
+        ObjectReply.Failure failure =
+            call.createFailure(ErrorCode.OVERLOADED, "too many calls are waiting", null);
+        answerWithResends(call, answered -> answered.sendFailure(failure));
+      }
+      case NOT_FOUND -> failCall(call, call.createNotFoundFailure());
       case STALE_SETTINGS -> call.requireNewerSettings();
-      case OVERLOADED -> refuseOrRetry(call, ErrorCode.OVERLOADED, "too many calls are waiting");
       case UNAVAILABLE ->
-          refuseOrRetry(
+          failCall(
               call,
-              ErrorCode.UNAVAILABLE,
-              "no worker started the call within its timeout, or the object waits for an unfinished import");
+              call.createFailure(
+                  ErrorCode.UNAVAILABLE,
+                  "no worker started the call within its timeout, or the object waits for an unfinished import",
+                  null));
       case CALL_ID_CONFLICT ->
-          finishCall(
+          failCall(
               call,
               new ObjectReply.Failure(
                   ErrorCode.CALL_ID_CONFLICT,
                   "the call ID was used with another method or other arguments"));
       case CALL_ID_EXPIRED ->
-          finishCall(
+          failCall(
               call,
               call.createFailure(
                   ErrorCode.CALL_ID_EXPIRED,
@@ -132,10 +208,24 @@ final class ShardCalls {
     }
   }
 
-  /** After a lost attempt only a reply can settle the outcome, so the next scan tries again. */
-  private void refuseOrRetry(ForwardedCall call, ErrorCode code, String message) {
-    if (!call.hasLostAttempt()) {
-      finishCall(call, call.createFailure(code, message, null));
+  private ObjectReply.@Nullable Failure findRefusal(
+      ForwardedCall call, @Nullable ForwardedCall original, long nowNanos) {
+    if (call.isOperatorRequest()) {
+      return null;
+    }
+    if (original != null) {
+      return original.canAddResend() && budget.hasCapacityForResend() ? null : BUDGET_EXHAUSTED;
+    }
+    if (!budget.hasCapacity(call.getLoad().getCallCount(call.identity.objectId()))) {
+      return BUDGET_EXHAUSTED;
+    }
+    return limit.admitCall(call, nowNanos) ? null : QUEUE_TOO_LONG;
+  }
+
+  private void startAttemptIfPossible(ForwardedCall call) {
+    long nowNanos = loop.getNanoTime();
+    if (isReachable() && call.canStartAttempt(world.get(), nowNanos)) {
+      startAttempt(call, nowNanos);
     }
   }
 
@@ -143,8 +233,9 @@ final class ShardCalls {
     if (batch.isEmpty()) {
       loop.execute(sendBatchTask);
     }
-    batch.add(call.startAttempt(world.get(), nowNanos));
-    batchBytes += call.getPayloadBytes();
+    CallRequest request = call.startAttempt(world.get(), nowNanos);
+    batch.add(request);
+    batchBytes += request.payload().length;
     if (batchBytes >= MAX_BATCH_BYTES) {
       sendBatch();
     }
@@ -158,21 +249,59 @@ final class ShardCalls {
     }
   }
 
-  private void finishCall(ForwardedCall call, ObjectReply reply) {
+  private void answerWithResends(ForwardedCall call, Consumer<ForwardedCall> sender) {
+    List<ForwardedCall> resends = removeOriginal(call);
+    resends.forEach(this::removeCall);
+    sender.accept(call);
+    resends.forEach(sender);
+  }
+
+  /**
+   * {@code failure} need not hold for a later submission, so the oldest resend replaces the call.
+   */
+  private void failCall(ForwardedCall call, ObjectReply.Failure failure) {
+    List<ForwardedCall> resends = removeOriginal(call);
+    if (!resends.isEmpty()) {
+      ForwardedCall successor = resends.getFirst();
+      resends.subList(1, resends.size()).forEach(successor::addResend);
+      originals.put(successor.identity, successor);
+      limit.addCall(successor);
+      startAttemptIfPossible(successor);
+    }
+    call.sendFailure(failure);
+  }
+
+  /** Forgets a call that is not a resend, and returns its resends. */
+  private List<ForwardedCall> removeOriginal(ForwardedCall call) {
+    removeCall(call);
+    limit.removeCall(call);
+    originals.remove(call.identity, call);
+    return call.detachResends();
+  }
+
+  private void removeCall(ForwardedCall call) {
     calls.remove(call.requestId);
-    call.replyConsumer.accept(reply);
+    budget.removeCall(call);
   }
 
   private void expireCall(ForwardedCall call) {
-    call.abandonAttempt();
-    finishCall(
-        call,
-        outageStartNanos == null
-            ? call.createFailure(ErrorCode.UNAVAILABLE, "no reply within the timeout", null)
-            : call.createFailure(
-                ErrorCode.UNAVAILABLE,
-                "this worker cannot reach shard " + shardId,
-                ApiException.GATEWAY_UNAVAILABLE));
+    if (call.isResend()) {
+      call.leaveOriginal();
+      removeCall(call);
+      call.sendFailure(createExpiryFailure(call));
+    } else {
+      call.abandonAttempt();
+      failCall(call, createExpiryFailure(call));
+    }
+  }
+
+  private ObjectReply.Failure createExpiryFailure(ForwardedCall call) {
+    return outageStartNanos == null
+        ? call.createFailure(ErrorCode.UNAVAILABLE, "no reply within the timeout", null)
+        : call.createFailure(
+            ErrorCode.UNAVAILABLE,
+            "this worker cannot reach shard " + shardId,
+            ApiException.GATEWAY_UNAVAILABLE);
   }
 
   private long measureOutageNanos(long nowNanos) {
@@ -185,21 +314,21 @@ final class ShardCalls {
   private void scheduleScan() {
     if (!isScanScheduled) {
       isScanScheduled = true;
-      loop.schedule(SCAN_INTERVAL_NANOS, this::scanCalls);
+      long dueNanos = loop.getNanoTime() + SCAN_INTERVAL_NANOS;
+      loop.schedule(SCAN_INTERVAL_NANOS, () -> scanCalls(dueNanos));
     }
   }
 
-  private void scanCalls() {
+  private void scanCalls(long dueNanos) {
+    limit.setLoopDelayNanos(loop.getNanoTime() - dueNanos);
     isScanScheduled = false;
     sendWaitingCalls();
     long nowNanos = loop.getNanoTime();
-    boolean isOutageTooLong = !isReachable() && measureOutageNanos(nowNanos) > ELECTION_WAIT_NANOS;
+    boolean isCutOff = isCutOff();
     List<ForwardedCall> expired = new ArrayList<>();
     for (ForwardedCall call : calls.values()) {
       long remainingNanos = call.getRemainingNanos(nowNanos);
-      if (call.isInFlight()
-          ? remainingNanos <= -VERDICT_WAIT_NANOS
-          : (remainingNanos <= 0 || (isOutageTooLong && !call.hasLostAttempt()))) {
+      if (isCutOff || remainingNanos <= (call.isInFlight() ? -VERDICT_WAIT_NANOS : 0)) {
         expired.add(call);
       }
     }

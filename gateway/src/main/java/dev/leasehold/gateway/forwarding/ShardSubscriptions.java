@@ -3,6 +3,7 @@ package dev.leasehold.gateway.forwarding;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.gateway.ApiException;
+import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.shard.GatewayMessage;
@@ -15,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,13 @@ import org.jspecify.annotations.Nullable;
  * crosses the network and is decoded once, however many local subscribers it has.
  */
 final class ShardSubscriptions {
+  private static final long OUTAGE_CHECK_INTERVAL_NANOS = 100_000_000;
+
+  /** Bounds the requests of clients that subscribe and cancel faster than the shard answers. */
+  private static final int MAX_UNANSWERED_REQUESTS = 200_000;
+
   private final int shardId;
+  private final BooleanSupplier isCutOff;
   private final EventLoop loop;
   private final Map<String, Set<Subscription>> subscriptionsByObject = new LinkedHashMap<>();
 
@@ -30,10 +38,11 @@ final class ShardSubscriptions {
   private final Map<Long, List<Subscription>> requests = new HashMap<>();
 
   private @Nullable Link link;
-  private EventLoop.@Nullable Cancellable outageTimer;
+  private boolean isCheckScheduled;
   private long lastRequestId;
 
-  ShardSubscriptions(int shardId, EventLoop loop) {
+  ShardSubscriptions(int shardId, EventLoop loop, BooleanSupplier isCutOff) {
+    this.isCutOff = isCutOff;
     this.shardId = shardId;
     this.loop = loop;
   }
@@ -43,23 +52,25 @@ final class ShardSubscriptions {
   }
 
   void addSubscription(Subscription subscription) {
+    if (requests.size() >= MAX_UNANSWERED_REQUESTS) {
+      subscription.fail(
+          new ObjectReply.Failure(
+              ErrorCode.OVERLOADED, "this gateway has too many unanswered subscriptions"));
+      return;
+    }
     subscriptionsByObject
         .computeIfAbsent(subscription.objectId, _ -> new LinkedHashSet<>(2))
         .add(subscription);
     subscription.addEndAction(() -> removeSubscription(subscription));
-    if (link == null) {
-      startOutageTimer();
-    } else {
+    scheduleOutageCheck();
+    if (link != null) {
       sendRequest(subscription.objectId, List.of(subscription));
     }
   }
 
   void openLink(Link openedLink) {
     link = openedLink;
-    if (outageTimer != null) {
-      outageTimer.cancel();
-      outageTimer = null;
-    }
+
     subscriptionsByObject.forEach(
         (objectId, subscriptions) -> sendRequest(objectId, List.copyOf(subscriptions)));
   }
@@ -67,7 +78,6 @@ final class ShardSubscriptions {
   void closeLink() {
     link = null;
     requests.clear();
-    startOutageTimer();
   }
 
   void handleSubscribed(GatewayMessage.Subscribed response) {
@@ -116,14 +126,22 @@ final class ShardSubscriptions {
   }
 
   /** Without this, a client of a cut-off gateway could not tell an outage from a quiet object. */
-  private void startOutageTimer() {
-    if (outageTimer == null) {
-      outageTimer = loop.schedule(ShardCalls.ELECTION_WAIT_NANOS, this::failSubscriptions);
+  private void scheduleOutageCheck() {
+    if (!isCheckScheduled && !subscriptionsByObject.isEmpty()) {
+      isCheckScheduled = true;
+      loop.schedule(OUTAGE_CHECK_INTERVAL_NANOS, this::checkOutage);
     }
   }
 
+  private void checkOutage() {
+    isCheckScheduled = false;
+    if (isCutOff.getAsBoolean()) {
+      failSubscriptions();
+    }
+    scheduleOutageCheck();
+  }
+
   private void failSubscriptions() {
-    outageTimer = null;
     ObjectReply.Failure failure =
         ApiException.createGatewayUnavailable("this worker cannot reach shard " + shardId)
             .getFailure();

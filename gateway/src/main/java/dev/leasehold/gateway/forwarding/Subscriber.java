@@ -12,10 +12,10 @@ public interface Subscriber {
   void onStarted(long afterNumber);
 
   /**
-   * Returns whether the client is too far behind. Events are then skipped, and reported as a gap by
-   * the next event or {@link Subscription#resume}.
+   * Returns whether the client is too far behind, or its token is no longer valid. Events are then
+   * skipped, and reported as a gap by the next event or {@link Subscription#resume}.
    */
-  boolean isCongested();
+  boolean shouldSkipEvents();
 
   void onEvent(long number, ObjectEvent event);
 

@@ -62,9 +62,9 @@ public final class Subscription {
     }
   }
 
-  /** Reports the events that were skipped, if the subscriber is no longer congested. */
+  /** Reports the events that were skipped, if the subscriber accepts events again. */
   public void resume() {
-    if (phase == Phase.STARTED && position < latestNumber && !subscriber.isCongested()) {
+    if (phase == Phase.STARTED && position < latestNumber && !subscriber.shouldSkipEvents()) {
       reportGap(latestNumber);
     }
   }
@@ -99,7 +99,7 @@ public final class Subscription {
       return;
     }
     latestNumber = Math.max(latestNumber, number);
-    if (!subscriber.isCongested()) {
+    if (!subscriber.shouldSkipEvents()) {
       if (position < number - 1) {
         reportGap(number - 1);
       }

@@ -55,6 +55,8 @@ public final class HttpExchange {
   private final HttpRequest request;
   private @Nullable List<String> pathSegments;
   private @Nullable StreamListener streamListener;
+  private boolean allowsAnyOrigin;
+  private @Nullable String allowedMethods;
 
   HttpExchange(HttpConnection handler, ClientConnection connection, HttpRequest request) {
     this.handler = handler;
@@ -83,14 +85,44 @@ public final class HttpExchange {
     return pathSegments;
   }
 
-  /** Returns the token of the {@code Authorization} header, or null if there is no such header. */
+  /** Returns the token of the {@code Authorization} header, or null if it has no bearer token. */
   public @Nullable String getBearerToken() {
-    String header = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+    String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
     String scheme = "Bearer ";
-    if (header != null && !header.regionMatches(true, 0, scheme, 0, scheme.length())) {
-      throw new ApiException(ErrorCode.UNAUTHENTICATED, "expected Authorization: Bearer TOKEN");
+    return header.regionMatches(true, 0, scheme, 0, scheme.length())
+        ? header.substring(scheme.length()).strip()
+        : null;
+  }
+
+  /** Throws an {@link ApiException} unless the request has {@code method}. */
+  public void requireMethod(HttpMethod method) {
+    if (!request.method().equals(method)) {
+      throw refuseMethod(method.name());
     }
-    return header == null ? null : header.substring(scheme.length()).strip();
+  }
+
+  /** Returns the error for a path that has only {@code methods}, and sets the header Allow. */
+  ApiException refuseMethod(String methods) {
+    allowedMethods = methods;
+    return new ApiException(
+        ErrorCode.METHOD_NOT_ALLOWED,
+        "the HTTP method (" + request.method() + ") must be " + methods);
+  }
+
+  /** Lets pages of any origin read the response. No cookie authorizes a request, so it is safe. */
+  public void allowAnyOrigin() {
+    allowsAnyOrigin = true;
+  }
+
+  /** Answers a CORS preflight request. */
+  public void sendPreflightResponse(String allowedHeaders) {
+    FullHttpResponse response =
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.NO_CONTENT);
+    setHeaders(response, HttpHeaderValues.TEXT_PLAIN)
+        .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST")
+        .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, allowedHeaders)
+        .setInt(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, 86_400);
+    finishResponse(connection.write(response, 0));
   }
 
   /**
@@ -196,6 +228,13 @@ public final class HttpExchange {
       case 401 -> headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
       case 429, 503 -> headers.setInt(HttpHeaderNames.RETRY_AFTER, 1);
       default -> {}
+    }
+    if (allowedMethods != null) {
+      headers.set(HttpHeaderNames.ALLOW, allowedMethods);
+    }
+    if (allowsAnyOrigin && request.headers().contains(HttpHeaderNames.ORIGIN)) {
+      headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
+      headers.set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "Retry-After");
     }
     if (!request.method().equals(HttpMethod.POST)) {
       headers.set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);

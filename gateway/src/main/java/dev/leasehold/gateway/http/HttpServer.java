@@ -73,12 +73,14 @@ public final class HttpServer implements AutoCloseable {
       InetSocketAddress address, @Nullable SslContext sslContext, Routes routes)
       throws IOException {
     NettyEventLoop loop = new NettyEventLoop("http");
+    RouteEndpoint routeEndpoint = new RouteEndpoint(routes);
     Endpoint endpoint =
-        new RouteEndpoint(
-            routes,
-            _ -> {
-              throw new ApiException(ErrorCode.FORBIDDEN, "this node serves no admin routes");
-            });
+        exchange ->
+            routeEndpoint.acceptRequest(
+                exchange,
+                () -> {
+                  throw new ApiException(ErrorCode.FORBIDDEN, "this node serves no admin routes");
+                });
     Reactor reactor =
         new Reactor(loop.getNettyLoop(), new ClientConnections(loop, 256, 16 << 20), endpoint);
     try {

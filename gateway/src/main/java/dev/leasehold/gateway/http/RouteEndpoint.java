@@ -1,8 +1,10 @@
 package dev.leasehold.gateway.http;
 
 import dev.leasehold.gateway.ApiException;
+import dev.leasehold.gateway.http.Endpoint.BodyHandler;
 import dev.leasehold.protocol.ErrorCode;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -12,46 +14,53 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Serves a {@link Routes} table, each request on a virtual thread. */
-public final class RouteEndpoint implements Endpoint {
+public final class RouteEndpoint {
   private static final Logger LOGGER = LoggerFactory.getLogger(RouteEndpoint.class);
 
   private final Routes routes;
-  private final Consumer<HttpExchange> adminCheck;
 
-  /** {@code adminCheck} throws an {@link ApiException} unless the request has an admin token. */
-  public RouteEndpoint(Routes routes, Consumer<HttpExchange> adminCheck) {
+  public RouteEndpoint(Routes routes) {
     this.routes = routes;
-    this.adminCheck = adminCheck;
   }
 
-  @Override
-  public BodyHandler acceptRequest(HttpExchange exchange) {
+  /**
+   * Implements {@link Endpoint#acceptRequest}.
+   *
+   * @param adminCheck throws an {@link ApiException} unless the request has an admin token
+   */
+  public BodyHandler acceptRequest(HttpExchange exchange, Runnable adminCheck) {
     HttpRequest head = exchange.getRequest();
     // The codec drops the body of a response to HEAD.
     String method = head.method().equals(HttpMethod.HEAD) ? "GET" : head.method().name();
     QueryStringDecoder target = new QueryStringDecoder(head.uri());
     Routes.Match match = routes.findMatch(method, exchange.getPathSegments());
     if (match == null) {
+      List<String> allowedMethods = routes.listMethods(exchange.getPathSegments());
+      if (!allowedMethods.isEmpty()) {
+        throw exchange.refuseMethod(String.join(", ", allowedMethods));
+      }
       throw new ApiException(
           ErrorCode.NOT_FOUND, "no route for " + method + " " + target.rawPath());
     }
     Routes.Route route = match.route();
     if (route.adminOnly()) {
-      adminCheck.accept(exchange);
+      adminCheck.run();
     }
     Map<String, List<String>> query = decodeQuery(target);
+    String host = head.headers().get(HttpHeaderNames.HOST, "");
     return new BodyHandler(
         route.adminOnly() ? Routes.MAX_ADMIN_BODY_BYTES : 0,
         body ->
             Thread.startVirtualThread(
                 () ->
                     serveRequest(
-                        route, new RouteRequest(match.pathParameters(), query, body), exchange)));
+                        route,
+                        new RouteRequest(host, match.pathParameters(), query, body),
+                        exchange)));
   }
 
   private static Map<String, List<String>> decodeQuery(QueryStringDecoder target) {

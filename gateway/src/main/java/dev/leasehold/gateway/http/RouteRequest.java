@@ -10,9 +10,16 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A complete request for a {@link RouteHandler}. Parameters are percent-decoded. */
+/**
+ * A complete request for a {@link RouteHandler}. Parameters are percent-decoded.
+ *
+ * @param host the {@code Host} header, or empty
+ */
 public record RouteRequest(
-    Map<String, String> pathParameters, Map<String, List<String>> queryParameters, byte[] body) {
+    String host,
+    Map<String, String> pathParameters,
+    Map<String, List<String>> queryParameters,
+    byte[] body) {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   /** Returns the path segment that matched <code>{name}</code> in the route's template. */

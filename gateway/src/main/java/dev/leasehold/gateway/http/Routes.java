@@ -21,7 +21,12 @@ public final class Routes {
 
   private final List<Route> routes = new CopyOnWriteArrayList<>();
 
-  record Route(String method, List<String> template, boolean adminOnly, RouteHandler handler) {}
+  record Route(String method, List<String> template, boolean adminOnly, RouteHandler handler) {
+    /** Returns whether the route matches every path of its length. */
+    boolean isFallback() {
+      return template.getFirst().startsWith("{");
+    }
+  }
 
   record Match(Route route, Map<String, String> pathParameters) {}
 
@@ -37,18 +42,29 @@ public final class Routes {
 
   @Nullable Match findMatch(String method, List<String> segments) {
     for (Route route : routes) {
-      if (route.method().equals(method) && route.template().size() == segments.size()) {
-        Map<String, String> parameters = bindParameters(route.template(), segments);
-        if (parameters != null) {
-          return new Match(route, parameters);
-        }
+      Map<String, String> parameters =
+          route.method().equals(method) ? bindParameters(route.template(), segments) : null;
+      if (parameters != null && (!route.isFallback() || listMethods(segments).isEmpty())) {
+        return new Match(route, parameters);
       }
     }
     return null;
   }
 
+  /** Returns the methods of the routes, other than fallbacks, that match {@code segments}. */
+  List<String> listMethods(List<String> segments) {
+    return routes.stream()
+        .filter(route -> !route.isFallback() && bindParameters(route.template(), segments) != null)
+        .map(Route::method)
+        .distinct()
+        .toList();
+  }
+
   private static @Nullable Map<String, String> bindParameters(
       List<String> template, List<String> segments) {
+    if (template.size() != segments.size()) {
+      return null;
+    }
     Map<String, String> parameters = new HashMap<>();
     for (int index = 0; index < template.size(); index++) {
       String expected = template.get(index);

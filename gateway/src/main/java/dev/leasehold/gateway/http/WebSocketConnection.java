@@ -5,6 +5,7 @@ import dev.leasehold.gateway.connection.ClientConnection;
 import dev.leasehold.gateway.json.JsonOutput;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.codec.ByteWriter;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
@@ -16,6 +17,7 @@ import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
@@ -26,6 +28,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +46,7 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
   private static final Logger LOGGER = LoggerFactory.getLogger(WebSocketConnection.class);
   private static final WebSocketDecoderConfig DECODER_CONFIG =
       WebSocketDecoderConfig.newBuilder().maxFramePayloadLength(MAX_MESSAGE_BYTES).build();
+  private static final int MAX_PART_BYTES = 8 << 10;
   private static final int PING_AFTER_SECONDS = 30;
   private static final int CLOSE_AFTER_SECONDS = 90;
 
@@ -64,7 +68,9 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
   private final Listener listener;
   private @Nullable ByteWriter fragments;
   private int frameCount;
+  private boolean sendsParts;
   private boolean isClosing;
+  private boolean isPaused;
 
   private WebSocketConnection(
       ClientConnection connection, Function<WebSocketConnection, Listener> listenerFactory) {
@@ -94,6 +100,7 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
     } catch (WebSocketHandshakeException error) {
       throw new ApiException(ErrorCode.INVALID_REQUEST, String.valueOf(error.getMessage()), error);
     }
+    exchange.getConnection().limitSocketBuffers();
     exchange.switchProtocol(new WebSocketConnection(exchange.getConnection(), listenerFactory));
   }
 
@@ -102,8 +109,41 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
     return new JsonOutput(connection.getChannel().alloc().buffer(expectedBytes));
   }
 
+  /** Sends later large messages in parts, because a browser reports no progress within one. */
+  public void enableParts() {
+    sendsParts = true;
+  }
+
   public void sendMessage(JsonOutput message) {
-    sendFrame(new TextWebSocketFrame(message.finish()));
+    ByteBuf text = message.finish();
+    while (sendsParts && text.readableBytes() > MAX_PART_BYTES) {
+      int length = MAX_PART_BYTES;
+      // Each part ends at a character boundary, which no UTF-8 continuation byte follows.
+      while ((text.getByte(text.readerIndex() + length) & 0xC0) == 0x80
+          && length > MAX_PART_BYTES - 3) {
+        length--;
+      }
+      sendFrame(new BinaryWebSocketFrame(text.readRetainedSlice(length)));
+    }
+    sendFrame(new TextWebSocketFrame(text));
+  }
+
+  /**
+   * Stops reading until {@code future} completes, and then runs {@code action} on the loop unless
+   * the connection has closed.
+   */
+  public void pauseUntil(CompletableFuture<?> future, Runnable action) {
+    isPaused = true;
+    updateAutoRead();
+    future.whenCompleteAsync(
+        (_, _) -> {
+          isPaused = false;
+          if (connection.getChannel().isActive()) {
+            action.run();
+            updateAutoRead();
+          }
+        },
+        connection.getChannel().eventLoop());
   }
 
   public boolean isCongested() {
@@ -121,8 +161,8 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
   @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
     frameCount += 1 + (frame.content().readableBytes() >> 10);
-    if (frameCount > MAX_UNTRUSTED_FRAMES && !listener.isTrusted()) {
-      context.channel().config().setAutoRead(false);
+    if (frameCount > MAX_UNTRUSTED_FRAMES) {
+      updateAutoRead();
     }
     switch (frame) {
       case CloseWebSocketFrame close -> {
@@ -145,7 +185,7 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
       close(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE, "the worker is shutting down");
     } else if (event == ClientConnection.Signal.TIMER) {
       frameCount = 0;
-      context.channel().config().setAutoRead(true);
+      updateAutoRead();
       checkLiveness();
       listener.onTimer();
     }
@@ -170,6 +210,11 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
       LOGGER.error("Closing the WebSocket from {}", context.channel().remoteAddress(), error);
     }
     connection.close();
+  }
+
+  private void updateAutoRead() {
+    boolean isWithinRate = frameCount <= MAX_UNTRUSTED_FRAMES || listener.isTrusted();
+    connection.getChannel().config().setAutoRead(isWithinRate && !isPaused);
   }
 
   private void acceptData(byte[] data, boolean isFinal) {

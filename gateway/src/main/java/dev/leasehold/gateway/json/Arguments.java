@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.protocol.ErrorCode;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.Arrays;
 
 /**
@@ -93,11 +94,25 @@ public record Arguments(byte[] json, long hash) {
           throw JsonInput.createError(
               "number (" + parser.getText() + ") exceeds the range of a double");
         }
+        if (token == JsonToken.VALUE_NUMBER_INT && Math.abs(value) >= 0x1p53) {
+          requireExactInteger(parser, value);
+        }
         yield combineHashes('0', Double.doubleToLongBits(value));
       }
       case VALUE_STRING -> hashCurrentText('"', parser);
       default -> hashCurrentText('n', parser);
     };
+  }
+
+  /** Accepts the exact value of {@code value}, and its shortest form, which JavaScript prints. */
+  private static void requireExactInteger(JsonParser parser, double value) throws IOException {
+    BigDecimal integer = new BigDecimal(parser.getText());
+    if (integer.compareTo(new BigDecimal(value)) != 0
+        && integer.compareTo(BigDecimal.valueOf(value)) != 0) {
+      throw JsonInput.createError(
+          "the integer at '%s' (%s) would be rounded to a double; send it as a string"
+              .formatted(parser.getParsingContext().pathAsPointer(), parser.getText()));
+    }
   }
 
   private static long hashCurrentText(long seed, JsonParser parser) throws IOException {

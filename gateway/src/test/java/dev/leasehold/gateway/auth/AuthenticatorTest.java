@@ -41,11 +41,16 @@ class AuthenticatorTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "{'sub':'a','role':'admin','exp':2000}", "{'sub':'a','role':'root','exp':2000}",
-            "{'sub':'a','role':'player'}",
-        "{'sub':'','role':'player','exp':2000}", "{'sub':'a','role':'player','exp':1000}",
-            "{'sub':'a','role':['player'],'exp':2000}",
-        "{'sub':'a','role':'player','exp':2000,'nbf':1500}", "null"
+        "{'sub':'player/a','role':'admin','exp':2000}",
+        "{'sub':'player/a','role':'root','exp':2000}",
+        "{'sub':'player/a','role':'player'}",
+        "{'sub':'','role':'player','exp':2000}",
+        "{'sub':'admin','role':'player','exp':2000}",
+        "{'sub':'player/a','role':'player','exp':1000}",
+        "{'sub':'player/a','role':'player','exp':1800000000000}",
+        "{'sub':'player/a','role':['player'],'exp':2000}",
+        "{'sub':'player/a','role':'player','exp':2000,'nbf':1500}",
+        "null"
       })
   void rejectsSignedTokenWithBadClaims(String claims) throws Exception {
     assertRejected(signClaims("HS256", claims));

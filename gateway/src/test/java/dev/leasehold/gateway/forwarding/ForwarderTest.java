@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.gateway.ManualLoop;
 import dev.leasehold.gateway.TestWorlds;
 import dev.leasehold.gateway.json.Arguments;
+import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.protocol.object.ObjectReply;
@@ -84,11 +85,12 @@ class ForwarderTest {
     submitCall(Role.SERVICE, "orc/1", "get", "read");
     forwarder.onLinkClosed(0);
     submitWrite("held");
-    loop.advanceMillis(3100);
+    loop.advanceMillis(2800);
+    assertThat(outcomes).isEmpty();
+    loop.advanceMillis(200);
     submitWrite("late");
-    assertThat(outcomes).hasSize(3).containsOnly("unavailable gateway_unavailable");
-    loop.advanceMillis(7000);
-    assertThat(outcomes).hasSize(4).endsWith("outcome_unknown gateway_unavailable");
+    assertThat(outcomes.getFirst()).isEqualTo("outcome_unknown gateway_unavailable");
+    assertThat(outcomes.subList(1, 4)).containsOnly("unavailable gateway_unavailable");
     assertThat(forwarder.getPendingCallCount()).isZero();
   }
 
@@ -131,7 +133,11 @@ class ForwarderTest {
     loop.advanceMillis(2900);
     assertThat(outcomes).as("each outage has its own wait").isEmpty();
     loop.advanceMillis(200);
-    assertThat(outcomes).containsExactly("unavailable gateway_unavailable");
+    assertThat(outcomes)
+        .containsExactly(
+            "outcome_unknown gateway_unavailable",
+            "outcome_unknown gateway_unavailable",
+            "unavailable gateway_unavailable");
     assertThat(requests).extracting(request -> request.key().callId()).containsExactly("a", "b");
   }
 
@@ -161,6 +167,105 @@ class ForwarderTest {
           this::recordOutcome);
     }
     assertThat(outcomes).containsExactly("overloaded", "overloaded");
+  }
+
+  @Test
+  void congestedObjectLeavesBudgetForOthers() {
+    boundsBytesOfPendingCalls();
+    submitCall(Role.SERVICE, "orc/2", "echo", "a");
+    assertThat(requests.getLast().objectId()).isEqualTo("orc/2");
+  }
+
+  @Test
+  void answersWithinThreeSecondsWhenLinkIsOpenButLeaseHasLapsed() {
+    RecordingSubscriber subscriber = subscribe(0);
+    answerSubscription(0);
+    submitWrite("a");
+    hasLease = false;
+    loop.advanceMillis(3000);
+    assertThat(outcomes).containsExactly("outcome_unknown gateway_unavailable");
+    assertThat(subscriber.log).containsExactly("after 0", "unavailable");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REPLY, success", "OVERLOADED, overloaded"})
+  void answersResendsWithoutForwardingThem(Verdict verdict, String expected) {
+    submitWrite("a");
+    submitWrite("a");
+    submitWrite("\"a\"");
+    assertThat(requests).hasSize(1);
+    answerLastRequest(verdict);
+    assertThat(outcomes).hasSize(3).containsOnly(expected);
+    assertThat(forwarder.getPendingCallCount()).isZero();
+  }
+
+  @Test
+  void forwardsEveryQueryAndEveryConflictingCall() {
+    submitCall(Role.SERVICE, "orc/1", "get", "a");
+    submitCall(Role.SERVICE, "orc/1", "get", "a");
+    submitWrite("a");
+    submitCall(Role.SERVICE, "orc/1", "hang", "a");
+    assertThat(requests).hasSize(4);
+  }
+
+  @Test
+  void resendKeepsItsOwnTimeout() {
+    submitWrite("a");
+    forwarder.submitCall(
+        Call.createInvocation(
+            Role.SERVICE, "orc/1", "echo", Arguments.EMPTY, new CallKey("orc/me", "a"), 100),
+        this::recordOutcome);
+    loop.advanceMillis(5000);
+    assertThat(outcomes).containsExactly("outcome_unknown");
+    submitWrite("a");
+    submitWrite("a");
+    loop.advanceMillis(5600);
+    assertThat(requests).hasSize(2);
+    answerLastRequest(Verdict.REPLY);
+    assertThat(outcomes)
+        .containsExactly("outcome_unknown", "outcome_unknown", "success", "success");
+    assertThat(forwarder.getPendingCallCount()).isZero();
+  }
+
+  @Test
+  void looksUpLiteralCallIdBeforeUsingNormalizedOne() {
+    String uuid = "01a2f3a1-7c30-7b1e-9c55-0e6f3d1c2b4a";
+    for (String spelling : List.of('"' + uuid + '"', uuid.toUpperCase(Locale.ROOT))) {
+      requests.clear();
+      submitWrite(spelling);
+      answerLastRequest(Verdict.REPLY);
+      submitWrite(spelling);
+      answerLastRequest(Verdict.NOT_FOUND);
+      loop.advanceMillis(0);
+      answerLastRequest(Verdict.REPLY);
+      assertThat(requests)
+          .extracting(request -> request.mode() + " " + request.key().callId())
+          .containsExactly("LOOKUP " + spelling, "LOOKUP " + spelling, "CREATE " + uuid);
+    }
+    assertThat(outcomes).hasSize(4).containsOnly("success");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void hidesRuntimeTextFromPlayerButNotFromServiceWithSameCall(ErrorCode code) {
+    List<ObjectReply.Failure> failures = new ArrayList<>();
+    for (Role role : List.of(Role.SERVICE, Role.PLAYER)) {
+      forwarder.submitCall(
+          Call.createInvocation(
+              role, "orc/1", "echo", Arguments.EMPTY, new CallKey("orc/me", "a"), 100),
+          reply -> failures.add((ObjectReply.Failure) reply));
+    }
+    loop.advanceMillis(0);
+    byte[] details = "{\"balance\":4711}".getBytes(UTF_8);
+    answerLastRequest(
+        Verdict.REPLY,
+        ObjectReply.CODEC.encode(
+            new ObjectReply.Failure(code, "bank/1 has 4711", "rejected", details)));
+    assertThat(failures).extracting(ObjectReply.Failure::code).containsExactly(code, code);
+    assertThat(failures).extracting(ObjectReply.Failure::reason).containsOnly("rejected");
+    assertThat(failures.getFirst().details()).isEqualTo(details);
+    assertThat(failures.getLast().details()).isNull();
+    assertThat(failures.getLast().message()).doesNotContain("4711");
   }
 
   @Test
@@ -261,11 +366,15 @@ class ForwarderTest {
   }
 
   private void answerLastRequest(Verdict verdict) {
+    answerLastRequest(verdict, SUCCESS);
+  }
+
+  private void answerLastRequest(Verdict verdict, byte[] reply) {
     forwarder.onMessage(
         0,
         new GatewayMessage.Results(
             List.of(
-                new GatewayMessage.CallResponse(requests.getLast().requestId(), verdict, SUCCESS)),
+                new GatewayMessage.CallResponse(requests.getLast().requestId(), verdict, reply)),
             List.of()));
   }
 
@@ -309,7 +418,7 @@ class ForwarderTest {
     }
 
     @Override
-    public boolean isCongested() {
+    public boolean shouldSkipEvents() {
       return isCongested;
     }
 

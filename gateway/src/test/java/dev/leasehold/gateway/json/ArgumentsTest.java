@@ -94,4 +94,13 @@ class ArgumentsTest {
         .isInstanceOfSatisfying(
             ApiException.class, error -> assertThat(error.getCode()).isEqualTo(expected));
   }
+
+  @Test
+  void rejectsIntegerThatWouldBeRounded() {
+    assertThatThrownBy(() -> parse("{\"order\":{\"id\":9007199254740993}}"))
+        .hasMessageContainingAll("/order/id", "string");
+    assertRejected("-81234567890123457".getBytes(UTF_8), ErrorCode.INVALID_REQUEST);
+    // 2^60 exactly, and as JavaScript prints it.
+    assertThat(parse("1152921504606846976").hash()).isEqualTo(parse("1152921504606847000").hash());
+  }
 }

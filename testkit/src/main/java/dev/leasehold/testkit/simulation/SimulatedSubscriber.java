@@ -39,7 +39,7 @@ final class SimulatedSubscriber implements Subscriber {
   public void onStarted(long afterNumber) {}
 
   @Override
-  public boolean isCongested() {
+  public boolean shouldSkipEvents() {
     return false;
   }
 

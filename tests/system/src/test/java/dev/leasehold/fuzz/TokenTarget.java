@@ -26,7 +26,7 @@ final class TokenTarget implements FuzzTarget {
     return List.of(
         """
         {"alg":"HS256","kid":"k","typ":"JWT"}
-        {"sub":"player/admin","role":"player","exp":2000000000,"nbf":1}
+        {"sub":"player/admin","role":"player","exp":200000000,"nbf":1}
         """
             .getBytes(UTF_8));
   }

@@ -1,0 +1,179 @@
+package dev.leasehold.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.factories.DefaultJWSSignerFactory;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.OctetSequenceKey;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.PlainJWT;
+import com.nimbusds.jwt.SignedJWT;
+import com.sun.net.httpserver.HttpServer;
+import dev.leasehold.gateway.auth.ProviderVerifier;
+import dev.leasehold.protocol.auth.IdentityProvider;
+import dev.leasehold.protocol.auth.Role;
+import dev.leasehold.protocol.auth.TokenKey;
+import java.net.InetSocketAddress;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Date;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A gateway that trusts a mock provider on loopback. */
+class IdentityProviderTest {
+  private static final String ISSUER = "mock-issuer";
+
+  @AutoClose private final TestGateway gateway = new TestGateway();
+  private final HttpServer provider = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+  private final String jwksUrl = "http://127.0.0.1:" + provider.getAddress().getPort() + "/keys";
+  private final TokenKey providerKey =
+      TokenKey.createForProvider(new IdentityProvider(jwksUrl, ISSUER, "game", "orc/mock-"));
+  private final JWK signingKey = generateKey("first");
+  private final AtomicInteger fetchCount = new AtomicInteger();
+  private volatile String keySetJson = new JWKSet(signingKey).toString();
+  private volatile CompletableFuture<Void> responseGate = CompletableFuture.completedFuture(null);
+
+  IdentityProviderTest() throws Exception {
+    provider.createContext(
+        "/keys",
+        exchange -> {
+          try (exchange) {
+            fetchCount.incrementAndGet();
+            responseGate.join();
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(keySetJson.getBytes(UTF_8));
+          }
+        });
+    provider.start();
+    gateway.server.setTokenKeys(List.of(gateway.key, providerKey));
+  }
+
+  @AfterEach
+  void stopProvider() {
+    provider.stop(0);
+  }
+
+  @Test
+  void defersPipelinedRequestsAndServesOthersWhileFetchingKeys() throws Exception {
+    RawClient service = gateway.connect().upgrade(gateway.issueToken(Role.SERVICE));
+    RawClient player = gateway.connect().upgrade(null);
+    responseGate = new CompletableFuture<>();
+    String token = signClaims(signingKey, createClaims().subject("a/b%").claim("role", "admin"));
+    player.sendMessage("{'id':1,'op':'authenticate','token':'" + token + "'}");
+    player.sendMessage("{'id':2,'op':'call','object':'orc/mock-a%2Fb%25','method':'get'}");
+    assertThat(service.exchangeMessage("{'id':1,'op':'ping'}").has("result")).isTrue();
+    responseGate.complete(null);
+    assertThat(player.readMessage().at("/result/role").asText()).isEqualTo("player");
+    assertThat(player.readMessage().path("result").asText()).isEqualTo("orc/mock-a%2Fb%25");
+  }
+
+  @Test
+  void cachesKeysAndFollowsRotationAndRemoval() throws Exception {
+    assertThat(sendCall(signClaims(signingKey, createClaims()))).isEqualTo(200);
+    assertThat(sendCall(signClaims(signingKey, createClaims().subject("bob")))).isEqualTo(200);
+    assertThat(fetchCount).hasValue(1);
+    JWK nextKey = new RSAKeyGenerator(2048).keyID("next").algorithm(JWSAlgorithm.RS256).generate();
+    keySetJson = new JWKSet(nextKey).toString();
+    String token = signClaims(nextKey, createClaims());
+    assertThat(sendCall(token)).isEqualTo(200);
+    gateway.server.setTokenKeys(List.of(gateway.key));
+    assertThat(sendCall(token)).isEqualTo(401);
+  }
+
+  @Test
+  void refusesBadClaimsAndSignatures() throws Exception {
+    List<String> tokens = new ArrayList<>();
+    for (JWTClaimsSet.Builder claims :
+        List.of(
+            createClaims().issuer("other"),
+            createClaims().audience("other"),
+            createClaims().claim("aud", null),
+            createClaims().subject(null),
+            createClaims().subject("x".repeat(300)),
+            createClaims().expirationTime(null),
+            createClaims().expirationTime(Date.from(Instant.now().minusSeconds(1))),
+            createClaims().notBeforeTime(Date.from(Instant.now().plusSeconds(600))))) {
+      tokens.add(signClaims(signingKey, claims));
+    }
+    JWK unusedSecret =
+        new OctetSequenceKey.Builder(providerKey.secret())
+            .keyID(providerKey.id())
+            .algorithm(JWSAlgorithm.HS256)
+            .build();
+    for (JWK key :
+        List.of(
+            generateKey("first"),
+            generateKey("a"),
+            generateKey("b"),
+            generateKey("c"),
+            unusedSecret)) {
+      tokens.add(signClaims(key, createClaims().subject("orc/1").claim("role", "player")));
+    }
+    tokens.add(new PlainJWT(createClaims().build()).serialize());
+    for (String token : tokens) {
+      assertThat(sendCall(token)).as("token %d", tokens.indexOf(token)).isEqualTo(401);
+    }
+  }
+
+  @Test
+  void reportsProviderOutageAsRetryable() throws Exception {
+    keySetJson = "<html>";
+    for (int attempt = 0; attempt < 4; attempt++) {
+      assertThat(sendCall(signClaims(signingKey, createClaims()))).isEqualTo(503);
+    }
+  }
+
+  @Test
+  void namesMistakeInProviderSettings() {
+    validateProvider(jwksUrl, "orc/");
+    assertThatThrownBy(() -> validateProvider(jwksUrl, "orc"))
+        .hasMessageContaining("subjectPrefix");
+    assertThatThrownBy(() -> validateProvider(jwksUrl.replace("http", "ftp"), "orc/"))
+        .hasMessageContaining("https");
+    keySetJson = "{}";
+    assertThatThrownBy(() -> validateProvider(jwksUrl, "orc/"))
+        .hasMessageContaining("not a JSON Web Key Set");
+  }
+
+  private static void validateProvider(String url, String subjectPrefix) {
+    ProviderVerifier.validateProvider(new IdentityProvider(url, ISSUER, "game", subjectPrefix));
+  }
+
+  private int sendCall(String token) throws Exception {
+    return gateway.connect().sendRequest("POST /v1/objects/orc/1/calls/echo", token, "1").status();
+  }
+
+  private static JWK generateKey(String keyId) throws Exception {
+    return new ECKeyGenerator(Curve.P_256).keyID(keyId).algorithm(JWSAlgorithm.ES256).generate();
+  }
+
+  private static JWTClaimsSet.Builder createClaims() {
+    return new JWTClaimsSet.Builder()
+        .issuer(ISSUER)
+        .audience(List.of("site", "game"))
+        .subject("ann")
+        .expirationTime(Date.from(Instant.now().plusSeconds(3600)));
+  }
+
+  private static String signClaims(JWK key, JWTClaimsSet.Builder claims) throws Exception {
+    JWSAlgorithm algorithm = JWSAlgorithm.parse(key.getAlgorithm().getName());
+    SignedJWT token =
+        new SignedJWT(
+            new JWSHeader.Builder(algorithm).keyID(key.getKeyID()).build(), claims.build());
+    token.sign(new DefaultJWSSignerFactory().createJWSSigner(key, algorithm));
+    return token.serialize();
+  }
+}

@@ -1,0 +1,233 @@
+package dev.leasehold.gateway.forwarding;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.gateway.ManualLoop;
+import dev.leasehold.gateway.TestWorlds;
+import dev.leasehold.gateway.json.Arguments;
+import dev.leasehold.protocol.auth.Role;
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.protocol.shard.GatewayMessage.CallRequest;
+import dev.leasehold.protocol.shard.GatewayMessage.CallResponse;
+import dev.leasehold.protocol.shard.GatewayMessage.Verdict;
+import dev.leasehold.protocol.shard.LinkMessage;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntSupplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A forwarder in virtual time, in front of four executors that each have a FIFO queue. */
+class AdmissionLimitTest {
+  private static final long MILLI = 1_000_000;
+  private static final int CAPACITY = 1000;
+  private static final int EXECUTOR_COUNT = 4;
+  private static final int OBJECT_COUNT = 2000;
+  private static final byte[] SUCCESS =
+      ObjectReply.CODEC.encode(new ObjectReply.Success(new byte[] {'1'}, 1));
+
+  private final ManualLoop loop = new ManualLoop();
+  private final Forwarder forwarder = new Forwarder(loop, _ -> true);
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final long[] idleTimesNanos = new long[EXECUTOR_COUNT];
+  private final Source players = new Source("echo", () -> random.nextInt(OBJECT_COUNT));
+  private int capacity = CAPACITY;
+  private long baseLatencyNanos = 20 * MILLI;
+  private long maxQueueNanos = 5000 * MILLI;
+  private int forwardedCount;
+  private int lastCallId;
+
+  @BeforeEach
+  void connect() {
+    forwarder.joinCluster(new LinkMessage.Welcome(1, "test", 1, List.of()));
+    forwarder.updateWorld(TestWorlds.createWorld(1));
+    forwarder.onLinkOpened(
+        0, message -> ((GatewayMessage.Calls) message).requests().forEach(this::serveRequest));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1.5, 5000", "3, 5000", "10, 5000", "3, 250", "10, 250"})
+  void forwardsAboutTheCapacityAndRecovers(double loadFactor, long maxQueueMillis) {
+    maxQueueNanos = maxQueueMillis * MILLI;
+    runPlayers(0.75, 2);
+    runPlayers(loadFactor, 8);
+    assertThat(players.successCount).isGreaterThan(8 * CAPACITY * 9 / 10);
+    runPlayers(loadFactor, 10);
+    assertThat(players.successCount).isGreaterThan(10 * CAPACITY * 9 / 10);
+    assertThat(forwardedCount).isLessThan(10 * CAPACITY * 5 / 4);
+    assertThat(players.getMeanLatencyMillis()).isLessThan(1000);
+    runPlayers(0.75, 5);
+    runPlayers(0.75, 2);
+    assertThat(players.failureCount).isZero();
+    assertThat(players.getMeanLatencyMillis()).isLessThan(50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, EXECUTOR_COUNT})
+  void refusesNothingInFailoverOrElection(int stalledExecutorCount) {
+    runPlayers(0.75, 2);
+    Arrays.fill(idleTimesNanos, 0, stalledExecutorCount, loop.getNanoTime() + 2500 * MILLI);
+    runPlayers(0.75, 15);
+    assertThat(players.failureCount).isZero();
+  }
+
+  @Test
+  void refusesNothingInBurstThatAddsOneSecondOfDelay() {
+    runPlayers(0.5, 2);
+    runPlayers(1.5, 2);
+    assertThat(players.failureCount).isZero();
+    runPlayers(0.5, 4);
+    assertThat(players.failureCount).isZero();
+  }
+
+  @Test
+  void refusesNothingOfFunctionThatIsSlowByDesign() {
+    baseLatencyNanos = 2000 * MILLI;
+    runPlayers(0.25, 5);
+    runPlayers(0.75, 10);
+    assertThat(players.failureCount).isZero();
+  }
+
+  @Test
+  void functionThatIsSlowByDesignRecoversFromOverload() {
+    baseLatencyNanos = 1000 * MILLI;
+    runPlayers(3, 15);
+    runPlayers(3, 10);
+    assertThat(players.successCount).isGreaterThan(10 * CAPACITY * 8 / 10);
+    runPlayers(0.5, 5);
+    runPlayers(0.5, 2);
+    assertThat(players.failureCount).isZero();
+  }
+
+  @Test
+  void followsCapacityThatGrowsAfterColdStart() {
+    for (capacity = 50; capacity < CAPACITY; capacity *= 2) {
+      // Calls that are already queued keep the previous service time.
+      runPlayers(1, 4);
+      runPlayers(1, 4);
+      assertThat(players.successCount).isGreaterThan(4 * capacity * 8 / 10);
+    }
+    runPlayers(1, 2);
+    runPlayers(1, 2);
+    assertThat(players.failureCount).isZero();
+  }
+
+  /** One object with the players' method, or many objects whose method leads to one queue. */
+  @ParameterizedTest
+  @CsvSource({"echo, 1", "hang, 500"})
+  void congestionRefusesNoCallToHealthyObjects(String method, int congestedObjectCount) {
+    Source congested =
+        new Source(method, () -> EXECUTOR_COUNT * random.nextInt(congestedObjectCount));
+    Source healthy = new Source("echo", () -> EXECUTOR_COUNT * random.nextInt(500) + 1);
+    congested.callsPerSecond = 2500;
+    healthy.callsPerSecond = 10;
+    runSources(10, congested, healthy);
+    assertThat(healthy.failureCount).isZero();
+    runSources(5, congested, healthy);
+    assertThat(healthy.failureCount).isZero();
+    assertThat(forwardedCount).isLessThan(5 * CAPACITY / 2);
+    assertThat(congested.successCount).isGreaterThan(5 * CAPACITY / EXECUTOR_COUNT * 9 / 10);
+  }
+
+  private void runPlayers(double loadFactor, int seconds) {
+    players.callsPerSecond = loadFactor * CAPACITY;
+    runSources(seconds, players);
+  }
+
+  /** Resets the counters, and offers Poisson arrivals. */
+  private void runSources(int seconds, Source... sources) {
+    forwardedCount = 0;
+    for (Source source : sources) {
+      source.successCount = 0;
+      source.failureCount = 0;
+      source.latencySumNanos = 0;
+      source.scheduleArrival(loop.getNanoTime() + seconds * 1000L * MILLI);
+    }
+    loop.advanceMillis(seconds * 1000L);
+  }
+
+  private void serveRequest(CallRequest request) {
+    forwardedCount++;
+    int index = Integer.parseInt(request.objectId().substring("orc/".length())) % EXECUTOR_COUNT;
+    long delayNanos = Math.max(0, idleTimesNanos[index] - loop.getNanoTime());
+    Verdict verdict = delayNanos > maxQueueNanos ? Verdict.OVERLOADED : Verdict.REPLY;
+    if (verdict == Verdict.REPLY) {
+      delayNanos += 1000 * MILLI * EXECUTOR_COUNT / capacity;
+      idleTimesNanos[index] = loop.getNanoTime() + delayNanos;
+    }
+    List<CallResponse> responses = List.of(new CallResponse(request.requestId(), verdict, SUCCESS));
+    loop.schedule(
+        delayNanos + baseLatencyNanos,
+        () -> forwarder.onMessage(0, new GatewayMessage.Results(responses, List.of())));
+  }
+
+  /** Open-loop clients that resend an unanswered call every second. */
+  private final class Source {
+    private final String method;
+    private final IntSupplier keys;
+    double callsPerSecond;
+    int successCount;
+    int failureCount;
+    long latencySumNanos;
+
+    Source(String method, IntSupplier keys) {
+      this.method = method;
+      this.keys = keys;
+    }
+
+    long getMeanLatencyMillis() {
+      return latencySumNanos / successCount / MILLI;
+    }
+
+    void scheduleArrival(long endNanos) {
+      long delayNanos = (long) (random.nextExponential() * 1e9 / callsPerSecond);
+      if (loop.getNanoTime() + delayNanos < endNanos) {
+        loop.schedule(
+            delayNanos,
+            () -> {
+              new Command().sendAttempt();
+              scheduleArrival(endNanos);
+            });
+      }
+    }
+
+    private final class Command {
+      private final long startNanos = loop.getNanoTime();
+      private final Call call =
+          Call.createInvocation(
+              Role.SERVICE,
+              "orc/" + keys.getAsInt(),
+              method,
+              Arguments.EMPTY,
+              new CallKey("service", "call-" + ++lastCallId),
+              10_000);
+      private boolean isAnswered;
+
+      void sendAttempt() {
+        if (!isAnswered) {
+          forwarder.submitCall(call, this::recordReply);
+          loop.schedule(1000 * MILLI, this::sendAttempt);
+        }
+      }
+
+      private void recordReply(ObjectReply reply) {
+        if (isAnswered) {
+          return;
+        }
+        isAnswered = true;
+        if (reply instanceof ObjectReply.Success) {
+          successCount++;
+          latencySumNanos += loop.getNanoTime() - startNanos;
+        } else {
+          failureCount++;
+        }
+      }
+    }
+  }
+}
