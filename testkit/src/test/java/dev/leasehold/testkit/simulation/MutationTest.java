@@ -113,7 +113,7 @@ class MutationTest {
     assertDetected(
         Check.P5,
         GATEWAY + "forwarding/ForwardedCall.java",
-        Map.of("hasLostAttempt |=", "hasLostAttempt &="));
+        Map.of("hasLostAttempt |= plan", "hasLostAttempt &= plan"));
   }
 
   @Test
