@@ -10,6 +10,10 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>leasehold-client</artifactId>
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

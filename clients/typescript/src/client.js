@@ -1,6 +1,7 @@
 /** @import { CallOptions, ClientOptions, Problem, SubscribeOptions, Subscription } from "./index.js" */
-/** @import { Notification, Response } from "./connection.js" */
-import { Connection } from "./connection.js";
+/** @import { Notification } from "./connection.js" */
+import { computeBackoffMs } from "./backoff.js";
+import { Connector } from "./connector.js";
 import { createError, isRetryable } from "./errors.js";
 import { PendingCall } from "./pending-call.js";
 
@@ -13,46 +14,38 @@ import { PendingCall } from "./pending-call.js";
  * @property {((error?: Error) => void) | undefined} settleStart Set until the start is confirmed.
  */
 
-const MIN_BACKOFF_MS = 50;
-const MAX_BACKOFF_MS = 2000;
-const STABLE_CONNECTION_MS = 5000;
 /** `setTimeout` fires at once for a longer delay, such as `Infinity`. */
 const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 
-/**
- * Keeps calls and subscriptions alive across connections. It uses one worker at a time, and moves
- * to the next when that one fails, is silent or reports that it is unavailable.
- */
+/** Keeps calls and subscriptions alive across the connections of a {@link Connector}. */
 export class LeaseholdClient {
   #options;
+  #connector;
   /** @type {Set<PendingCall>} In submission order, which is also the order of resending. */
   #calls = new Set();
   /** @type {Map<string, ActiveSubscription>} */
   #subscriptions = new Map();
-  /** @type {Connection | undefined} */
-  #connection;
-  #isAuthenticated = false;
   #isClosed = false;
-  #urlIndex = 0;
-  #tokenRefusalCount = 0;
   /** The subject of the token that was accepted last. */
   #subject = "";
-  #authenticatedAtMs = 0;
-  /** Connections abandoned since the last stable one. */
-  #failureCount = 0;
-  #lastFailure = "no response";
-  /** @type {ReturnType<typeof setTimeout> | undefined} */
-  #reconnectTimer;
   /** The server's wall clock minus the local monotonic clock. */
   #serverClockOffsetMs = 0;
 
   /** @param {ClientOptions} options */
-  constructor({ urls, token, timeoutMs = 30_000, pingIntervalMs = 1000, onStatus }) {
+  constructor({ urls, token, timeoutMs = 30_000, pingIntervalMs = 250, onStatus }) {
     if (!Array.isArray(urls) || urls.length === 0 || !urls.every((url) => /^(http|ws)s?:\/\/[^?#]+$/.test(url))) {
       throw new TypeError(`urls (${urls}) must be a non-empty array of HTTP or HTTPS base URLs`);
     }
-    this.#options = { urls: [...urls], token, timeoutMs, pingIntervalMs, onStatus };
-    this.#connect();
+    this.#options = { timeoutMs, onStatus };
+    this.#connector = new Connector(
+      { urls: [...urls], token, pingIntervalMs },
+      {
+        onConnected: (url, identity) => this.#resumeRequests(url, identity),
+        onDisconnected: (url) => this.#suspendRequests(url),
+        onNotification: (notification) => this.#handleNotification(notification),
+        onTokenRefused: (problem) => this.#failAllRequests(problem),
+      },
+    );
   }
 
   /**
@@ -107,10 +100,7 @@ export class LeaseholdClient {
 
   close() {
     this.#isClosed = true;
-    this.#isAuthenticated = false;
-    clearTimeout(this.#reconnectTimer);
-    this.#connection?.close();
-    this.#connection = undefined;
+    this.#connector.close();
     for (const subscription of this.#subscriptions.values()) {
       if (!subscription.settleStart) this.#removeSubscription(subscription);
     }
@@ -121,64 +111,25 @@ export class LeaseholdClient {
     if (this.#isClosed) throw new Error("the client is closed");
   }
 
-  #connect() {
-    const url = this.#options.urls[this.#urlIndex].replace(/^http/, "ws").replace(/\/*$/, "/v1/ws");
-    /** @type {Connection} */
-    const connection = new Connection(url, this.#options.pingIntervalMs, {
-      onOpen: () => this.#authenticate(connection),
-      onNotification: (notification) => this.#handleNotification(notification),
-      onFailure: (description) => this.#replaceConnection(description),
-    });
-    this.#connection = connection;
-  }
-
-  /** @param {string} description */
-  #replaceConnection(description) {
-    const { urls, onStatus } = this.#options;
-    const url = urls[this.#urlIndex];
-    this.#failureCount = this.#countRecentFailures() + 1;
-    if (this.#isAuthenticated) queueMicrotask(() => onStatus?.({ connected: false, url }));
-    this.#connection?.close();
-    this.#connection = undefined;
-    this.#isAuthenticated = false;
-    this.#lastFailure = `${url}: ${description}`;
+  /** @param {string} url */
+  #suspendRequests(url) {
     for (const call of this.#calls) {
       call.possiblyExecuted ||= call.inFlight;
       call.inFlight = false;
     }
-    this.#urlIndex = (this.#urlIndex + 1) % urls.length;
-    // Every worker is tried once before the first delay.
-    const retryCount = this.#failureCount - urls.length;
-    this.#reconnectTimer = setTimeout(() => this.#connect(), retryCount < 0 ? 0 : computeBackoffMs(retryCount));
+    queueMicrotask(() => this.#options.onStatus?.({ connected: false, url }));
   }
 
-  /** @param {Connection} connection */
-  async #authenticate(connection) {
-    const source = this.#options.token;
-    try {
-      const token = typeof source === "function" ? await source() : source;
-      connection.sendRequest("authenticate", { token }, (response) => this.#handleAuthentication(response));
-    } catch (error) {
-      if (connection === this.#connection) this.#replaceConnection(`the token function threw ${error}`);
-    }
-  }
-
-  /** @param {Response} response */
-  #handleAuthentication({ result, error }) {
-    if (error) {
-      this.#replaceConnection(error.detail);
-      // One refusal is not final: that worker may not have received a new key yet.
-      if (!isRetryable(error) && ++this.#tokenRefusalCount > 1) this.#failAllRequests(error);
-      return;
-    }
-    this.#updateSubject(result.subject);
-    this.#isAuthenticated = true;
-    this.#authenticatedAtMs = performance.now();
-    this.#tokenRefusalCount = 0;
-    this.#serverClockOffsetMs = result.serverTime - performance.now();
+  /**
+   * @param {string} url
+   * @param {{ subject: string, serverTime: number }} identity
+   */
+  #resumeRequests(url, { subject, serverTime }) {
+    this.#updateSubject(subject);
+    this.#serverClockOffsetMs = serverTime - performance.now();
     this.#subscriptions.forEach((subscription) => this.#sendSubscription(subscription));
     this.#calls.forEach((call) => this.#sendCall(call));
-    this.#options.onStatus?.({ connected: true, url: this.#options.urls[this.#urlIndex] });
+    queueMicrotask(() => this.#options.onStatus?.({ connected: true, url }));
   }
 
   /**
@@ -199,9 +150,10 @@ export class LeaseholdClient {
 
   /** @param {PendingCall} call */
   #sendCall(call) {
-    if (!this.#isAuthenticated || call.inFlight || !this.#calls.has(call)) return;
+    const { connection } = this.#connector;
+    if (!connection || call.inFlight || !this.#calls.has(call)) return;
     const request = call.startAttempt(this.#serverClockOffsetMs + performance.now());
-    this.#connection?.sendRequest("call", request, ({ result, version, error }) => {
+    connection.sendRequest("call", request, ({ result, version, error }) => {
       call.inFlight = false;
       if (error) {
         this.#handleCallError(call, error);
@@ -218,9 +170,8 @@ export class LeaseholdClient {
   #handleCallError(call, problem) {
     call.lastProblem = problem;
     call.possiblyExecuted ||= problem.code === "outcome_unknown";
-    if (this.#requiresNewConnection(problem)) {
-      this.#replaceConnection(problem.detail);
-    } else if (problem.code === "call_id_expired") {
+    if (this.#reconnectIfNeeded(problem)) return;
+    if (problem.code === "call_id_expired") {
       call.abandon(problem);
     } else if (!isRetryable(problem)) {
       call.fail(problem);
@@ -231,9 +182,8 @@ export class LeaseholdClient {
 
   /** @param {ActiveSubscription} subscription */
   #sendSubscription(subscription) {
-    if (!this.#isAuthenticated) return;
     const { object, after } = subscription;
-    this.#connection?.sendRequest("subscribe", { object, after }, ({ result, error }) => {
+    this.#connector.connection?.sendRequest("subscribe", { object, after }, ({ result, error }) => {
       if (error) {
         this.#handleSubscriptionError(subscription, error);
       } else {
@@ -254,7 +204,8 @@ export class LeaseholdClient {
       subscription.listener.onEvent({ eventId, name: event, data });
     } else if (gap) {
       subscription.after = gap.to;
-      subscription.listener.onGap?.(gap);
+      if (subscription.listener.onGap) subscription.listener.onGap(gap);
+      else console.warn(`Missed the events ${gap.from} to ${gap.to} of ${object}; the subscription has no onGap`);
     } else if (error) {
       this.#handleSubscriptionError(subscription, error);
     }
@@ -265,13 +216,12 @@ export class LeaseholdClient {
    * @param {Problem} problem
    */
   #handleSubscriptionError(subscription, problem) {
-    if (this.#requiresNewConnection(problem)) {
-      this.#replaceConnection(problem.detail);
-    } else if (isRetryable(problem)) {
-      const connection = this.#connection;
+    if (this.#reconnectIfNeeded(problem)) return;
+    if (isRetryable(problem)) {
+      const { connection } = this.#connector;
       setTimeout(() => {
         const isActive = this.#subscriptions.get(subscription.object) === subscription;
-        if (isActive && connection === this.#connection) this.#sendSubscription(subscription);
+        if (isActive && connection === this.#connector.connection) this.#sendSubscription(subscription);
       }, computeBackoffMs(subscription.retryCount++));
     } else {
       this.#failSubscription(subscription, problem);
@@ -279,20 +229,17 @@ export class LeaseholdClient {
   }
 
   /**
-   * A new connection brings a new token and another worker. If every worker has just reported
-   * itself unavailable, the fault is in a shard, and staying keeps the other shards' calls running.
+   * Returns whether the connection was given up, to get a new token or another worker.
    *
    * @param {Problem} problem
    */
-  #requiresNewConnection(problem) {
+  #reconnectIfNeeded(problem) {
+    if (problem.code === "unauthenticated") {
+      this.#connector.replaceConnection(problem.detail);
+      return true;
+    }
     const isWorkerUnavailable = isRetryable(problem) && problem.reason === "gateway_unavailable";
-    const hasUntriedWorker = this.#countRecentFailures() < this.#options.urls.length - 1;
-    return problem.code === "unauthenticated" || (isWorkerUnavailable && hasUntriedWorker);
-  }
-
-  #countRecentFailures() {
-    const isStable = this.#isAuthenticated && performance.now() - this.#authenticatedAtMs > STABLE_CONNECTION_MS;
-    return isStable ? 0 : this.#failureCount;
+    return isWorkerUnavailable && this.#connector.leaveUnavailableWorker(problem.detail);
   }
 
   /**
@@ -303,7 +250,7 @@ export class LeaseholdClient {
   #removeSubscription(subscription) {
     const { object } = subscription;
     if (this.#subscriptions.get(object) !== subscription) return false;
-    if (this.#isAuthenticated) this.#connection?.sendRequest("unsubscribe", { object });
+    this.#connector.connection?.sendRequest("unsubscribe", { object });
     return this.#subscriptions.delete(object);
   }
 
@@ -327,12 +274,7 @@ export class LeaseholdClient {
    * @param {number} timeoutMs
    * @param {Problem} lastProblem
    */
-  #describeTimeout(timeoutMs, { code, detail } = { code: "unavailable", detail: this.#lastFailure }) {
+  #describeTimeout(timeoutMs, { code, detail } = { code: "unavailable", detail: this.#connector.lastFailure }) {
     return { code, detail: `timed out after ${timeoutMs} ms; last error: ${detail}` };
   }
-}
-
-/** @param {number} retryCount */
-function computeBackoffMs(retryCount) {
-  return (Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * 2 ** retryCount) * (1 + Math.random())) / 2;
 }

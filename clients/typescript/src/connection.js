@@ -6,21 +6,41 @@
  *
  * @typedef {object} Listener
  * @property {() => void} onOpen
+ * @property {() => void} onInput Called before each message, and for each part of one.
+ * @property {(intervalCount: number) => void} onSilence Called in each interval while a response is overdue.
  * @property {(notification: Notification) => void} onNotification
  * @property {(description: string) => void} onFailure Called at most once, and not after `close`.
+ *
+ * @typedef {object} PendingRequest
+ * @property {((response: Response) => void) | undefined} handler
+ * @property {boolean} isImmediate Whether the worker answers without waiting for an object.
+ * @property {number} sentAtMs
+ * @property {number} endOffset The length of this request and all earlier ones.
  */
 
-const MAX_SILENT_INTERVALS = 3;
-const MAX_SILENT_INTERVALS_CONNECTING = 5;
+const PING_AFTER_INTERVALS = 2;
+const IDLE_PING_AFTER_MS = 2000;
+const MAX_ROUND_TRIP_MS = 2000;
+/** A ping waits behind the requests that were sent before it. This is 256 kbit/s. */
+const MIN_UPLOAD_CHARACTERS_PER_MS = 32;
+/** A part may begin with U+FEFF, which is then data. */
+const PART_DECODER = new TextDecoder("utf-8", { ignoreBOM: true });
 
-/** One WebSocket to one worker: matches responses to requests and detects a silent peer. */
+/** One WebSocket to one worker: matches responses to requests and measures the worker's silence. */
 export class Connection {
   /** @type {WebSocket | undefined} */
   #socket;
-  /** @type {Map<number, (response: Response) => void>} */
-  #responseHandlers = new Map();
+  /** @type {Map<number, PendingRequest>} */
+  #requests = new Map();
   #nextRequestId = 1;
   #silentIntervalCount = 0;
+  #idleMs = 0;
+  #isPingPending = false;
+  #roundTripMs = 0;
+  #sentLength = 0;
+  /** The part of `#sentLength` that the worker is known to have read. */
+  #confirmedLength = 0;
+  #partialMessage = "";
   /** @type {"connecting" | "open" | "closed"} */
   #state = "connecting";
   #listener;
@@ -33,19 +53,23 @@ export class Connection {
    */
   constructor(url, pingIntervalMs, listener) {
     this.#listener = listener;
-    this.#livenessTimer = setInterval(() => this.#checkLiveness(), pingIntervalMs);
+    this.#livenessTimer = setInterval(() => this.#checkLiveness(pingIntervalMs), pingIntervalMs);
     this.#openSocket(url).catch((error) => this.#fail(String(error)));
   }
 
   /**
    * @param {string} op
    * @param {object} members
-   * @param {(response: Response) => void} [responseHandler] Dropped if the connection fails.
+   * @param {(response: Response) => void} [handler] Dropped if the connection fails.
    */
-  sendRequest(op, members, responseHandler) {
+  sendRequest(op, members, handler) {
+    if (this.#state !== "open") return;
     const id = this.#nextRequestId++;
-    if (responseHandler) this.#responseHandlers.set(id, responseHandler);
-    if (this.#state === "open") this.#socket?.send(JSON.stringify({ id, op, ...members }));
+    const text = JSON.stringify({ id, op, ...members });
+    this.#sentLength += text.length;
+    const isImmediate = op === "ping" || op === "authenticate";
+    this.#requests.set(id, { handler, isImmediate, sentAtMs: performance.now(), endOffset: this.#sentLength });
+    this.#socket?.send(text);
   }
 
   close() {
@@ -63,39 +87,68 @@ export class Connection {
     const Socket = globalThis.WebSocket ?? (await import("ws")).default;
     if (this.#state === "closed") return;
     const socket = (this.#socket = new Socket(url));
+    socket.binaryType = "arraybuffer";
     socket.onopen = () => {
       this.#state = "open";
-      this.#silentIntervalCount = 0;
       this.#listener.onOpen();
     };
-    socket.onmessage = ({ data }) => this.#dispatchMessage(data);
+    socket.onmessage = ({ data }) => this.#receiveData(data);
     socket.onerror = (event) => this.#fail("message" in event ? String(event.message) : "connection failed");
     socket.onclose = ({ code, reason }) => this.#fail(`closed with code ${code} ${reason}`);
   }
 
-  /** @param {string} text */
-  #dispatchMessage(text) {
+  /** @param {string | ArrayBuffer} data A binary message is a leading part of the next text message. */
+  #receiveData(data) {
     if (this.#state === "closed") return;
     this.#silentIntervalCount = 0;
-    const message = JSON.parse(text);
-    if (message.id === undefined) {
-      this.#listener.onNotification(message);
-    } else {
-      const handler = this.#responseHandlers.get(message.id);
-      this.#responseHandlers.delete(message.id);
-      handler?.(message);
+    this.#idleMs = 0;
+    this.#listener.onInput();
+    if (typeof data !== "string") {
+      this.#partialMessage += PART_DECODER.decode(data);
+      return;
     }
+    const message = JSON.parse(this.#partialMessage + data);
+    this.#partialMessage = "";
+    if (message.id === undefined) this.#listener.onNotification(message);
+    else this.#dispatchResponse(message.id, message);
   }
 
-  /** Counts intervals rather than elapsed time, so throttled timers fail no connection. */
-  #checkLiveness() {
-    const isOpen = this.#state === "open";
-    this.#silentIntervalCount += 1;
-    if (this.#silentIntervalCount > (isOpen ? MAX_SILENT_INTERVALS : MAX_SILENT_INTERVALS_CONNECTING)) {
-      this.#fail("no response");
-    } else if (isOpen && this.#silentIntervalCount === 2) {
-      this.sendRequest("ping", {});
+  /**
+   * @param {number} id
+   * @param {Response} response
+   */
+  #dispatchResponse(id, response) {
+    const request = this.#requests.get(id);
+    if (!request) return;
+    this.#requests.delete(id);
+    this.#confirmedLength = Math.max(this.#confirmedLength, request.endOffset);
+    const maxRoundTripMs = request.isImmediate ? MAX_ROUND_TRIP_MS : this.#roundTripMs;
+    this.#roundTripMs = Math.min(performance.now() - request.sentAtMs, maxRoundTripMs);
+    request.handler?.(response);
+  }
+
+  /**
+   * Counts intervals rather than elapsed time, so throttled timers fail no connection.
+   *
+   * @param {number} intervalMs
+   */
+  #checkLiveness(intervalMs) {
+    if (this.#state !== "open") return;
+    if (this.#requests.size === 0) {
+      this.#idleMs += intervalMs;
+      if (this.#idleMs >= IDLE_PING_AFTER_MS) this.#sendPing();
+      return;
     }
+    if (++this.#silentIntervalCount >= PING_AFTER_INTERVALS) this.#sendPing();
+    const transferMs =
+      2 * this.#roundTripMs + (this.#sentLength - this.#confirmedLength) / MIN_UPLOAD_CHARACTERS_PER_MS;
+    this.#listener.onSilence(this.#silentIntervalCount - Math.floor(transferMs / intervalMs));
+  }
+
+  #sendPing() {
+    if (this.#isPingPending) return;
+    this.#isPingPending = true;
+    this.sendRequest("ping", {}, () => (this.#isPingPending = false));
   }
 
   /** @param {string} description */

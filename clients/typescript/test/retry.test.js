@@ -70,6 +70,7 @@ test("reports an unknown outcome only if an attempt may have run", async (contex
 });
 
 test("stops switching workers when all of them are unavailable", async (context) => {
+  context.mock.method(performance, "now", () => 0);
   for (const isCall of [true, false]) {
     const { client, observed } = await connectClient(context, (attempt) =>
       attempt > 4 ? { result: { after: 0 } } : { error: { code: "unavailable", reason: "gateway_unavailable" } },

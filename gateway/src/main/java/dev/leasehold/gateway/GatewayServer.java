@@ -199,6 +199,7 @@ public final class GatewayServer implements AutoCloseable {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
     }
     quotaCleanup.cancel(false);
+    readinessPoll.cancel(false);
     httpServer.close();
     loops.forEach(loop -> loop.router().close());
   }

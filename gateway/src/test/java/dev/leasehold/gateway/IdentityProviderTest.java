@@ -21,6 +21,7 @@ import dev.leasehold.gateway.auth.ProviderVerifier;
 import dev.leasehold.protocol.auth.IdentityProvider;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.auth.TokenKey;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -37,7 +38,8 @@ class IdentityProviderTest {
   private static final String ISSUER = "mock-issuer";
 
   @AutoClose private final TestGateway gateway = new TestGateway();
-  private final HttpServer provider = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+  private final HttpServer provider =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private final String jwksUrl = "http://127.0.0.1:" + provider.getAddress().getPort() + "/keys";
   private final TokenKey providerKey =
       TokenKey.createForProvider(new IdentityProvider(jwksUrl, ISSUER, "game", "orc/mock-"));

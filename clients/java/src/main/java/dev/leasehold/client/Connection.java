@@ -20,28 +20,50 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One WebSocket to one gateway: matches responses to requests and detects a silent peer. All
- * methods and callbacks run on the session's thread.
+ * One WebSocket to one gateway: matches responses to requests and measures its silence. All methods
+ * and callbacks run on the session's thread.
  */
 final class Connection {
-  /** Connecting may include a TLS handshake and class loading, so it gets more time than a ping. */
-  private static final int MAX_SILENT_INTERVALS_CONNECTING = 5;
+  /** Only a backstop: the {@link Connector} starts other attempts much sooner. */
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(40);
 
-  private static final int MAX_SILENT_INTERVALS = 3;
+  private static final int PING_AFTER_INTERVALS = 2;
+  private static final long IDLE_PING_AFTER_MILLIS = 2000;
+  private static final long MAX_ROUND_TRIP_MILLIS = 2000;
+
+  /** A ping waits behind the requests that were sent before it. This is 256 kbit/s. */
+  private static final int MIN_UPLOAD_CHARACTERS_PER_MILLI = 32;
 
   interface Listener {
     void onOpen(Connection connection);
 
+    /** Called before each message, and for each part of one. */
+    void onInput(Connection connection);
+
+    /** Called in each interval while a response is overdue. */
+    void onSilence(Connection connection, long intervalCount);
+
     void onNotification(JsonNode message);
 
     /** Called at most once, and not after {@link #close}. Response handlers are dropped. */
-    void onFailure(String description);
+    void onFailure(Connection connection, String description);
   }
 
-  private final URI uri;
+  /**
+   * A request without a response.
+   *
+   * @param isImmediate whether the gateway answers without waiting for an object
+   * @param endOffset the length of this request and all earlier ones
+   */
+  private record PendingRequest(
+      Consumer<JsonNode> handler, boolean isImmediate, long sentAtNanos, long endOffset) {}
+
+  final URI uri;
+
+  private final long intervalMillis;
   private final ScheduledExecutorService executor;
   private final Listener listener;
-  private final Map<Long, Consumer<JsonNode>> responseHandlers = new HashMap<>();
+  private final Map<Long, PendingRequest> requests = new HashMap<>();
   private final CompletableFuture<WebSocket> socket;
   private final Future<?> livenessTimer;
 
@@ -50,6 +72,14 @@ final class Connection {
 
   private long nextRequestId = 1;
   private int silentIntervalCount;
+  private long idleMillis;
+  private boolean pingPending;
+  private long roundTripMillis;
+  private long sentLength;
+
+  /** The part of {@link #sentLength} that the gateway is known to have read. */
+  private long confirmedLength;
+
   private boolean closed;
 
   Connection(
@@ -64,24 +94,27 @@ final class Connection {
     socket =
         httpClient
             .newWebSocketBuilder()
-            .connectTimeout(pingInterval.multipliedBy(MAX_SILENT_INTERVALS_CONNECTING))
+            .connectTimeout(CONNECT_TIMEOUT)
             .buildAsync(uri, new Receiver());
     lastSend = socket;
-    long intervalNanos = Math.max(pingInterval.toNanos(), MILLISECONDS.toNanos(1));
+    intervalMillis = Math.max(pingInterval.toMillis(), 1);
     livenessTimer =
         executor.scheduleWithFixedDelay(
-            this::checkLiveness, intervalNanos, intervalNanos, NANOSECONDS);
-    socket.whenCompleteAsync((_, error) -> finishConnecting(error), executor);
+            this::checkLiveness, intervalMillis, intervalMillis, MILLISECONDS);
+    socket.whenCompleteAsync((webSocket, error) -> finishConnecting(error), executor);
   }
 
   void sendRequest(ObjectNode request, Consumer<JsonNode> responseHandler) {
     long requestId = nextRequestId++;
-    responseHandlers.put(requestId, responseHandler);
     // The ID comes first, so that the server can attribute an error in the rest of the message.
     String text = Json.MAPPER.createObjectNode().put("id", requestId).setAll(request).toString();
+    sentLength += text.length();
+    requests.put(
+        requestId,
+        new PendingRequest(responseHandler, !request.has("object"), System.nanoTime(), sentLength));
     lastSend = lastSend.thenCompose(webSocket -> webSocket.sendText(text, true));
     lastSend.whenComplete(
-        (_, error) -> {
+        (webSocket, error) -> {
           if (error != null) {
             executor.execute(() -> fail(error.toString()));
           }
@@ -98,26 +131,41 @@ final class Connection {
     if (error != null) {
       fail(String.valueOf(error.getCause() == null ? error : error.getCause()));
     } else if (!closed) {
-      silentIntervalCount = 0;
       listener.onOpen(this);
     }
   }
 
   /** Counts intervals rather than elapsed time, so a pause of this process fails no connection. */
   private void checkLiveness() {
-    silentIntervalCount++;
-    int limit = socket.isDone() ? MAX_SILENT_INTERVALS : MAX_SILENT_INTERVALS_CONNECTING;
-    if (silentIntervalCount > limit) {
-      fail("no response");
-    } else if (silentIntervalCount == 2 && socket.isDone()) {
-      sendRequest(Json.createRequest("ping"), _ -> {});
+    if (!socket.isDone()) {
+      return;
+    }
+    if (requests.isEmpty()) {
+      idleMillis += intervalMillis;
+      if (idleMillis >= IDLE_PING_AFTER_MILLIS) {
+        sendPing();
+      }
+      return;
+    }
+    if (++silentIntervalCount >= PING_AFTER_INTERVALS) {
+      sendPing();
+    }
+    long transferMillis =
+        2 * roundTripMillis + (sentLength - confirmedLength) / MIN_UPLOAD_CHARACTERS_PER_MILLI;
+    listener.onSilence(this, silentIntervalCount - transferMillis / intervalMillis);
+  }
+
+  private void sendPing() {
+    if (!pingPending) {
+      pingPending = true;
+      sendRequest(Json.createRequest("ping"), response -> pingPending = false);
     }
   }
 
   private void fail(String description) {
     if (!closed) {
       close();
-      listener.onFailure(uri + ": " + description);
+      listener.onFailure(this, description);
     }
   }
 
@@ -128,9 +176,14 @@ final class Connection {
         listener.onNotification(message);
         return;
       }
-      Consumer<JsonNode> handler = responseHandlers.remove(message.path("id").asLong());
-      if (handler != null) {
-        handler.accept(message);
+      PendingRequest request = requests.remove(message.path("id").asLong());
+      if (request != null) {
+        confirmedLength = Math.max(confirmedLength, request.endOffset());
+        roundTripMillis =
+            Math.min(
+                NANOSECONDS.toMillis(System.nanoTime() - request.sentAtNanos()),
+                request.isImmediate() ? MAX_ROUND_TRIP_MILLIS : roundTripMillis);
+        request.handler().accept(message);
       }
     } catch (JsonProcessingException e) {
       fail("malformed message: " + e.getOriginalMessage());
@@ -144,10 +197,15 @@ final class Connection {
     public CompletionStage<?> onText(WebSocket webSocket, CharSequence data, boolean last) {
       return CompletableFuture.runAsync(
           () -> {
+            if (closed) {
+              return;
+            }
             silentIntervalCount = 0;
+            idleMillis = 0;
+            listener.onInput(Connection.this);
             partialText.append(data);
             webSocket.request(1);
-            if (last && !closed) {
+            if (last) {
               String text = partialText.toString();
               partialText.setLength(0);
               dispatchMessage(text);

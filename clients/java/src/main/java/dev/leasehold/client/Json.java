@@ -16,7 +16,7 @@ final class Json {
       new ObjectMapper(
               JsonFactory.builder()
                   .streamReadConstraints(READ_LIMITS)
-                  .addDecorator((_, generator) -> new FiniteNumberGenerator(generator))
+                  .addDecorator((factory, generator) -> new FiniteNumberGenerator(generator))
                   .build())
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT);

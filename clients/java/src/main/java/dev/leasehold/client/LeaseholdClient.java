@@ -9,6 +9,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -29,19 +30,17 @@ public final class LeaseholdClient implements AutoCloseable {
   private final ScheduledThreadPoolExecutor executor;
   private final Session session;
 
-  private LeaseholdClient(Builder builder) {
+  LeaseholdClient(Builder builder, LongSupplier monotonicMillis) {
     callTimeout = builder.callTimeout;
     httpClient = builder.httpClientBuilder.build();
     executor =
-        new ScheduledThreadPoolExecutor(
-            1,
-            Thread.ofVirtual().name("leasehold-client").factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
+        new ScheduledThreadPoolExecutor(1, Threads.FACTORY, new ThreadPoolExecutor.DiscardPolicy());
     executor.setRemoveOnCancelPolicy(true);
     executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     session =
         new Session(
-            new Session.Settings(builder.gateways, builder.tokenSupplier, builder.pingInterval),
+            new Connector.Settings(
+                builder.gateways, builder.tokenSupplier, builder.pingInterval, monotonicMillis),
             httpClient,
             executor);
     executor.execute(session::connect);
@@ -74,7 +73,7 @@ public final class LeaseholdClient implements AutoCloseable {
     return awaitResult(submitCall(objectId, method, arguments, options));
   }
 
-  /** Starts a call. The future completes on a virtual thread, so its callbacks may block. */
+  /** Starts a call. The future completes on a thread of its own, so its callbacks may block. */
   public CompletableFuture<CallResult> callAsync(
       String objectId, String method, @Nullable Object arguments) {
     return callAsync(objectId, method, arguments, CallOptions.DEFAULTS);
@@ -84,7 +83,7 @@ public final class LeaseholdClient implements AutoCloseable {
   public CompletableFuture<CallResult> callAsync(
       String objectId, String method, @Nullable Object arguments, CallOptions options) {
     return submitCall(objectId, method, arguments, options)
-        .whenCompleteAsync((_, _) -> {}, Thread::startVirtualThread);
+        .whenCompleteAsync((result, error) -> {}, Threads.CALLBACKS);
   }
 
   /**
@@ -109,9 +108,17 @@ public final class LeaseholdClient implements AutoCloseable {
     executor.execute(
         () -> {
           session.close();
-          httpClient.shutdownNow();
+          shutDownHttpClient();
         });
     executor.shutdown();
+  }
+
+  private void shutDownHttpClient() {
+    try {
+      HttpClient.class.getMethod("shutdownNow").invoke(httpClient);
+    } catch (ReflectiveOperationException unsupported) {
+      // Before Java 21, the HTTP client's daemon thread ends once the client is unreachable.
+    }
   }
 
   private CompletableFuture<CallResult> submitCall(
@@ -164,7 +171,7 @@ public final class LeaseholdClient implements AutoCloseable {
     private final Supplier<String> tokenSupplier;
     private final HttpClient.Builder httpClientBuilder = HttpClient.newBuilder();
     private Duration callTimeout = Duration.ofSeconds(30);
-    private Duration pingInterval = Duration.ofSeconds(1);
+    private Duration pingInterval = Duration.ofMillis(250);
 
     private Builder(List<URI> gateways, Supplier<String> tokenSupplier) {
       if (gateways.isEmpty()) {
@@ -180,7 +187,10 @@ public final class LeaseholdClient implements AutoCloseable {
       return this;
     }
 
-    /** Sets the liveness interval: a gateway silent for four of them is replaced. Default 1 s. */
+    /**
+     * Sets the liveness interval: another gateway is tried once a response is due and four of them
+     * pass in silence. The default is 250 ms.
+     */
     public Builder pingInterval(Duration interval) {
       pingInterval = interval;
       return this;
@@ -194,7 +204,7 @@ public final class LeaseholdClient implements AutoCloseable {
 
     /** Returns a client, which connects in the background. */
     public LeaseholdClient build() {
-      return new LeaseholdClient(this);
+      return new LeaseholdClient(this, () -> System.nanoTime() / 1_000_000);
     }
 
     private static URI toWebSocketUri(URI gateway) {

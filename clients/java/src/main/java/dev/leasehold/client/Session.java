@@ -1,9 +1,9 @@
 package dev.leasehold.client;
 
+import static dev.leasehold.client.Backoff.computeBackoffMillis;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -12,26 +12,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
 
 /**
- * Keeps calls and subscriptions alive across connections. It uses one gateway at a time, and moves
- * to the next when that one fails, is silent or answers {@code unavailable}. Single-threaded.
+ * Keeps calls and subscriptions alive across the connections of a {@link Connector}.
+ * Single-threaded.
  */
-final class Session implements Connection.Listener {
-  private static final long MIN_BACKOFF_MILLIS = 50;
-  private static final long MAX_BACKOFF_MILLIS = 2000;
-  private static final long STABLE_CONNECTION_MILLIS = 5000;
-
-  record Settings(List<URI> gateways, Supplier<String> tokenSupplier, Duration pingInterval) {}
-
-  private final Settings settings;
-  private final HttpClient httpClient;
+final class Session implements Connector.Listener {
+  private final Connector connector;
+  private final LongSupplier monotonicMillis;
   private final ScheduledExecutorService executor;
 
   /** In submission order, which is also the order of resending. */
@@ -39,36 +30,20 @@ final class Session implements Connection.Listener {
 
   private final Map<String, Subscription> subscriptions = new LinkedHashMap<>();
 
-  private @Nullable Connection connection;
-  private boolean authenticated;
-  private boolean closed;
-  private int gatewayIndex;
-  private int tokenRefusalCount;
-
   /** The subject of the token that was accepted last. */
   private String subject = "";
-
-  /** Connections abandoned since the last stable one. */
-  private int failureCount;
-
-  private long authenticatedAtMillis;
-
-  private String lastFailure = "no response";
 
   /** The server's wall clock minus the local monotonic clock. */
   private long serverClockOffsetMillis;
 
-  Session(Settings settings, HttpClient httpClient, ScheduledExecutorService executor) {
-    this.settings = settings;
-    this.httpClient = httpClient;
+  Session(Connector.Settings settings, HttpClient httpClient, ScheduledExecutorService executor) {
+    connector = new Connector(settings, httpClient, executor, this);
+    monotonicMillis = settings.monotonicMillis();
     this.executor = executor;
   }
 
   void connect() {
-    if (!closed) {
-      URI uri = settings.gateways().get(gatewayIndex);
-      connection = new Connection(httpClient, uri, settings.pingInterval(), executor, this);
-    }
+    connector.startAttempt();
   }
 
   void submitCall(PendingCall call, Duration timeout) {
@@ -80,9 +55,11 @@ final class Session implements Connection.Listener {
                 call.abandon(
                     call.lastErrorCode,
                     describeTimeout(
-                        timeout, Objects.requireNonNullElse(call.lastErrorMessage, lastFailure))));
+                        timeout,
+                        Objects.requireNonNullElse(
+                            call.lastErrorMessage, connector.getLastFailure()))));
     call.outcome.whenComplete(
-        (_, _) -> {
+        (result, error) -> {
           timer.cancel(false);
           calls.remove(call);
         });
@@ -99,7 +76,7 @@ final class Session implements Connection.Listener {
         timeout.toMillis(),
         () -> {
           if (!subscription.started.isDone()) {
-            String message = describeTimeout(timeout, lastFailure);
+            String message = describeTimeout(timeout, connector.getLastFailure());
             failSubscription(
                 subscription, new LeaseholdException(ErrorCode.UNAVAILABLE, message, null));
           }
@@ -108,42 +85,17 @@ final class Session implements Connection.Listener {
   }
 
   void removeSubscription(Subscription subscription) {
-    if (subscriptions.remove(subscription.objectId, subscription)
-        && connection != null
-        && authenticated) {
+    Connection connection = connector.getConnection();
+    if (subscriptions.remove(subscription.objectId, subscription) && connection != null) {
       connection.sendRequest(
-          Json.createRequest("unsubscribe").put("object", subscription.objectId), _ -> {});
+          Json.createRequest("unsubscribe").put("object", subscription.objectId), response -> {});
     }
   }
 
   void close() {
-    closed = true;
-    if (connection != null) {
-      connection.close();
-      connection = null;
-    }
+    connector.close();
     subscriptions.values().forEach(Subscription::close);
     failAllRequests(ErrorCode.UNAVAILABLE, "the client was closed");
-  }
-
-  @Override
-  public void onOpen(Connection opened) {
-    // The supplier may block, for example on a login server.
-    CompletableFuture.supplyAsync(settings.tokenSupplier(), Thread::startVirtualThread)
-        .whenCompleteAsync(
-            (token, error) -> {
-              if (!opened.equals(connection)) {
-                return;
-              }
-              if (error != null) {
-                onFailure("token supplier threw " + error.getCause());
-              } else {
-                opened.sendRequest(
-                    Json.createRequest("authenticate").put("token", token),
-                    this::handleAuthentication);
-              }
-            },
-            executor);
   }
 
   @Override
@@ -168,41 +120,22 @@ final class Session implements Connection.Listener {
   }
 
   @Override
-  public void onFailure(String description) {
-    failureCount = countRecentFailures() + 1;
-    Objects.requireNonNull(connection).close();
-    connection = null;
-    authenticated = false;
-    lastFailure = description;
+  public void onDisconnected() {
     for (PendingCall call : calls) {
       call.possiblyExecuted |= call.inFlight;
       call.inFlight = false;
     }
-    int gatewayCount = settings.gateways().size();
-    gatewayIndex = (gatewayIndex + 1) % gatewayCount;
-
-    // Every gateway is tried once before the first delay.
-    schedule(
-        failureCount < gatewayCount ? 0 : computeBackoffMillis(failureCount - gatewayCount),
-        this::connect);
   }
 
-  private void handleAuthentication(JsonNode response) {
-    if (response.has("error")) {
-      String message = LeaseholdException.describeProblem(response.path("error"));
-      ErrorCode code = ErrorCode.parse(response.at("/error/code").asText());
-      onFailure(message);
-      // One refusal is not final: that gateway may not have received a new key yet.
-      if (!code.isRetryable() && ++tokenRefusalCount > 1) {
-        failAllRequests(code, message);
-      }
-      return;
-    }
-    updateSubject(response.at("/result/subject").asText());
-    authenticated = true;
-    authenticatedAtMillis = getMonotonicMillis();
-    tokenRefusalCount = 0;
-    serverClockOffsetMillis = response.at("/result/serverTime").asLong() - getMonotonicMillis();
+  @Override
+  public void onTokenRefused(ErrorCode code, String message) {
+    failAllRequests(code, message);
+  }
+
+  @Override
+  public void onConnected(JsonNode identity) {
+    updateSubject(identity.path("subject").asText());
+    serverClockOffsetMillis = identity.path("serverTime").asLong() - monotonicMillis.getAsLong();
     subscriptions.values().forEach(subscription -> sendSubscription(subscription, 0));
     calls.forEach(call -> sendCall(call, 0));
   }
@@ -223,9 +156,10 @@ final class Session implements Connection.Listener {
   }
 
   private void sendCall(PendingCall call, int retryCount) {
-    if (connection != null && authenticated && !call.inFlight && !call.outcome.isDone()) {
+    Connection connection = connector.getConnection();
+    if (connection != null && !call.inFlight && !call.outcome.isDone()) {
       connection.sendRequest(
-          call.startAttempt(serverClockOffsetMillis + getMonotonicMillis()),
+          call.startAttempt(serverClockOffsetMillis + monotonicMillis.getAsLong()),
           response -> handleCallResponse(call, retryCount, response));
     }
   }
@@ -244,9 +178,10 @@ final class Session implements Connection.Listener {
     call.lastErrorCode = error.getCode();
     call.lastErrorMessage = message;
     call.possiblyExecuted |= error.getCode() == ErrorCode.OUTCOME_UNKNOWN;
-    if (requiresNewConnection(response.path("error"))) {
-      onFailure(message);
-    } else if (error.getCode().isRetryable()) {
+    if (reconnectIfNeeded(response.path("error"))) {
+      return;
+    }
+    if (error.getCode().isRetryable()) {
       schedule(computeBackoffMillis(retryCount), () -> sendCall(call, retryCount + 1));
 
     } else if (error.getCode() == ErrorCode.CALL_ID_EXPIRED) {
@@ -257,7 +192,8 @@ final class Session implements Connection.Listener {
   }
 
   private void sendSubscription(Subscription subscription, int retryCount) {
-    if (connection != null && authenticated) {
+    Connection connection = connector.getConnection();
+    if (connection != null) {
       connection.sendRequest(
           subscription.createRequest(),
           response -> {
@@ -274,14 +210,15 @@ final class Session implements Connection.Listener {
   private void handleSubscriptionError(
       Subscription subscription, int retryCount, JsonNode problem) {
     LeaseholdException error = LeaseholdException.fromProblem(problem, null);
-    if (requiresNewConnection(problem)) {
-      onFailure(LeaseholdException.describeProblem(problem));
-    } else if (error.getCode().isRetryable()) {
-      Connection current = Objects.requireNonNull(connection);
+    if (reconnectIfNeeded(problem)) {
+      return;
+    }
+    if (error.getCode().isRetryable()) {
+      Connection current = Objects.requireNonNull(connector.getConnection());
       schedule(
           computeBackoffMillis(retryCount),
           () -> {
-            if (current.equals(connection)
+            if (current.equals(connector.getConnection())
                 && subscription.equals(subscriptions.get(subscription.objectId))) {
               sendSubscription(subscription, retryCount + 1);
             }
@@ -307,34 +244,20 @@ final class Session implements Connection.Listener {
     return executor.schedule(task, delayMillis, MILLISECONDS);
   }
 
-  /**
-   * A new connection brings a new token and another gateway. If every gateway has just reported
-   * itself unavailable, the fault is in a shard, and staying keeps the other shards' calls running.
-   */
-  private boolean requiresNewConnection(JsonNode problem) {
+  /** Returns whether the connection was given up, to get a new token or another gateway. */
+  private boolean reconnectIfNeeded(JsonNode problem) {
     ErrorCode code = ErrorCode.parse(problem.path("code").asText());
-    return code == ErrorCode.UNAUTHENTICATED
-        || (code.isRetryable()
-            && problem.path("reason").asText().equals("gateway_unavailable")
-            && countRecentFailures() < settings.gateways().size() - 1);
-  }
-
-  private int countRecentFailures() {
-    return authenticated && getMonotonicMillis() - authenticatedAtMillis > STABLE_CONNECTION_MILLIS
-        ? 0
-        : failureCount;
+    String description = LeaseholdException.describeProblem(problem);
+    if (code == ErrorCode.UNAUTHENTICATED) {
+      connector.replaceConnection(description);
+      return true;
+    }
+    return code.isRetryable()
+        && problem.path("reason").asText().equals("gateway_unavailable")
+        && connector.leaveUnavailableGateway(description);
   }
 
   private static String describeTimeout(Duration timeout, String lastError) {
     return "timed out after %d ms; last error: %s".formatted(timeout.toMillis(), lastError);
-  }
-
-  private static long computeBackoffMillis(int retryCount) {
-    long limit = Math.min(MAX_BACKOFF_MILLIS, MIN_BACKOFF_MILLIS << Math.min(retryCount, 10));
-    return ThreadLocalRandom.current().nextLong(limit / 2, limit + 1);
-  }
-
-  private static long getMonotonicMillis() {
-    return System.nanoTime() / 1_000_000;
   }
 }

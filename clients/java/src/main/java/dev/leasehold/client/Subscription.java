@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A subscription to one object's events, resumed after every reconnect.
  *
- * <p>The listener runs on a virtual thread, one notification at a time, so it may block and make
+ * <p>The listener runs on a thread of its own, one notification at a time, so it may block and make
  * calls. If it falls 10,000 events behind, those are replaced by a gap.
  */
 public final class Subscription implements AutoCloseable {
@@ -85,7 +85,7 @@ public final class Subscription implements AutoCloseable {
     queue.add(notification);
     if (!draining) {
       draining = true;
-      Thread.startVirtualThread(this::drainQueue);
+      Threads.CALLBACKS.execute(this::drainQueue);
     }
   }
 
@@ -94,8 +94,7 @@ public final class Subscription implements AutoCloseable {
       try {
         listener.accept(next);
       } catch (Throwable e) {
-        // If this thread ended, no other would start, and the subscription would deliver nothing
-        // more.
+        // If this thread ended, no other would start, and delivery would stop.
         LOG.error("Listener for {} threw", objectId, e);
       }
     }
@@ -112,10 +111,9 @@ public final class Subscription implements AutoCloseable {
   }
 
   private static long getLastEventId(Notification notification, long previousEventId) {
-    return switch (notification) {
-      case Notification.Event event -> event.eventId();
-      case Notification.Gap gap -> gap.to();
-      case Notification.Failure _ -> previousEventId;
-    };
+    if (notification instanceof Notification.Event event) {
+      return event.eventId();
+    }
+    return notification instanceof Notification.Gap gap ? gap.to() : previousEventId;
   }
 }

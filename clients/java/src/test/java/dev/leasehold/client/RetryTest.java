@@ -22,6 +22,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -45,11 +46,15 @@ class RetryTest {
   private final EventLoopGroup group =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final AtomicInteger connectionCount = new AtomicInteger();
+  private final AtomicInteger authenticationCount = new AtomicInteger();
   private final List<String> callIds = new CopyOnWriteArrayList<>();
   private final Queue<ObjectNode> errors = new LinkedBlockingQueue<>();
   private final ObjectNode result =
       Json.MAPPER.createObjectNode().put("serverTime", SERVER_TIME_MILLIS).put("after", 0);
   private volatile boolean changesSubject;
+  private volatile long monotonicMillis;
+  private volatile boolean silencesNextCall;
+  private URI url;
   private LeaseholdClient client;
 
   @BeforeEach
@@ -75,9 +80,12 @@ class RetryTest {
             .bind("127.0.0.1", 0)
             .syncUninterruptibly()
             .channel();
-    URI url =
-        URI.create("http://127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort());
-    client = LeaseholdClient.builder(List.of(url, url), () -> "token").build();
+    url = URI.create("http://127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort());
+    client =
+        new LeaseholdClient(
+            LeaseholdClient.builder(List.of(url), () -> "token")
+                .pingInterval(Duration.ofSeconds(10)),
+            () -> monotonicMillis);
   }
 
   @AfterEach
@@ -165,7 +173,22 @@ class RetryTest {
     client.call("orc/1", "hit", null);
     queueErrors("gateway_unavailable", "unavailable", "unavailable");
     client.subscribe("orc/1", _ -> {});
-    assertThat(connectionCount).hasValue(2);
+    assertThat(authenticationCount).hasValue(2);
+
+    monotonicMillis = 2000;
+    queueErrors("gateway_unavailable", "unavailable", "unavailable");
+    client.call("orc/1", "hit", null);
+    assertThat(authenticationCount).hasValue(3);
+  }
+
+  @Test
+  void resendsCallThroughNewConnectionWhenGatewayIsSilent() {
+    try (LeaseholdClient defaultClient =
+        LeaseholdClient.builder(List.of(url), () -> "token").build()) {
+      silencesNextCall = true;
+      defaultClient.call("orc/1", "hit", null);
+    }
+    assertThat(callIds).hasSizeGreaterThan(1).containsOnly(callIds.getFirst());
   }
 
   @Test
@@ -200,12 +223,23 @@ class RetryTest {
   }
 
   private final class ScriptedHandler extends SimpleChannelInboundHandler<TextWebSocketFrame> {
+    private boolean isSilent;
+
     @Override
     protected void channelRead0(ChannelHandlerContext context, TextWebSocketFrame frame)
         throws IOException {
       JsonNode request = Json.MAPPER.readTree(frame.text());
       ObjectNode response = Json.MAPPER.createObjectNode().set("id", request.get("id"));
       callIds.addAll(request.findValuesAsText("callId"));
+      if (request.has("token")) {
+        authenticationCount.incrementAndGet();
+      } else if (silencesNextCall && request.has("callId")) {
+        silencesNextCall = false;
+        isSilent = true;
+      }
+      if (isSilent) {
+        return;
+      }
       if (request.has("object") && !errors.isEmpty()) {
         response.set("error", errors.remove());
       } else {
