@@ -2,18 +2,19 @@ package dev.leasehold.gateway;
 
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a {@link GatewayServer}.
  *
- * @param sslContext null for plain HTTP
+ * @param sslContext asked for each new connection; null for plain HTTP
  * @param playerRequestsPerSecond the sustained rate of calls and subscriptions for each player
  * @param maxBufferedBytes the budget for all incomplete requests and unsent responses
  */
 public record GatewayConfig(
     InetSocketAddress address,
-    @Nullable SslContext sslContext,
+    @Nullable Supplier<SslContext> sslContext,
     int playerRequestsPerSecond,
     int maxConnectionCount,
     long maxBufferedBytes) {
@@ -21,7 +22,9 @@ public record GatewayConfig(
 
   /** Uses the default limits on connections and buffers. */
   public GatewayConfig(
-      InetSocketAddress address, @Nullable SslContext sslContext, int playerRequestsPerSecond) {
+      InetSocketAddress address,
+      @Nullable Supplier<SslContext> sslContext,
+      int playerRequestsPerSecond) {
     this(
         address,
         sslContext,

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** A gateway on a free loopback port, in front of a {@link FakeStore}. */
 final class TestGateway implements AutoCloseable {
@@ -36,7 +37,7 @@ final class TestGateway implements AutoCloseable {
     this(null);
   }
 
-  TestGateway(SslContext sslContext) throws Exception {
+  TestGateway(Supplier<SslContext> sslContext) throws Exception {
     GatewayConfig config =
         new GatewayConfig(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),

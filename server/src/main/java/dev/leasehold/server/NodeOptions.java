@@ -3,13 +3,14 @@ package dev.leasehold.server;
 import dev.leasehold.admin.cluster.LocalNode;
 import dev.leasehold.transport.netty.NettyNetwork;
 import dev.leasehold.transport.netty.NodeCredentials;
+import dev.leasehold.transport.netty.ReloadingCertificate;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -70,11 +71,11 @@ public final class NodeOptions {
   }
 
   /** Returns the context for HTTPS with the node certificate, or null if there is none. */
-  @Nullable SslContext createSslContext() throws IOException {
+  @Nullable Supplier<SslContext> createSslContext() throws IOException {
     Path certificate = credentialsDirectory.resolve(NodeCredentials.CERTIFICATE_FILE);
     Path key = credentialsDirectory.resolve(NodeCredentials.KEY_FILE);
     return Files.exists(certificate)
-        ? SslContextBuilder.forServer(certificate.toFile(), key.toFile()).build()
+        ? ReloadingCertificate.loadServerContext(certificate, key)
         : null;
   }
 

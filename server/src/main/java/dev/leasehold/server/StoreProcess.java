@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,7 +52,7 @@ public final class StoreProcess implements NodeAgent, AutoCloseable {
 
     Routes routes = new Routes();
     ProbeRoutes.register(routes, store::isReady, metrics.getRegistry());
-    SslContext sslContext = node.createSslContext();
+    Supplier<SslContext> sslContext = node.createSslContext();
     probes = HttpServer.serveRoutes(httpAddress, sslContext, routes);
     String host = NettyNetwork.parseAddress(config.getAddress()).getHostString();
     url = NodeOptions.formatUrl(sslContext != null, host, probes.getAddress().getPort());

@@ -1,10 +1,11 @@
 package dev.leasehold.server;
 
 import dev.leasehold.gateway.GatewayConfig;
+import dev.leasehold.transport.netty.ReloadingCertificate;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -68,13 +69,13 @@ public final class WorkerOptions {
   @Nullable Path gameDirectory;
 
   /** Returns null for plain HTTP. */
-  @Nullable SslContext createSslContext(NodeOptions node) throws IOException {
+  @Nullable Supplier<SslContext> createSslContext(NodeOptions node) throws IOException {
     if (certificateFile == null && keyFile == null) {
       return node.createSslContext();
     }
     if (certificateFile == null || keyFile == null) {
       throw new IllegalArgumentException("--tls-certificate and --tls-key must be given together");
     }
-    return SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile()).build();
+    return ReloadingCertificate.loadServerContext(certificateFile, keyFile);
   }
 }

@@ -40,6 +40,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -108,7 +109,7 @@ public final class WorkerProcess implements NodeAgent, AutoCloseable {
             scriptLog);
 
     Routes routes = new Routes();
-    SslContext sslContext = options.createSslContext(node);
+    Supplier<SslContext> sslContext = options.createSslContext(node);
     gateway =
         new GatewayServer(
             new GatewayConfig(address, sslContext, options.playerRequestsPerSecond),

@@ -18,14 +18,24 @@ export default defineObject({
       await ctx.create(`counter/${text}`, {}, { holder: ctx.id });
       return text;
     },
+    // Fails in the other object: it lacks the funds, its hook throws, or its hook refuses.
+    async trade(ctx, { from, to, currency }) {
+      ctx.balances.mint(currency, 1);
+      await ctx.exchange(() => ({ transfers: [{ currency, amount: 1, from, to }] }));
+    },
     decline: () => refuse("too_far", { distance: 9 }),
     fail(_ctx, { text }) {
       throw new Error(text);
     },
   },
+  canReceive(_ctx, { currency }) {
+    if (currency === "cursed") throw new Error("secret of the receiver");
+    if (currency === "foreign") refuse("not_accepted", { currency });
+    return true;
+  },
   queries: {
     getCount: (ctx) => ctx.state.count,
     getCaller: (ctx) => ctx.caller,
   },
-  playerAccess: { add: "any", getCaller: "self", events: "self" },
+  playerAccess: { add: "any", trade: "self", getCaller: "self", events: "self" },
 });

@@ -8,9 +8,13 @@ import dev.leasehold.admin.client.WorkerSelector;
 import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.transport.netty.CredentialFiles;
 import dev.leasehold.transport.netty.NodeCredentials;
+import dev.leasehold.transport.netty.PortReservation;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.channels.FileChannel;
@@ -22,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +50,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Path directory;
   private final NodeCommandLines commandLines = new NodeCommandLines(this);
   private final NodeProbes probes = new NodeProbes(this);
+  private final Map<LocalNode, Closeable> portReservations = new ConcurrentHashMap<>();
   private volatile ClusterLayout layout;
   private @Nullable HttpClient http;
 
@@ -289,12 +295,32 @@ public final class LocalCluster implements AutoCloseable {
     layout = changed;
   }
 
+  /**
+   * Holds a {@link PortReservation} for each worker until {@link #close}, so that clients may keep
+   * all URLs while workers are killed. No worker may be running.
+   */
+  public void reserveWorkerPorts() throws IOException {
+    for (LocalNode worker : getWorkers()) {
+      requireFreePorts(worker);
+      portReservations.put(
+          worker,
+          PortReservation.reserveAddress(
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), worker.port())));
+    }
+  }
+
+  boolean hasReservedPort(LocalNode node) {
+    return portReservations.containsKey(node);
+  }
+
   /** Starts every node that has no process, and returns those nodes without waiting for them. */
   public List<LocalNode> startMissingNodes() throws IOException {
     List<LocalNode> missing = new ArrayList<>();
     for (LocalNode node : Stream.concat(getStores().stream(), getWorkers().stream()).toList()) {
       if (findProcess(node.name()).isEmpty()) {
-        requireFreePorts(node);
+        if (!hasReservedPort(node)) {
+          requireFreePorts(node);
+        }
         missing.add(node);
       }
     }
@@ -387,6 +413,10 @@ public final class LocalCluster implements AutoCloseable {
   public void close() throws IOException {
     try {
       killAllNodes();
+      for (Closeable reservation : portReservations.values()) {
+        reservation.close();
+      }
+      portReservations.clear();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for killed nodes to exit");

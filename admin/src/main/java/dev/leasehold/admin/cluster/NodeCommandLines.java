@@ -1,6 +1,7 @@
 package dev.leasehold.admin.cluster;
 
 import dev.leasehold.protocol.control.NodeRole;
+import dev.leasehold.transport.netty.PortReservation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -89,6 +90,9 @@ public final class NodeCommandLines {
     JvmOptions machine = assumedMachine;
     if (machine == null) {
       machine = JvmOptions.forThisMachine();
+      if (cluster.hasReservedPort(node)) {
+        overrides.add("-D" + PortReservation.PROPERTY + "=true");
+      }
       overrides.addAll(JvmOptions.readOverrides(node.role()));
     }
     int index = (node.role() == NodeRole.WORKER ? workers : stores).indexOf(node);

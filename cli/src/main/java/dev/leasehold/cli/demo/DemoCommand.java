@@ -52,6 +52,7 @@ public final class DemoCommand implements Callable<Integer> {
     printLine("Starting 3 workers and 3 store nodes in " + directory);
     try (cluster) {
       cluster.killNodesOnExit();
+      cluster.reserveWorkerPorts();
       startMissingNodes(cluster);
       cluster.createAdminClient().deploy(Installation.getExampleWorld());
       printLine(cluster.describeEndpoints());

@@ -124,14 +124,13 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  public void channelActive(ChannelHandlerContext context) {
+  public void handlerAdded(ChannelHandlerContext context) {
     timer =
         context
             .executor()
             .scheduleWithFixedDelay(
                 this::handleTimer, TIMER_SECONDS, TIMER_SECONDS, TimeUnit.SECONDS);
     group.addConnection(this);
-    context.fireChannelActive();
   }
 
   @Override
@@ -144,12 +143,11 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext context) {
+  public void handlerRemoved(ChannelHandlerContext context) {
     if (timer != null) {
       timer.cancel(false);
     }
     group.removeConnection(this);
-    context.fireChannelInactive();
   }
 
   long getBufferedBytes() {

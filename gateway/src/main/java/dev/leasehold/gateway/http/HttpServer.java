@@ -5,6 +5,7 @@ import dev.leasehold.gateway.connection.ClientConnection;
 import dev.leasehold.gateway.connection.ClientConnections;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.transport.netty.NettyEventLoop;
+import dev.leasehold.transport.netty.PortReservation;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +41,8 @@ public final class HttpServer implements AutoCloseable {
   public record Reactor(EventLoop loop, ClientConnections connections, Endpoint endpoint) {}
 
   private final List<Reactor> reactors;
-  private final @Nullable SslContext sslContext;
+  private final @Nullable NettyEventLoop handshakeLoop;
+  private final @Nullable TlsHandshakes handshakes;
   private final Channel listener;
   private volatile Runnable closeOwnLoop = () -> {};
 
@@ -50,17 +53,26 @@ public final class HttpServer implements AutoCloseable {
    * @throws IOException if {@code address} cannot be bound
    */
   public HttpServer(
-      InetSocketAddress address, @Nullable SslContext sslContext, List<Reactor> reactors)
+      InetSocketAddress address, @Nullable Supplier<SslContext> sslContext, List<Reactor> reactors)
       throws IOException {
     this.reactors = List.copyOf(reactors);
-    this.sslContext = sslContext;
+    EventLoop acceptLoop = reactors.getFirst().loop();
+    if (sslContext == null) {
+      handshakeLoop = null;
+      handshakes = null;
+    } else {
+      handshakeLoop = new NettyEventLoop("tls-handshake");
+      acceptLoop = handshakeLoop.getNettyLoop();
+      handshakes = new TlsHandshakes(acceptLoop, sslContext);
+    }
     listener = new ReflectiveChannelFactory<>(NettyEventLoop.getServerChannelClass()).newChannel();
     listener.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    PortReservation.permitSharing(listener.config());
     listener.pipeline().addLast(new Acceptor());
-    reactors.getFirst().loop().register(listener).syncUninterruptibly();
+    acceptLoop.register(listener).syncUninterruptibly();
     Throwable failure = listener.bind(address).awaitUninterruptibly().cause();
     if (failure != null) {
-      listener.close();
+      stopListening();
       throw new IOException(
           "Cannot listen on %s:%d: %s"
               .formatted(address.getHostString(), address.getPort(), failure.getMessage()),
@@ -70,7 +82,7 @@ public final class HttpServer implements AutoCloseable {
 
   /** Serves the public routes of a node without a gateway, on a thread of its own. */
   public static HttpServer serveRoutes(
-      InetSocketAddress address, @Nullable SslContext sslContext, Routes routes)
+      InetSocketAddress address, @Nullable Supplier<SslContext> sslContext, Routes routes)
       throws IOException {
     NettyEventLoop loop = new NettyEventLoop("http");
     RouteEndpoint routeEndpoint = new RouteEndpoint(routes);
@@ -100,11 +112,20 @@ public final class HttpServer implements AutoCloseable {
   /** Stops listening and closes every connection. It blocks, so it must not run on a loop. */
   @Override
   public void close() {
-    listener.close().awaitUninterruptibly();
+    stopListening();
     for (Reactor reactor : reactors) {
       reactor.loop().submit(reactor.connections()::closeAll).awaitUninterruptibly();
     }
     closeOwnLoop.run();
+  }
+
+  private void stopListening() {
+    if (listener.isOpen()) {
+      listener.close().awaitUninterruptibly();
+    }
+    if (handshakeLoop != null) {
+      handshakeLoop.close();
+    }
   }
 
   private final class Acceptor extends ChannelInboundHandlerAdapter {
@@ -115,8 +136,12 @@ public final class HttpServer implements AutoCloseable {
       Channel channel = (Channel) message;
       Reactor reactor = reactors.get(nextReactorIndex);
       nextReactorIndex = (nextReactorIndex + 1) % reactors.size();
-      configurePipeline(channel, sslContext, reactor.connections(), reactor.endpoint());
-      reactor.loop().register(channel);
+      if (handshakes == null) {
+        configurePipeline(channel, reactor.connections(), reactor.endpoint());
+        reactor.loop().register(channel);
+      } else {
+        handshakes.startHandshake(channel, reactor);
+      }
     }
 
     /** Pauses, because an error such as running out of file descriptors would repeat at once. */
@@ -130,17 +155,13 @@ public final class HttpServer implements AutoCloseable {
     }
   }
 
-  /** Installs the handlers of a client connection on a channel that is not registered yet. */
+  /**
+   * Installs the handlers of a client connection around the TLS handler, if the channel has one.
+   */
   public static void configurePipeline(
-      Channel channel,
-      @Nullable SslContext sslContext,
-      ClientConnections connections,
-      Endpoint endpoint) {
+      Channel channel, ClientConnections connections, Endpoint endpoint) {
     ClientConnection connection = new ClientConnection(connections, channel);
-    channel.pipeline().addLast(connection);
-    if (sslContext != null) {
-      channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
-    }
+    channel.pipeline().addFirst(connection);
     HttpDecoderConfig limits =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)

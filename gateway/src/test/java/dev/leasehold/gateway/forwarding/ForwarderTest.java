@@ -158,7 +158,7 @@ class ForwarderTest {
   }
 
   @Test
-  void boundsBytesOfPendingCalls() {
+  void boundsBytesOfPendingCallsAndLeavesBudgetForOtherObjects() {
     Arguments arguments = new Arguments(new byte[Arguments.MAX_BYTES], 0);
     for (int index = 0; index < 66; index++) {
       forwarder.submitCall(
@@ -167,11 +167,6 @@ class ForwarderTest {
           this::recordOutcome);
     }
     assertThat(outcomes).containsExactly("overloaded", "overloaded");
-  }
-
-  @Test
-  void congestedObjectLeavesBudgetForOthers() {
-    boundsBytesOfPendingCalls();
     submitCall(Role.SERVICE, "orc/2", "echo", "a");
     assertThat(requests.getLast().objectId()).isEqualTo("orc/2");
   }

@@ -29,8 +29,9 @@ public final class ProxiedCluster implements AutoCloseable {
   private final AtomicInteger lastRevision = new AtomicInteger(1);
   private final Thread shutdownHook = new Thread(this::killNodes);
 
-  private ProxiedCluster(LocalCluster nodes, boolean fullSize) {
+  private ProxiedCluster(LocalCluster nodes, boolean fullSize) throws IOException {
     this.nodes = nodes;
+    nodes.reserveWorkerPorts();
     nodes
         .getCommandLines()
         .setAddressMapper(
@@ -64,7 +65,7 @@ public final class ProxiedCluster implements AutoCloseable {
   }
 
   /** Takes over a stopped cluster, and starts nothing. */
-  static ProxiedCluster adopt(LocalCluster stoppedNodes) {
+  static ProxiedCluster adopt(LocalCluster stoppedNodes) throws IOException {
     return new ProxiedCluster(stoppedNodes, /* fullSize= */ false);
   }
 

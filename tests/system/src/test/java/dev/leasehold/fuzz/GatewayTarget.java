@@ -110,7 +110,6 @@ final class GatewayTarget implements FuzzTarget, EventLoop {
     ObjectApi api = new ObjectApi(this, forwarder, new PlayerQuotas(1), metrics);
     HttpServer.configurePipeline(
         channel,
-        null,
         new ClientConnections(this, 1, 1 << 24),
         new ApiEndpoint(api, authenticator, new Routes()));
     channel.config().setAllocator(new UnpooledByteBufAllocator(false, true));

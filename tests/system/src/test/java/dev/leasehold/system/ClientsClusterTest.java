@@ -3,6 +3,7 @@ package dev.leasehold.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -16,6 +17,7 @@ import dev.leasehold.client.LeaseholdException;
 import dev.leasehold.client.Notification;
 import dev.leasehold.client.RefusedException;
 import dev.leasehold.gateway.auth.Tokens;
+import dev.leasehold.protocol.CallIds;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.auth.TokenKey;
 import java.io.IOException;
@@ -27,7 +29,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -96,6 +100,44 @@ class ClientsClusterTest {
               refusal ->
                   assertThat(refusal.getReason() + refusal.getDetails())
                       .isEqualTo("too_far{\"distance\":9}"));
+    }
+  }
+
+  @Test
+  void showsPlayerOnlyDetailsThatScriptPassedToRefuse() throws Exception {
+    String token =
+        runCommand("token", "create", "--role", "player", "--subject", "counter/me")
+            .requireSuccess()
+            .strip();
+    try (LeaseholdClient player = connectClient(() -> token);
+        LeaseholdClient admin = connectAdmin()) {
+      admin.call("counter/other", "add", null);
+      RefusedException unfunded = catchRefusal(player, "counter/other", "counter/me", "gold");
+      RefusedException thrown = catchRefusal(player, "counter/me", "counter/other", "cursed");
+      assertThat(List.of(unfunded, thrown))
+          .extracting(RefusedException::getReason)
+          .containsExactly("insufficient_funds", "rejected");
+      for (RefusedException refusal : List.of(unfunded, thrown)) {
+        assertThat(refusal.getMessage() + refusal.getDetails())
+            .doesNotContain("counter/other", "balance", "secret", ".js");
+      }
+      assertThat(catchRefusal(admin, "counter/me", "counter/other", "cursed"))
+          .hasMessageContaining("secret");
+      assertThat(catchRefusal(player, "counter/me", "counter/other", "foreign").getDetails())
+          .hasToString("{\"currency\":\"foreign\"}");
+    }
+    assertThat(runCommand("logs", "--errors").requireSuccess()).contains("secret of the receiver");
+  }
+
+  @Test
+  void runsEverySpellingOfCallIdOnce() throws Exception {
+    String uuid = CallIds.createUuidV7(System.currentTimeMillis(), new SplittableRandom(1));
+    try (LeaseholdClient admin = connectAdmin()) {
+      for (String callId : List.of('"' + uuid + '"', uuid, uuid.toUpperCase(Locale.ROOT))) {
+        CallOptions options = CallOptions.DEFAULTS.withCallId(callId);
+        assertThat(admin.call("counter/spelled", "add", null, options).result().asInt())
+            .isEqualTo(1);
+      }
     }
   }
 
@@ -207,6 +249,17 @@ class ClientsClusterTest {
         counter.get();
       }
     }
+  }
+
+  private static RefusedException catchRefusal(
+      LeaseholdClient client, String giver, String receiver, String currency) {
+    return catchThrowableOfType(
+        RefusedException.class,
+        () ->
+            client.call(
+                "counter/me",
+                "trade",
+                Map.of("from", giver, "to", receiver, "currency", currency)));
   }
 
   private static Notification createAddedEvent(int count) {

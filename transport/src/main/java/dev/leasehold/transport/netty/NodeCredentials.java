@@ -4,13 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -31,11 +32,11 @@ public final class NodeCredentials {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final SecretKeySpec secret;
-  private final @Nullable TlsContexts tls;
+  private final @Nullable Supplier<TlsContexts> tls;
 
   record TlsContexts(SslContext client, SslContext server) {}
 
-  private NodeCredentials(String secret, @Nullable TlsContexts tls) {
+  private NodeCredentials(String secret, @Nullable Supplier<TlsContexts> tls) {
     this.secret = new SecretKeySpec(secret.getBytes(UTF_8), MAC_ALGORITHM);
     this.tls = tls;
   }
@@ -63,24 +64,31 @@ public final class NodeCredentials {
       return new NodeCredentials(secret, null);
     }
     var authority = requireFile(directory.resolve(AUTHORITY_FILE)).toFile();
-    var certificate = requireFile(directory.resolve(CERTIFICATE_FILE)).toFile();
-    var key = requireFile(directory.resolve(KEY_FILE)).toFile();
+    return new NodeCredentials(
+        secret,
+        new ReloadingCertificate<>(
+            requireFile(directory.resolve(CERTIFICATE_FILE)),
+            requireFile(directory.resolve(KEY_FILE)),
+            pair -> createTlsContexts(pair, authority)));
+  }
+
+  private static TlsContexts createTlsContexts(ReloadingCertificate.PemPair pair, File authority)
+      throws IOException {
     // The authority signs only this cluster's nodes, which are equally trusted. A host name check
     // would add nothing and would require new certificates whenever a node is added.
     SslContext client =
-        SslContextBuilder.forClient()
-            .keyManager(certificate, key)
+        pair.createClientBuilder()
             .trustManager(authority)
             .endpointIdentificationAlgorithm(null)
             .protocols("TLSv1.3")
             .build();
     SslContext server =
-        SslContextBuilder.forServer(certificate, key)
+        pair.createServerBuilder()
             .trustManager(authority)
             .clientAuth(ClientAuth.REQUIRE)
             .protocols("TLSv1.3")
             .build();
-    return new NodeCredentials(secret, new TlsContexts(client, server));
+    return new TlsContexts(client, server);
   }
 
   public boolean hasTls() {
@@ -88,7 +96,7 @@ public final class NodeCredentials {
   }
 
   @Nullable TlsContexts getTlsContexts() {
-    return tls;
+    return tls == null ? null : tls.get();
   }
 
   static String generateSecret() {
