@@ -32,4 +32,30 @@
       <artifactId>fastutil-core</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>without-script-compiler</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <systemPropertyVariables>
+                <leasehold.script.compiler>false</leasehold.script.compiler>
+              </systemPropertyVariables>
+              <!-- These test the compiler itself, or select the mode on their own. -->
+              <excludes>
+                <exclude>**/DifferentialTest</exclude>
+                <exclude>**/LanguageTest</exclude>
+                <exclude>**/Memory*Test</exclude>
+              </excludes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -63,14 +63,14 @@ final class Failures {
           formatValue(Values.getProperty(thrown, REASON)),
           Values.isAbsent(details) ? null : step.stringify("details", details, MAX_DETAILS_BYTES));
     }
-    String stack = ScriptErrors.formatStack(stackSource);
+    String stack = ScriptErrors.formatStack(step.release.realm, stackSource);
     // A callee's error keeps its message, and gets one frame from each caller.
     String message = formatValue(code == null ? thrown : Values.getProperty(thrown, MESSAGE));
     if (code != null && message.length() > MAX_CHAINED_MESSAGE_LENGTH) {
       return ScriptFailure.createScriptError(message);
     }
     return ScriptFailure.createScriptError(
-        message + (stack.isEmpty() ? step.describeLocation() : stack));
+        message + (stack.isEmpty() ? step.describeLocation() : stack) + ScriptErrors.adviseOnRefusedWrite(step.release.realm, thrown, stackSource));
   }
 
   String formatValue(Object value) {

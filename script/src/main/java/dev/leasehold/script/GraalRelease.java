@@ -1,5 +1,7 @@
 package dev.leasehold.script;
 
+import dev.leasehold.protocol.release.ModulePaths;
+import dev.leasehold.script.js.ReleaseSources;
 import static java.util.Objects.requireNonNull;
 
 import com.oracle.truffle.js.runtime.objects.JSObject;
@@ -8,7 +10,7 @@ import dev.leasehold.protocol.release.ReleaseError;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.script.compiler.ScriptCompiler;
 import dev.leasehold.script.js.AbandonedStepError;
-import dev.leasehold.script.js.ArrayFunctions;
+
 import dev.leasehold.script.js.ContainerFunctions;
 import dev.leasehold.script.js.Execution;
 import dev.leasehold.script.js.ModuleLoader;
@@ -17,7 +19,7 @@ import dev.leasehold.script.js.PropertyKey;
 import dev.leasehold.script.js.Realm;
 import dev.leasehold.script.js.ScriptJson;
 import dev.leasehold.script.js.SharedData;
-import dev.leasehold.script.js.SyntaxChecker;
+
 import dev.leasehold.script.js.Values;
 import dev.leasehold.script.js.ViewFactory;
 import java.util.ArrayList;
@@ -55,19 +57,27 @@ final class GraalRelease implements LoadedRelease {
   private @Nullable Step currentStep;
   private DeltaBuffer deltaBuffer = new DeltaBuffer();
 
-  /**
-   * {@code loadWatchdog} limits the modules' top-level code; a release that was validated needs
-   * none. A release that is being validated runs no step, so it is not compiled.
-   */
-  GraalRelease(
-      Release release,
-      @Nullable Watchdog watchdog,
-      @Nullable Watchdog loadWatchdog,
-      Consumer<GraalRelease> onClose) {
+  private @Nullable GraalRelease legacyRelease;
+
+  /** How a release runs its scripts. */
+  enum Mode {
+    COMPILED,
+    INTERPRETED,
+    /** Runs no step, and the watchdog limits the modules' top-level code. */
+    VALIDATED,
+    /** Interpreted, with the semantics of version 0.1.0, for the handlers that it suspended. */
+    LEGACY
+  }
+
+  GraalRelease(Release release, Mode mode, @Nullable Watchdog watchdog, Consumer<GraalRelease> onClose) {
     this.release = release;
     this.watchdog = watchdog;
     this.onClose = onClose;
-    realm = new Realm(release.sources().values());
+    try {
+      realm = new Realm(new ReleaseSources(release.sources()), mode == Mode.LEGACY);
+    } catch (ModuleLoader.ModuleException error) {
+      throw new InvalidReleaseException(List.of(error.getError()));
+    }
     boolean loaded = false;
     realm.enter();
     try {
@@ -75,14 +85,15 @@ final class GraalRelease implements LoadedRelease {
       promises = new Promises(realm);
       compiler = new ScriptCompiler(realm, promises);
       viewFactory = new ViewFactory(realm);
-      ArrayFunctions.define(realm);
+      realm.correctBuiltIns();
       contextObject = ContextObject.create(realm, this::getCurrentStep);
       List<Object> definitions = new ArrayList<>();
-      ModuleLoader loader = new ModuleLoader(realm, promises, release.sources());
+      ModuleLoader loader = new ModuleLoader(realm, promises);
       failures = new Failures(json, loader.evaluateRuntime(createNatives(definitions)));
-      evaluateModules(loader, definitions, loadWatchdog);
+      evaluateModules(loader, definitions, mode == Mode.VALIDATED ? watchdog : null);
       sharedData = loader.seal();
-      if (loadWatchdog == null) {
+      List<ReleaseError> errors = mode == Mode.VALIDATED ? loader.checkModules(sharedData) : List.of();
+ if (!errors.isEmpty()) { throw new InvalidReleaseException(errors); } else if (mode == Mode.COMPILED) {
         compiler.compileFunctions(sharedData.getFunctions());
         logInterpretedFunctions();
       }
@@ -113,7 +124,7 @@ final class GraalRelease implements LoadedRelease {
   private JSObject createNatives(List<Object> definitions) {
     JSObject natives = realm.createObject();
     ContainerFunctions.define(viewFactory, natives, () -> getCurrentStep().continuation.views);
-    RuntimeFunctions.define(realm, natives, this::getCurrentStep, () -> currentStep != null);
+    RuntimeFunctions.define(realm, natives, this::getCurrentStep, () -> currentStep != null, release.manifest().loadTimeMillis());
     realm.defineFunction(
         natives,
         "registerDefinition",
@@ -133,21 +144,18 @@ final class GraalRelease implements LoadedRelease {
       ModuleLoader loader, List<Object> definitions, @Nullable Watchdog loadWatchdog) {
     Set<ReleaseError> errors = new LinkedHashSet<>();
     for (String path : new TreeSet<>(release.sources().keySet())) {
+ if (!path.startsWith(ModulePaths.SCRIPT_DIRECTORY) || !ModulePaths.isModule(path)) { continue; }
       if (loadWatchdog != null) {
         loadWatchdog.beginWatch(realm, path, false);
       }
       try {
         Object definition =
             Values.getProperty(loader.evaluateModule(path), new PropertyKey("default"));
-        if (loadWatchdog != null) {
-          errors.addAll(
-              SyntaxChecker.checkModule(realm, path, requireNonNull(release.sources().get(path))));
-        }
         Matcher typePath = ObjectType.PATH.matcher(path);
         if (typePath.matches() && definitions.contains(definition)) {
           // Instances intern their type's name too, so a lookup compares no characters.
           String name = typePath.group(1).intern();
-          types.put(name, new ObjectType(realm, name, definition));
+          types.put(name, new ObjectType(realm, name, path, definition));
         } else if (typePath.matches()) {
           errors.add(
               new ReleaseError(
@@ -176,7 +184,8 @@ final class GraalRelease implements LoadedRelease {
         }
       }
     }
-    if (!errors.isEmpty()) {
+    
+if (!errors.isEmpty()) {
       throw new InvalidReleaseException(List.copyOf(errors));
     }
   }
@@ -184,7 +193,7 @@ final class GraalRelease implements LoadedRelease {
   private Step getCurrentStep() {
     if (currentStep == null) {
       throw Values.createTypeError(
-          "The time, Math.random, SortedMap and ByteArray are available only inside a handler: top-level code runs separately on each worker");
+          "SortedMap and ByteArray are available only inside a handler: top-level code runs separately on each worker");
     }
     return currentStep;
   }
@@ -194,7 +203,26 @@ final class GraalRelease implements LoadedRelease {
   }
 
   ReleaseManifest createManifest() {
-    return new ReleaseManifest(types.values().stream().map(type -> type.manifest).toList());
+    return new ReleaseManifest(types.values().stream().map(type -> type.manifest).toList(), release.manifest().loadTimeMillis());
+  }
+
+  /** Returns these scripts in {@link Mode#LEGACY}, which are loaded at the first call. */
+  GraalRelease getLegacyRelease() {
+    if (legacyRelease == null) {
+      legacyRelease = new GraalRelease(release, Mode.LEGACY, watchdog, GraalRelease::closeRealms);
+    }
+    return legacyRelease;
+  }
+
+  boolean isDeterministic() {
+    return watchdog == null;
+  }
+
+  void closeRealms() {
+    realm.close();
+    if (legacyRelease != null) {
+      legacyRelease.close();
+    }
   }
 
   DeltaBuffer getEmptyDeltaBuffer() {

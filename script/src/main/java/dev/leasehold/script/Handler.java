@@ -15,7 +15,7 @@ final class Handler {
   final int releaseNumber;
   final Invocation invocation;
 
-  /** 0 until the handler suspends. */
+  /** 0 until the handler suspends; negative if it is not logged. */
   long id;
 
   byte @Nullable [] attachment;
@@ -26,6 +26,9 @@ final class Handler {
   int stepCount;
   long replayBytes;
   boolean hasReplied;
+
+/** Whether version 0.1.0 began this handler. */
+boolean isLegacy;
 
   /** Null before the first step, until replay after a load, and once stopped. */
   @Nullable Continuation continuation;

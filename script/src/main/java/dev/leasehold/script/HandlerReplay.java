@@ -23,8 +23,8 @@ final class HandlerReplay {
   static StateTree replayLog(LoggedInstance instance, SavedLog log, ScriptHost host) {
     for (Handler handler : instance.listAllHandlers()) {
       if (handler.findStopReason() == null) {
-        handler.continuation =
-            new Continuation((GraalRelease) host.getRelease(handler.releaseNumber));
+        GraalRelease release = (GraalRelease) host.getRelease(handler.releaseNumber);
+handler.continuation = new Continuation(handler.isLegacy ? release.getLegacyRelease() : release);
       }
     }
     return log.buildState((tree, entry) -> replayStep(instance, tree, entry));
@@ -38,7 +38,8 @@ final class HandlerReplay {
     }
     Step step =
         new Step(instance, tree, handler, entry.input(), new HostAccess(entry.observations()));
-    step.run();
+    step.wasUndoneWhenLogged = (entry.fingerprint() & Step.UNDONE_BIT) != 0;
+step.run();
     if (!step.isHandlerFinished()
         && step.getFingerprint() == entry.fingerprint()
         && Arrays.equals(step.changes, entry.changes())) {

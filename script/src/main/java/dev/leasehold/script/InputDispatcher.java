@@ -1,5 +1,6 @@
 package dev.leasehold.script;
 
+import dev.leasehold.script.state.InvalidValueException;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.script.js.Promises;
@@ -108,7 +109,14 @@ final class InputDispatcher {
             step.release.contextObject,
             invocation.kind() == HandlerKind.TICK
                 ? Values.UNDEFINED
-                : step.release.json.parse(invocation.arguments()));
+                : parseArguments(step, invocation.arguments())); }
+
+  private static Object parseArguments(Step step, byte[] json) {
+    try {
+      return step.release.json.parse(json);
+    } catch (InvalidValueException error) {
+      throw error.prependPath("args");
+    }
   }
 
   private static Object requireSynchronous(String name, Object returned) {

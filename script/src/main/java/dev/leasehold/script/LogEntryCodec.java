@@ -20,10 +20,11 @@ final class LogEntryCodec {
 
   private static final int CHANGE = 0;
   private static final int STATE_VERSION = 1;
-  private static final int SUSPENSION = 2;
+  private static final int LEGACY_SUSPENSION = 2;
   private static final int HANDLER_STEP = 3;
   private static final int FINISH = 4;
   private static final int STOP = 5;
+private static final int SUSPENSION = 6;
 
   private static final int START = 0;
   private static final int RESOLVE = 1;
@@ -42,7 +43,7 @@ final class LogEntryCodec {
       output.writeByte(CHANGE);
       output.writeBytes(change.changes());
     } else if (entry instanceof LogEntry.Suspension suspension) {
-      writeHeader(output, SUSPENSION, suspension.handlerId());
+      writeHeader(output, suspension.isLegacy() ? LEGACY_SUSPENSION : SUSPENSION, suspension.handlerId());
       output.writeInt(suspension.release());
       writeInvocation(output, suspension.invocation());
       output.writeBytes(suspension.attachment());
@@ -63,9 +64,9 @@ final class LogEntryCodec {
     return switch (type) {
       case CHANGE -> new LogEntry.Change(input.readBytes());
       case STATE_VERSION -> new LogEntry.StateVersion(input.readInt());
-      case SUSPENSION ->
+      case SUSPENSION, LEGACY_SUSPENSION ->
           new LogEntry.Suspension(
-              input.readLong(), input.readInt(), readInvocation(input), input.readBytes());
+              input.readLong(), input.readInt(), readInvocation(input), input.readBytes(), type == LEGACY_SUSPENSION);
       case HANDLER_STEP ->
           new LogEntry.HandlerStep(
               input.readLong(),

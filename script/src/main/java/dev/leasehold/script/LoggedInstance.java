@@ -1,5 +1,7 @@
 package dev.leasehold.script;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ErrorCode;
@@ -47,7 +49,10 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
   /** The uncommitted steps of {@link #previewHook}, oldest first; null if there is none. */
   private @Nullable List<Step> previews;
 
-  LoggedInstance(String objectId) {
+  /** The suspended handlers of {@link #startUnloggedQuery} by ID; null if there is none. */
+private @Nullable Long2ObjectMap<Handler> unloggedQueries;
+
+LoggedInstance(String objectId) {
     this.objectId = objectId;
     this.typeName = ObjectIds.getType(objectId).intern();
   }
@@ -89,6 +94,7 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
   private void addHandler(Handler handler, LogEntry.Suspension suspension) {
     handler.id = suspension.handlerId();
     handler.attachment = suspension.attachment();
+handler.isLegacy = suspension.isLegacy();
     handler.logOffset = entryBytes;
     putHandler(handler);
     nextHandlerId = handler.id + 1;
@@ -113,7 +119,38 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
   }
 
   @Override
-  public StepResult start(LoadedRelease loadedRelease, Invocation invocation, ScriptHost host) {
+  public StepResult start(LoadedRelease release, Invocation invocation, ScriptHost host) {
+    return startHandler(release, invocation, 0, host);
+  }
+
+  @Override
+  public StepResult startUnloggedQuery(LoadedRelease release, Invocation invocation, long handlerId, ScriptHost host) {
+    if (handlerId >= 0 || invocation.kind() != HandlerKind.QUERY) {
+      throw new IllegalArgumentException("Expected a query and a negative handlerId, but got " + invocation.kind() + " and " + handlerId);
+    }
+    return startHandler(release, invocation, handlerId, host);
+  }
+
+  @Override
+  public List<SuspendedHandler> listUnloggedQueries() {
+    return unloggedQueries == null ? List.of() : unloggedQueries.values().stream().map(Handler::describe).toList();
+  }
+
+  private @Nullable Handler findAnyHandler(long handlerId) {
+    return handlerId < 0 && unloggedQueries != null ? unloggedQueries.get(handlerId) : findHandler(handlerId);
+  }
+
+  private void keepUnloggedQuery(Handler handler, ScriptHost host) {
+    if (unloggedQueries == null) {
+      unloggedQueries = new Long2ObjectLinkedOpenHashMap<>(1);
+    }
+    if (handler.stepCount++ == 0) {
+      handler.attachment = host.createAttachment();
+      unloggedQueries.put(handler.id, handler);
+    }
+  }
+
+  private StepResult startHandler(LoadedRelease loadedRelease, Invocation invocation, long handlerId, ScriptHost host) {
     GraalRelease release = (GraalRelease) loadedRelease;
     ObjectType type = release.findType(typeName);
     if (type == null || !type.canRun(invocation)) {
@@ -126,7 +163,8 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
     }
     restoreHandlers(host);
     Handler handler = new Handler(release.getRelease().number(), invocation);
-    handler.continuation = new Continuation(release);
+    handler.id = handlerId;
+handler.continuation = new Continuation(release);
     Step step = runStep(handler, StepInput.START, host);
     if (!step.undone
         && (invocation.kind() == HandlerKind.INIT || invocation.kind() == HandlerKind.MIGRATION)) {
@@ -200,7 +238,7 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
   private @Nullable Handler findWaitingHandler(
       long handlerId, int operationIndex, ScriptHost host) {
     restoreHandlers(host);
-    Handler handler = findHandler(handlerId);
+Handler handler = findAnyHandler(handlerId);
     return (handler == null
             || (handler.continuation != null
                 && handler.continuation.findOperation(operationIndex) == null))
@@ -258,11 +296,13 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
         appendEntry(step.continuation, new LogEntry.Change(step.changes));
       }
       removeHandler(handler);
-    } else {
+} else if (handler.id < 0) {
+keepUnloggedQuery(handler, host);
+} else {
       if (handler.id == 0) {
         var suspension =
             new LogEntry.Suspension(
-                nextHandlerId, handler.releaseNumber, handler.invocation, host.createAttachment());
+                nextHandlerId, handler.releaseNumber, handler.invocation, host.createAttachment(), false);
         addHandler(handler, suspension);
         appendEntry(step.continuation, suspension);
       }
@@ -294,8 +334,8 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
 
   @Override
   public @Nullable StepResult cancelHandler(long handlerId, ScriptFailure failure) {
-    Handler handler = findHandler(handlerId);
-    return handler == null ? null : finishHandler(handler, handler.hasReplied ? null : failure);
+    Handler handler = findAnyHandler(handlerId);
+return handler == null ? null : finishHandler(handler, handler.hasReplied ? null : failure);
   }
 
   private StepResult finishHandler(Handler handler, @Nullable ScriptFailure failure) {
@@ -304,9 +344,11 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
   }
 
   private void removeHandler(Handler handler) {
-    if (handler.id != 0) {
+    if (handler.id > 0) {
       deleteHandler(handler.id);
       appendEntry(handler.continuation, new LogEntry.Finish(handler.id));
+    } else if (unloggedQueries != null && unloggedQueries.remove(handler.id) != null && unloggedQueries.isEmpty()) {
+      unloggedQueries = null;
     }
   }
 
@@ -400,8 +442,8 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
 
   @Override
   public byte @Nullable [] getAttachment(long handlerId) {
-    Handler handler = findHandler(handlerId);
-    return handler == null ? null : handler.attachment;
+    Handler handler = findAnyHandler(handlerId);
+return handler == null ? null : handler.attachment;
   }
 
   @Override

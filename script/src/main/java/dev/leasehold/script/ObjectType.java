@@ -1,5 +1,6 @@
 package dev.leasehold.script;
 
+import dev.leasehold.protocol.release.ModulePaths;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.release.PlayerAccess;
@@ -24,12 +25,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class ObjectType {
   /** The path of a module that defines a type. The group is the type's name. */
-  static final Pattern PATH = Pattern.compile("scripts/([^/]*)\\.js");
+  static final Pattern PATH = Pattern.compile("scripts/([^/]*)" + ModulePaths.EXTENSION_REGEX);
 
   private static final List<String> HOOKS =
       List.of("canGive", "canReceive", "onGiven", "onReceived");
 
   final TypeManifest manifest;
+private final String path;
   private final Map<String, EntryPoint> members;
   private final Map<String, EntryPoint> methods;
   private final Map<String, EntryPoint> queries;
@@ -44,7 +46,8 @@ final class ObjectType {
     }
   }
 
-  ObjectType(Realm realm, String name, Object definition) {
+  ObjectType(Realm realm, String name, String path, Object definition) {
+this.path = path;
     Function<String, Object> properties =
         key -> Values.getProperty(definition, new PropertyKey(key));
     members = readEntryPoints(realm, definition);
@@ -114,7 +117,7 @@ final class ObjectType {
     return "\n    in "
         + invocation.name()
         + " ("
-        + (location != null ? location : ModuleLoader.SCRIPT_DIRECTORY + manifest.name() + ".js")
+        + (location != null ? location : path)
         + ")";
   }
 }

@@ -1,5 +1,7 @@
 package dev.leasehold.script;
 
+import java.util.HashSet;
+import dev.leasehold.protocol.release.ModulePaths;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.ReleaseError;
@@ -26,7 +28,7 @@ final class ReleaseValidator {
   /**
    * Validates on a thread of its own, so that the caller's thread is never interrupted or stopped.
    */
-  static ReleaseManifest validateSources(Map<String, String> sources) {
+  static ReleaseManifest validateSources(Map<String, String> sources, long loadTimeMillis) {
     checkPaths(sources.keySet());
     CompletableFuture<ReleaseManifest> outcome = new CompletableFuture<>();
     Consumer<String> onUninterruptible =
@@ -39,39 +41,42 @@ final class ReleaseValidator {
     try (Watchdog watchdog = new Watchdog(LIMITS, onUninterruptible)) {
       return outcome
           .completeAsync(
-              () -> evaluateSources(sources, watchdog),
-              task -> Thread.ofPlatform().name("script-validation").daemon().start(task))
+              () -> evaluateSources(sources, loadTimeMillis, watchdog),
+              GraalEngine::startLoaderThread)
           .join();
     } catch (CompletionException error) {
       throw error.getCause() instanceof InvalidReleaseException invalid ? invalid : error;
     }
   }
 
-  private static ReleaseManifest evaluateSources(Map<String, String> sources, Watchdog watchdog) {
-    Release candidate = new Release(0, sources, new ReleaseManifest(List.of()));
+  private static ReleaseManifest evaluateSources(Map<String, String> sources, long loadTimeMillis, Watchdog watchdog) {
+    Release candidate = new Release(0, sources, new ReleaseManifest(List.of(), loadTimeMillis));
     try (GraalRelease loaded =
-        new GraalRelease(candidate, null, watchdog, closed -> closed.realm.close())) {
+        new GraalRelease(candidate, GraalRelease.Mode.VALIDATED, watchdog, GraalRelease::closeRealms)) {
       return loaded.createManifest();
     }
   }
 
   private static void checkPaths(Set<String> paths) {
     List<ReleaseError> errors = new ArrayList<>();
-    for (String path : new TreeSet<>(paths)) {
+    Set<String> typeNames = new HashSet<>();
+for (String path : new TreeSet<>(paths)) {
       Matcher typePath = ObjectType.PATH.matcher(path);
-      if (!path.startsWith(ModuleLoader.SCRIPT_DIRECTORY) || !path.endsWith(".js")) {
+      if (!ModulePaths.isModule(path) && !path.endsWith(".json")) {
         errors.add(
-            new ReleaseError(path, 0, "", "A release can contain only .js files under scripts/"));
+            new ReleaseError(path, 0, "", "A release can contain only modules and JSON files"));
       } else if (typePath.matches() && !ObjectIds.isValid(typePath.group(1) + "/key")) {
         errors.add(
             new ReleaseError(
                 path, 0, "", "A type's name can have only letters, digits, '_' and '-'"));
-      }
+      } else if (typePath.matches() && !typeNames.add(typePath.group(1))) {
+ errors.add(new ReleaseError(path, 0, "", "Another file in scripts/ also defines the type " + typePath.group(1)));
+ }
     }
     if (paths.stream().noneMatch(ObjectType.PATH.asMatchPredicate())) {
       errors.add(
           new ReleaseError(
-              ModuleLoader.SCRIPT_DIRECTORY,
+              ModulePaths.SCRIPT_DIRECTORY,
               0,
               "",
               "The world defines no object type; add scripts/<type>.js"));

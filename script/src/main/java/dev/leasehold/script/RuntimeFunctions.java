@@ -1,5 +1,7 @@
 package dev.leasehold.script;
 
+import dev.leasehold.script.state.InvalidValueException;
+import java.security.SecureRandom;
 import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import dev.leasehold.script.js.NativeFunction;
@@ -12,14 +14,17 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
- * The Java parts of {@code Date}, {@code Math.random}, {@code Symbol.for}, {@code console} and
+ * The Java parts of {@code Date}, {@code Math.random}, {@code crypto}, {@code Symbol.for}, {@code console} and
  * {@code refuse}.
  */
 final class RuntimeFunctions {
-  private RuntimeFunctions() {}
+  private static final SecureRandom SECURE_RANDOM = new SecureRandom();
+
+private RuntimeFunctions() {}
 
   static void define(
-      Realm realm, JSObject natives, Supplier<Step> steps, BooleanSupplier isInStep) {
+      Realm realm, JSObject natives, Supplier<Step> steps, BooleanSupplier isInStep, long loadTimeMillis) {
+SplittableRandom loadRandom = new SplittableRandom(loadTimeMillis);
     realm.defineFunction(
         natives,
         "isConstantSymbolKey",
@@ -27,8 +32,13 @@ final class RuntimeFunctions {
             !isInStep.getAsBoolean()
                 || isConstantSymbolKey(steps.get().release, (TruffleString) arguments.get(0)));
     realm.defineFunction(
-        natives, "now", _ -> Values.fromLong(steps.get().hostAccess.getTimeMillis()));
-    realm.defineFunction(natives, "random", _ -> getNextRandom(steps.get()));
+        natives, "now", _ -> Values.fromLong(isInStep.getAsBoolean() ? steps.get().hostAccess.getTimeMillis() : loadTimeMillis));
+    realm.defineFunction(natives, "random", _ -> isInStep.getAsBoolean() ? getNextRandom(steps.get()) : loadRandom.nextDouble());
+    realm.defineFunction(natives, "getSixRandomBytes", _ -> Values.fromLong(isInStep.getAsBoolean() ? observeSecureBits(steps.get()) : loadRandom.nextLong() >>> 16));
+    realm.defineFunction(natives, "failTurn", arguments -> {
+      RuntimeException error = new InvalidValueException(arguments.get(1).toString()).prependPath(arguments.get(0).toString());
+      throw isInStep.getAsBoolean() ? error : Values.createTypeError(String.valueOf(error.getMessage()));
+    });
     realm.defineFunction(
         natives,
         "copyDetails",
@@ -66,6 +76,11 @@ final class RuntimeFunctions {
     return release.realm.context.getSymbolRegistry().containsKey(key)
         || release.getRelease().sources().values().stream()
             .anyMatch(source -> source.contains(key.toString()));
+  }
+
+  /** Returns 48 bits. Unlike those of {@code Math.random}, they do not follow from a seed. */
+  private static long observeSecureBits(Step step) {
+    return step.hostAccess.observeNumber(host -> (step.release.isDeterministic() ? host.nextRandomSeed() : SECURE_RANDOM.nextLong()) >>> 16);
   }
 
   private static double getNextRandom(Step step) {

@@ -8,6 +8,12 @@ import java.util.function.Consumer;
 /** Loads releases for one executor. An engine and its releases are used by one thread at a time. */
 public interface ScriptEngine extends AutoCloseable {
   /**
+   * The stack size with which a thread reaches the scripts' limit on nested calls before the JVM's,
+   * also in the interpreter. Only the part that is used takes memory.
+   */
+  long THREAD_STACK_BYTES = 128L << 20;
+
+  /**
    * Creates an engine with CPU and allocation limits.
    *
    * @param onUnstoppableStep receives the object ID, on the watchdog thread, when a step has passed
@@ -15,7 +21,7 @@ public interface ScriptEngine extends AutoCloseable {
    *     executor's thread
    */
   static ScriptEngine create(ScriptLimits limits, Consumer<String> onUnstoppableStep) {
-    return new GraalEngine(new Watchdog(limits, onUnstoppableStep));
+    return new GraalEngine(new Watchdog(limits, onUnstoppableStep), GraalEngine.IS_COMPILER_ENABLED);
   }
 
   /**
@@ -23,16 +29,22 @@ public interface ScriptEngine extends AutoCloseable {
    * loads each {@link Release} instance once, and keeps it until the engine closes.
    */
   static ScriptEngine createDeterministic() {
-    return new GraalEngine(null);
+    return new GraalEngine(null, GraalEngine.IS_COMPILER_ENABLED);
   }
 
   /**
    * Compiles and evaluates {@code sources} in a temporary context. Callable from any thread.
+   * @param loadTimeMillis the time that top-level code sees, now and whenever the release is loaded
    *
    * @throws InvalidReleaseException with the file, line and source line of each error
    */
+  static ReleaseManifest validate(Map<String, String> sources, long loadTimeMillis) {
+    return ReleaseValidator.validateSources(sources, loadTimeMillis);
+  }
+
+  /** Validates with the load time 0, so that the manifest depends only on {@code sources}. */
   static ReleaseManifest validate(Map<String, String> sources) {
-    return ReleaseValidator.validateSources(sources);
+    return validate(sources, 0);
   }
 
   /**

@@ -87,6 +87,18 @@ public interface ScriptInstance {
   StepResult start(LoadedRelease release, Invocation invocation, ScriptHost host);
 
   /**
+   * Like {@link #start}, for a query that may suspend but leaves no delta, and so is lost with this
+   * instance. {@link #getHandlerCount} and {@link #listHandlers} omit it, and it blocks no snapshot.
+   *
+   * @param handlerId negative. A late response must not reach another query, so it must not repeat
+   *     in a later instance of the object
+   */
+  StepResult startUnloggedQuery(LoadedRelease release, Invocation invocation, long handlerId, ScriptHost host);
+
+  /** Lists the suspended handlers of {@link #startUnloggedQuery}, whose releases must stay loaded. */
+  List<SuspendedHandler> listUnloggedQueries();
+
+  /**
    * Runs a hook provisionally: its state changes last until {@link #undoPreviews}, before which
    * only previews and read-only steps may run. Nothing is logged, and of its effects only mints and
    * burns reach {@code host}.

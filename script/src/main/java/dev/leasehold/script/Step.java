@@ -27,6 +27,9 @@ final class Step {
   private static final Logger LOGGER = LoggerFactory.getLogger(Step.class);
   private static final int MAX_RESULT_BYTES = 16 << 20;
 
+/** The bit of {@link #getFingerprint} that says whether the step was undone. */
+static final int UNDONE_BIT = 2;
+
   final LoggedInstance instance;
   final Handler handler;
   final Continuation continuation;
@@ -42,6 +45,10 @@ final class Step {
   private final @Nullable String readOnlyScope;
 
   List<Object> migrationResults = List.of();
+
+  /** Set in replay. Version 0.1.0 undid every step that threw. */
+  boolean wasUndoneWhenLogged;
+
 
   // The outcome. For a plan or commit, failure concerns the exchange; otherwise result or failure
   // is the reply.
@@ -153,7 +160,7 @@ final class Step {
   /** Returns 28 bits, which take four bytes in the log. */
   int getFingerprint() {
     return ((hostAccess.getFingerprint() << 2)
-            | (undone ? 2 : 0)
+            | (undone ? UNDONE_BIT : 0)
             | (continuation.returnedValue == null ? 1 : 0))
         & 0xFFFFFFF;
   }
@@ -165,6 +172,20 @@ final class Step {
   private void runWatched() {
     release.beginWatch(instance.objectId, hasExtendedLimits());
     try {
+      runScript();
+      if (!undone) {
+        prepareChanges();
+      }
+    } catch (RuntimeException error) {
+      failWithException(error);
+      undo();
+    } finally {
+      release.endWatch();
+    }
+  }
+
+  private void runScript() {
+    try {
       InputDispatcher.dispatchInput(this, input);
       release.promises.runJobs();
       Execution.checkStopped(release.realm);
@@ -172,21 +193,20 @@ final class Step {
         takeReply();
       }
       checkRejections();
-      if (!undone) {
-        prepareChanges();
-      }
     } catch (RuntimeException error) {
-      Execution.checkStopped(release.realm);
-      Object thrown = ScriptErrors.getThrownValue(error);
-      if (thrown == null) {
-        throw error;
-      }
-      fail(thrown, error);
-      // A handler cannot catch an error of its own end of step, so it must not continue.
-      aborted = !isExchangeCallback();
-    } finally {
-      release.endWatch();
+      failWithException(error);
     }
+  }
+
+  private void failWithException(RuntimeException error) {
+    Execution.checkStopped(release.realm);
+    Object thrown = ScriptErrors.getThrownValue(error);
+    if (thrown == null) {
+      throw error;
+    }
+    fail(thrown, error);
+    // A handler cannot catch an error of its own end of step, so it must not continue.
+    aborted = !isExchangeCallback();
   }
 
   private boolean isExchangeCallback() {
@@ -231,7 +251,7 @@ final class Step {
    */
   private void checkRejections() {
     List<?> rejections = release.promises.getUnhandledRejections();
-    if (!rejections.isEmpty() && !undone) {
+    if (!rejections.isEmpty() && failure == null) {
       if (continuation.returnedValue == null || isExchangeCallback()) {
         Object reason = Promises.takeOutcome(rejections.getFirst());
         fail(reason, reason);
@@ -261,29 +281,19 @@ final class Step {
     if (!isHandlerFinished()) {
       continuation.patternIndexes = release.sharedData.listPatternIndexes();
     }
-    String variable = release.sharedData.restore();
-    if (variable != null) {
-      throw new InvalidValueException(
-              "is a module-level variable, which a turn must not change; keep data that changes in ctx.state")
-          .prependPath(variable);
+    InvalidValueException refusedWrite = release.sharedData.restore();
+    if (refusedWrite != null) {
+      throw refusedWrite;
     }
-    StateImporter importer = new StateImporter(release.realm);
     long originalHeapBytes = tree.estimateHeapBytes();
-    try {
-      changes = transaction.prepare(importer);
-    } finally {
-      // Also after a failure, because a SortedMap that the handler still holds keeps the copies.
-      if (!isHandlerFinished()) {
-        importer.freezeOriginals();
-      }
-    }
+    changes = transaction.prepare(new StateImporter(continuation.views));
     checkMemory(tree.estimateHeapBytes() - originalHeapBytes);
-    checkMigrationResults(importer);
+    checkMigrationResults();
   }
 
-  private void checkMigrationResults(StateImporter importer) {
+  private void checkMigrationResults() {
     for (int index = 0; index < migrationResults.size(); index++) {
-      if (importer.isUnsavedObject(migrationResults.get(index))) {
+      if (StateImporter.isUnsavedObject(migrationResults.get(index))) {
         throw Values.createTypeError(
             "A migration must change its argument in place, but returned a new object");
       }
@@ -329,15 +339,17 @@ final class Step {
   }
 
   /**
-   * Undoes the step because the script threw. {@code stackSource} is the value, or the exception
+   * Undoes the step because the script threw, unless it has cleaned up after an earlier step. {@code stackSource} is the value, or the exception
    * that carried it.
    */
   private void fail(Object thrown, Object stackSource) {
     failure = release.failures.toFailure(this, thrown, stackSource);
     if (isExchangeCallback()) {
-      getExchange().thrownValue = thrown;
+      getExchange().thrownValue = thrown; }
+    result = null;
+    if (isExchangeCallback() || wasUndoneWhenLogged || !release.realm.cleanups.hasEnteredCleanup()) {
+      undo();
     }
-    undo();
   }
 
   /** Undoes the step for a reason that the script cannot catch. */
@@ -362,7 +374,7 @@ final class Step {
 
   void setState(Object state) {
     requireWritable("Assigning ctx.state");
-    tree.setState(transaction, state);
+    tree.setState(transaction, continuation.views.adoptValue(state));
   }
 
   void requireWritable(String action) {

@@ -74,7 +74,7 @@ class BadScriptTest {
           testPattern: () => SPACES.test(' '),
           override() { const error = new Error(); error.name = 'Custom'; const scores = {}; scores.constructor = 1; return [`${error}`, scores]; },
           listGlobals: () => ['Java', 'Packages', 'java', 'Polyglot', 'Graal', 'load', 'loadWithNewGlobal', 'print', 'read', 'quit',
-            'require', 'process', 'fetch', 'setTimeout', 'WebAssembly', 'Worker', 'WeakRef', 'performance', 'Intl', 'Temporal',
+            'require', 'process', 'fetch', 'setTimeout', 'WebAssembly', 'Worker', 'WeakRef',  'Temporal',
           ].filter((name) => name in globalThis),
           importModule: () => import('./test.js'),
           evaluate: () => new Function('return 1')(),

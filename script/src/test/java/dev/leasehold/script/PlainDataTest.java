@@ -29,7 +29,7 @@ class PlainDataTest {
                 ctx.state.pending = pending.filter((other) => other !== entry);
                 return [...found, ctx.state.pending.length];
               },
-              async changeCopy(ctx) {
+              async changeStoredValue(ctx) {
                 const entry = { id: 1 };
                 ctx.state.entry = entry;
                 await ctx.call('echo/1', 'echo');
@@ -65,15 +65,15 @@ class PlainDataTest {
   }
 
   @Test
-  void keepsStoredValueEqualToItsCopyAfterAwait() {
+  void findsStoredValueAfterAwait() {
     assertThat(object.call("findStoredEntry"))
         .isEqualTo(
             "[[true,true,false,false],[true,true,false,false],[false,false,true,true],1,-1,1,true,2]");
   }
 
   @Test
-  void keepsFrozenOriginalSeparateFromItsCopy() {
-    assertThat(object.call("changeCopy")).isEqualTo("[1,true,false,2]");
+  void keepsStoredValueLiveAfterAwait() {
+    assertThat(object.call("changeStoredValue")).isEqualTo("[2,false,true,1]");
   }
 
   @Test
@@ -93,9 +93,10 @@ class PlainDataTest {
   }
 
   @Test
-  void throwsOnWriteToValueCopiedByFailedCommit() {
-    assertThat(object.callExpectingFailure("writeAfterFailedCommit")).startsWith("TypeError");
-  }
+  void savesWriteToValueThatFailedCommitStored() {
+ object.call("writeAfterFailedCommit");
+ assertThat(object.getState()).contains("[['a',{'count':2}]]");
+}
 
   @Test
   void parsesNegativeZero() {

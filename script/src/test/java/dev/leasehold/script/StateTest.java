@@ -32,7 +32,7 @@ class StateTest {
             point.x = 2;
             return state.point === point;
           },
-          async writeToCopiedValue(ctx) {
+          async writeToStoredValue(ctx) {
             const point = (ctx.state.point = { nested: { x: 1 } });
             await ctx.call('echo/1', 'echo');
             point.nested.x = 2;
@@ -90,10 +90,9 @@ class StateTest {
   }
 
   @Test
-  void throwsOnWriteToValueCopiedInEarlierTurn() {
-    assertThat(object.callExpectingFailure("writeToCopiedValue"))
-        .contains("TypeError", "scripts/test.js:21");
-    assertThat(object.getState()).endsWith("'point':{'nested':{'x':1}}}");
+  void savesWriteToValueStoredInEarlierTurn() {
+ object.call("writeToStoredValue");
+ assertThat(object.getState()).endsWith("'point':{'nested':{'x':2}}}");
   }
 
   @Test

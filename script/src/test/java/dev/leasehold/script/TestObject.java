@@ -1,5 +1,8 @@
 package dev.leasehold.script;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,6 +50,14 @@ final class TestObject {
             ++releaseCount,
             Map.of("scripts/test.js", imports + source),
             new ReleaseManifest(List.of())));
+  }
+
+  static String readResource(String name) {
+    try (InputStream input = TestObject.class.getResourceAsStream(name)) {
+      return new String(input.readAllBytes(), UTF_8);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
   }
 
   static String getResult(StepResult result) {

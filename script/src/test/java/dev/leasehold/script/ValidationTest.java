@@ -56,7 +56,7 @@ class ValidationTest {
                     "scripts/c.js", IMPORT + "export default defineObject({ method: {} });",
                     "scripts/d.js", IMPORT + "import { missing } from 'leasehold';",
                     "scripts/e.js", "export default {};",
-                    "scripts/f.js", "const start = Date.now();",
+                    "scripts/f.js", "import { SortedMap } from 'leasehold'; new SortedMap();",
                     "scripts/g.js", "await 1;",
                     "scripts/h.js",
                         IMPORT
@@ -88,11 +88,13 @@ class ValidationTest {
                 Map.of(
                     "scripts/a.js",
                     IMPORT
-                        + "const buffer = new Uint8Array(4);\nexport default defineObject({ tick() { buffer[0]++; } });")))
+                        + "const ids = [1].values();\nexport default defineObject({ tick() { ids.next(); } });")))
         .singleElement()
         .asString()
         .startsWith("scripts/a.js:2:")
-        .contains("buffer holds an instance of Uint8Array");
+        .contains("ids holds");
+ assertThat(listErrors(Map.of("scripts/a.js", IMPORT + "globalThis.ids = [1].values();\nexport default defineObject({});")))
+   .singleElement().asString().startsWith("scripts/a.js:2:").contains("globalThis.ids holds");
   }
 
   @Test

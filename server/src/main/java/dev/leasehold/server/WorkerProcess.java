@@ -211,7 +211,7 @@ public final class WorkerProcess implements NodeAgent, AutoCloseable {
 
   private static Release compileRelease(SortedMap<String, String> sources) {
     try {
-      return new Release(0, sources, ScriptEngine.validate(sources));
+      return new Release(0, sources, ScriptEngine.validate(sources, System.currentTimeMillis()));
     } catch (InvalidReleaseException e) {
       byte[] details =
           new ObjectMapper()

@@ -1,5 +1,6 @@
 package dev.leasehold.script.compiler;
 
+import dev.leasehold.script.js.Values;
 import static dev.leasehold.script.compiler.Operand.OPERATORS;
 
 import com.oracle.js.parser.TokenType;
@@ -87,7 +88,7 @@ final class AssignmentCompiler {
     if (target instanceof IndexNode node) {
       Operand receiver = expressions.evaluate(node.getBase());
       emitter.invoke(
-          Operators.class, "toReusableKey", receiver, expressions.evaluate(node.getIndex()));
+          Values.class, "toReusableKey", receiver, expressions.evaluate(node.getIndex()));
       reference = expressions.calls.createElementReference(receiver, emitter.popToLocal());
     } else {
       reference = evaluateTarget(target, false);

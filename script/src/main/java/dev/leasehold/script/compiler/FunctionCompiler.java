@@ -158,6 +158,8 @@ final class FunctionCompiler {
     code.goto_(prologue);
     emitter.bindLabel(body);
     emitter.catchExceptions(() -> compileBody(emitter));
+emitter.invoke(CompiledCode.class, "leaveCall", Operand.CODE);
+
     if (function.isAsync()) {
       emitter.invoke(Operators.class, "getThrownValue", Operand.STACK);
       emitter.invoke(AsyncCall.class, "fail", Emitter.ASYNC_CALL, emitter.popToLocal());
@@ -168,6 +170,7 @@ final class FunctionCompiler {
     emitter.bindLabel(prologue);
     emitter.initializeLocals();
     emitter.checkStopped();
+emitter.invoke(CompiledCode.class, "enterCall", Operand.CODE);
     if (function.isAsync()) {
       compileResumptions(emitter);
       emitter.invoke(CompiledCode.class, "beginAsyncCall", Operand.CODE, Emitter.FUNCTION);
@@ -179,12 +182,13 @@ final class FunctionCompiler {
 
   private void compileBody(Emitter emitter) {
     Scopes scopes = new Scopes(emitter, function, outerScopes, captures);
-    new StatementCompiler(emitter, scopes, new ExpressionCompiler(this, emitter, scopes))
+    new StatementCompiler(emitter, scopes, new ExpressionCompiler(this, emitter, scopes), function.isAsync())
         .compileFunctionBody(function);
     if (function.isAsync()) {
       emitter.invoke(AsyncCall.class, "complete", Emitter.ASYNC_CALL, emitter.popToLocal());
     }
-    emitter.code.areturn();
+    emitter.invoke(CompiledCode.class, "leaveCall", Operand.CODE);
+emitter.code.areturn();
   }
 
   /** Suspends until the value on the stack has settled, and pushes its result. */
@@ -197,7 +201,8 @@ final class FunctionCompiler {
         emitter.popToLocal(),
         Operand.ofInt(resumptions.size()),
         _ -> emitter.pushArray(resumption.locals));
-    emitter.code.areturn();
+    emitter.invoke(CompiledCode.class, "leaveCall", Operand.CODE);
+emitter.code.areturn();
     resumptions.add(resumption);
     emitter.bindLabel(resumption.label);
     emitter.markLine(expression);

@@ -88,7 +88,7 @@ public final class ScriptCompiler {
   }
 
   private void recordInterpretedFunction(SourceSection section, String reason) {
-    String location = ScriptErrors.formatLocation(section);
+    String location = ScriptErrors.formatLocation(realm, section);
     if (location != null) {
       interpretedFunctions.add(location + ": " + reason);
     }

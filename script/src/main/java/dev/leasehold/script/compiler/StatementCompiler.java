@@ -1,5 +1,6 @@
 package dev.leasehold.script.compiler;
 
+import dev.leasehold.script.runtime.CompiledCode;
 import com.oracle.js.parser.ir.Block;
 import com.oracle.js.parser.ir.BlockStatement;
 import com.oracle.js.parser.ir.BreakNode;
@@ -42,6 +43,7 @@ final class StatementCompiler {
   private final ExpressionCompiler expressions;
   private final ControlFlow flow;
   private final Target returnTarget;
+private final boolean isAsync;
 
   /** Innermost last. */
   private final List<Breakable> breakables = new ArrayList<>();
@@ -53,7 +55,8 @@ final class StatementCompiler {
   private record Breakable(
       @Nullable String name, Target breakTarget, @Nullable Target continueTarget) {}
 
-  StatementCompiler(Emitter emitter, Scopes scopes, ExpressionCompiler expressions) {
+  StatementCompiler(Emitter emitter, Scopes scopes, ExpressionCompiler expressions, boolean isAsync) {
+this.isAsync = isAsync;
     this.emitter = emitter;
     this.scopes = scopes;
     this.expressions = expressions;
@@ -133,9 +136,7 @@ final class StatementCompiler {
       case BreakNode node ->
           flow.jumpTo(breakables.get(findBreakable(node.getLabelName())).breakTarget, null);
       case ContinueNode node -> compileContinue(node.getLabelName());
-      case TryNode node when node.getFinallyBody() != null ->
-          flow.withFinalizer(() -> compileTryCatch(node), _ -> compileBlock(node.getFinallyBody()));
-      case TryNode node -> compileTryCatch(node);
+      case TryNode node -> compileTry(node);
       default -> throw new UnsupportedSyntaxException(statement.getClass().getSimpleName());
     }
   }
@@ -306,7 +307,29 @@ final class StatementCompiler {
     emitter.bindLabel(end.label());
   }
 
-  private void compileTryCatch(TryNode node) {
+  private void compileTry(TryNode node) {
+    Runnable cleanupEntry = trackCleanup();
+    if (node.getFinallyBody() == null) {
+      compileTryCatch(node, cleanupEntry);
+      return;
+    }
+    flow.withFinalizer(() -> compileTryCatch(node, cleanupEntry), _ -> {
+      cleanupEntry.run();
+      compileBlock(node.getFinallyBody());
+    });
+  }
+
+  /** Records the step in which a {@code try} begins. The result emits the start of its other blocks. */
+  private Runnable trackCleanup() {
+    if (!isAsync) {
+      return () -> {};
+    }
+    emitter.invoke(CompiledCode.class, "getStepToken", Operand.CODE);
+    Operand token = emitter.popToLocal();
+    return () -> emitter.invoke(CompiledCode.class, "enterCleanup", Operand.CODE, token);
+  }
+
+  private void compileTryCatch(TryNode node, Runnable cleanupEntry) {
     if (node.getCatchBlocks().isEmpty()) {
       compileBlock(node.getBody());
       return;
@@ -320,6 +343,7 @@ final class StatementCompiler {
     emitter.checkStopped();
     emitter.invoke(Operators.class, "getThrownValue", Operand.STACK);
     Operand thrown = emitter.popToLocal();
+cleanupEntry.run();
     Block block = node.getCatchBlocks().getFirst();
     CatchNode clause = (CatchNode) block.getLastStatement();
     Expression parameter =

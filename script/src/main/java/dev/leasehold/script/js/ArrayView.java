@@ -1,5 +1,6 @@
 package dev.leasehold.script.js;
 
+import com.oracle.truffle.js.runtime.objects.JSShape;
 import com.oracle.truffle.api.object.DynamicObjectLibrary;
 import com.oracle.truffle.api.object.Shape;
 import com.oracle.truffle.js.runtime.JSRuntime;
@@ -17,34 +18,42 @@ import java.util.List;
  * A state array. The script sees a real JavaScript array whose storage strategy forwards to the
  * node.
  */
+@SuppressWarnings("ReferenceEquality") // Script values have identity.
 final class ArrayView extends NodeView {
   private static final Storage STORAGE = new Storage();
 
   private final JSArrayObject array;
-  private final Shape expectedShape;
-
-  ArrayView(Shape shape, JSDynamicObject prototype, ArrayNode node, ViewTable views) {
+  
+  /** Replaces the storage of {@code array}, whose elements {@code node} must have. */
+  ArrayView(Shape shape, JSDynamicObject prototype, ArrayNode node, ViewTable views, JSArrayObject array) {
     super(shape, prototype, node, views);
-    Realm realm = views.factory.realm;
-    array = JSArray.create(realm.context, realm.jsRealm, STORAGE, this, node.size());
-    expectedShape = array.getShape();
+    this.array = array;
     scriptObject = array;
+    refresh();
   }
 
   @Override
   void refresh() {
-    if (isModifiedDirectly()) {
-      DynamicObjectLibrary.getUncached().resetShape(array, expectedShape);
+    if (!hasPlainShape()) {
+      resetShape(views.factory.realm.arrayShape);
+    }
+    if (array.getArray() != this || array.getArrayType() != STORAGE) {
       array.setArrayType(STORAGE);
       array.setArray(this);
     }
     updateLength();
   }
 
+  /** With one element, a loop reaches the storage and throws, instead of finding the array empty. */
+  @Override
+  void revoke() {
+    JSArray.arraySetLength(array, 1);
+  }
+
   @Override
   void flush() {
     if (isModifiedDirectly()) {
-      throw StateImporter.createArrayPropertyError();
+      throw PlainContainers.createArrayPropertyError();
     }
   }
 
@@ -54,7 +63,7 @@ final class ArrayView extends NodeView {
    */
   void moveTail(long source, long target) {
     if (isModifiedDirectly()) {
-      throw StateImporter.createArrayPropertyError().prependPath(node.findPath());
+      throw PlainContainers.createArrayPropertyError().prependPath(node.findPath());
     } else if (target > source) {
       STORAGE.insertHoles(array, source, target - source);
     } else {
@@ -63,7 +72,18 @@ final class ArrayView extends NodeView {
   }
 
   private boolean isModifiedDirectly() {
-    return array.getShape() != expectedShape || array.getArrayType() != STORAGE;
+    return !hasPlainShape() || array.getArrayType() != STORAGE;
+  }
+
+  /** Ignores hidden properties. */
+  private boolean hasPlainShape() {
+    Realm realm = views.factory.realm;
+    Shape shape = array.getShape();
+    return shape == realm.arrayShape
+        || (JSArray.isJSFastArray(array)
+            && JSShape.isExtensible(shape)
+            && array.getPrototypeOf() == realm.jsRealm.getArrayPrototype()
+            && shape.getPropertyList().equals(realm.arrayShape.getPropertyList()));
   }
 
   /** GraalJS reads the length from the array object, not from the strategy. */
@@ -77,7 +97,9 @@ final class ArrayView extends NodeView {
     }
 
     private static ArrayView getView(JSDynamicObject object) {
-      return (ArrayView) ((JSArrayObject) object).getArray();
+      ArrayView view = (ArrayView) ((JSArrayObject) object).getArray();
+ view.views.requireRunning();
+ return view;
     }
 
     private static ArrayNode getNode(JSDynamicObject object) {
@@ -109,7 +131,7 @@ final class ArrayView extends NodeView {
       if (index >= length(object)) {
         insertHoles(object, length(object), index + 1 - length(object));
       }
-      getNode(object).set(getTransaction(object), (int) index, value);
+      getNode(object).set(getTransaction(object), (int) index, getView(object).views.adoptValue(value));
       return this;
     }
 

@@ -30,7 +30,7 @@ public final class ContainerFunctions {
     Realm.defineConstant(natives, "sortedMapPrototype", factory.sortedMapPrototype);
     Realm.defineConstant(natives, "byteArrayPrototype", factory.bytesPrototype);
     realm.defineFunction(
-        natives, "createSortedMap", _ -> currentViews.get().toScriptValue(new SortedMapNode()));
+        natives, "createSortedMap", _ -> currentViews.get().createSortedMap());
     realm.defineFunction(
         natives,
         "createByteArray",
@@ -63,7 +63,8 @@ public final class ContainerFunctions {
         "set",
         arguments -> {
           SortedMapNode map = getMap(arguments);
-          map.put(getViews(arguments).getTransaction(map), getKey(arguments), arguments.get(1));
+          NodeView view = (NodeView) arguments.thisValue();
+ map.put(view.views.getTransaction(map), getKey(arguments), view.isLocal() ? arguments.get(1) : view.views.adoptValue(arguments.get(1)));
           return arguments.thisValue();
         });
     realm.defineFunction(
@@ -151,7 +152,8 @@ public final class ContainerFunctions {
 
   private static SortedMapNode getMap(NativeFunction.Arguments arguments) {
     if (arguments.thisValue() instanceof NodeView view && view.node instanceof SortedMapNode map) {
-      return map;
+      view.views.requireRunning();
+return map;
     }
     throw Values.createTypeError(
         "this must be a SortedMap, but is " + Values.describe(arguments.thisValue()));
@@ -159,7 +161,8 @@ public final class ContainerFunctions {
 
   private static BytesNode getBytes(NativeFunction.Arguments arguments) {
     if (arguments.thisValue() instanceof NodeView view && view.node instanceof BytesNode bytes) {
-      return bytes;
+      view.views.requireRunning();
+return bytes;
     }
     throw Values.createTypeError(
         "this must be a ByteArray, but is " + Values.describe(arguments.thisValue()));

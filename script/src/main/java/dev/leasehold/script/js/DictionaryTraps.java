@@ -27,12 +27,13 @@ public final class DictionaryTraps {
    * has {@code key}.
    */
   public static @Nullable Object findOwnValue(Object receiver, Object key) {
-    NodeView view = receiver instanceof JSProxyObject ? NodeView.findView(receiver) : null;
+    NodeView view = findDictionary(receiver);
     String name = view == null ? null : toName(key);
     if (view == null || name == null) {
       return null;
     }
-    Object value = ((ObjectNode) view.node).get(name);
+    view.views.applyPendingWrite();
+Object value = ((ObjectNode) view.node).get(name);
     return value == null ? null : view.views.toScriptValue(value);
   }
 
@@ -41,13 +42,17 @@ public final class DictionaryTraps {
    * the generic operation.
    */
   public static boolean tryPutValue(Object receiver, Object key, Object value) {
-    NodeView view = receiver instanceof JSProxyObject ? NodeView.findView(receiver) : null;
+    NodeView view = findDictionary(receiver);
     String name = view == null ? null : toName(key);
     if (view == null || name == null) {
       return false;
     }
-    ((ObjectNode) view.node).put(view.views.getTransaction(view.node), name, value);
+    view.putEntry(name, value);
     return true;
+  }
+
+  private static @Nullable NodeView findDictionary(Object receiver) {
+    return receiver instanceof JSProxyObject || NodeView.isHashTableObject(receiver) ? NodeView.findView(receiver) : null;
   }
 
   private static @Nullable String toName(Object key) {
@@ -118,7 +123,9 @@ public final class DictionaryTraps {
   }
 
   private static NodeView getView(NativeFunction.Arguments arguments) {
-    return (NodeView) arguments.get(0);
+    NodeView view = (NodeView) arguments.get(0);
+view.views.requireRunning();
+return view;
   }
 
   private static String getKey(NativeFunction.Arguments arguments) {
@@ -131,8 +138,7 @@ public final class DictionaryTraps {
   }
 
   private static boolean putValue(NativeFunction.Arguments arguments, Object value) {
-    NodeView view = getView(arguments);
-    ((ObjectNode) view.node).put(view.views.getTransaction(view.node), getKey(arguments), value);
+    getView(arguments).putEntry(getKey(arguments), value);
     return true;
   }
 
@@ -143,8 +149,7 @@ public final class DictionaryTraps {
         || !descriptor.getIfHasWritable(exists)
         || !descriptor.getIfHasEnumerable(exists)
         || !descriptor.getIfHasConfigurable(exists)) {
-      throw Values.createTypeError(
-          "A property in state must be a writable, enumerable and configurable value");
+      throw NodeView.createAttributeError();
     }
     return putValue(arguments, descriptor.getValue());
   }
@@ -153,7 +158,7 @@ public final class DictionaryTraps {
    * Lists array indexes in ascending order, then the other keys in insertion order, as JavaScript
    * does.
    */
-  private static Object[] listKeys(Node node) {
+  static Object[] listKeys(Node node) {
     List<Object> indexes = new ArrayList<>();
     List<Object> names = new ArrayList<>();
     node.visitEntries(

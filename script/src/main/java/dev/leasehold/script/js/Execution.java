@@ -77,14 +77,12 @@ public final class Execution {
       Realm realm, ScriptErrors.Frame definition, int lineOffset) {
     StoppedError error = requireNonNull(requireNonNull(realm.execution).stopRequest);
     // The + operator would link a call site, for which the stack may be too full.
-    return definition.file().startsWith(ModuleLoader.SCRIPT_DIRECTORY)
+    return ReleaseSources.isReleaseFile(definition.file())
         ? new StoppedError(
             new StringBuilder()
                 .append(error.getMessage())
                 .append("\n    at ")
-                .append(definition.file())
-                .append(':')
-                .append(definition.line() + lineOffset)
+                .append(realm.sources.findOrigin(definition.file(), definition.line() + lineOffset))
                 .toString())
         : error;
   }
@@ -143,7 +141,7 @@ public final class Execution {
                   String location =
                       node == null
                           ? null
-                          : ScriptErrors.formatLocation(node.getEncapsulatingSourceSection());
+                          : ScriptErrors.formatLocation(realm, node.getEncapsulatingSourceSection());
                   throw new StoppedError(
                       location == null ? reason : reason.concat("\n    at ").concat(location));
                 }

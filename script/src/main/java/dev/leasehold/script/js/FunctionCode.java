@@ -1,5 +1,9 @@
 package dev.leasehold.script.js;
 
+import com.oracle.truffle.js.runtime.builtins.JSFunction;
+import com.oracle.truffle.js.runtime.builtins.JSFunctionData;
+import com.oracle.truffle.js.runtime.JavaScriptRootNode;
+import com.oracle.truffle.js.runtime.Strings;
 import com.oracle.truffle.api.frame.VirtualFrame;
 import com.oracle.truffle.js.runtime.JSArguments;
 import com.oracle.truffle.js.runtime.JSRuntime;
@@ -98,5 +102,16 @@ public abstract class FunctionCode {
         JSArguments.getThisObject(values),
         values,
         JSArguments.RUNTIME_ARGUMENT_COUNT);
+  }
+
+
+  final JSFunctionObject createFunction(Realm realm, String name, int length) {
+    JavaScriptRootNode root = new JavaScriptRootNode(realm.context.getLanguage()) {
+      @Override
+      public Object execute(VirtualFrame frame) {
+        return callWithFrame(frame);
+      }
+    };
+    return JSFunction.create(realm.jsRealm, JSFunctionData.createCallOnly(realm.context, root.getCallTarget(), length, Strings.constant(name)));
   }
 }

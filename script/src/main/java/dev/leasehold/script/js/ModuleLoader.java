@@ -1,5 +1,8 @@
 package dev.leasehold.script.js;
 
+import com.oracle.truffle.api.frame.MaterializedFrame;
+import dev.leasehold.protocol.release.ModulePaths;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -38,7 +41,7 @@ import java.util.stream.IntStream;
  * "leasehold"}.
  */
 public final class ModuleLoader {
-  public static final String SCRIPT_DIRECTORY = "scripts/";
+  
   public static final String API_MODULE = "leasehold";
   public static final String RUNTIME_MODULE = "runtime";
   private static final Pattern LINE_BREAK = Pattern.compile("\r\n|\r|\n");
@@ -49,7 +52,9 @@ public final class ModuleLoader {
   private final Map<String, String> sources;
   private final Map<String, JSModuleRecord> modules = new LinkedHashMap<>();
 
-  /** A module could not be loaded. */
+  private @Nullable MutableData mutableData;
+
+/** A module could not be loaded. */
   public static final class ModuleException extends RuntimeException {
     private static final long serialVersionUID = 1;
     private final transient ReleaseError error;
@@ -64,15 +69,15 @@ public final class ModuleLoader {
     }
   }
 
-  public ModuleLoader(Realm realm, Promises promises, Map<String, String> sources) {
-    this.nodeFactory = new ScriptNodeFactory(realm);
+  public ModuleLoader(Realm realm, Promises promises) {
+this.nodeFactory = realm.isLegacy ? new LegacySemantics.EqualityNodeFactory(realm) : new ScriptNodeFactory(realm);
     this.promises = promises;
     this.realm = realm;
-    this.sources = sources;
+    this.sources = realm.sources.texts;
   }
 
   /**
-   * Evaluates the two built-in modules, which find {@code natives} as a global, and returns the
+   * Evaluates the built-in modules, which find {@code natives} as a global, and returns the
    * runtime's exports.
    */
   public Object evaluateRuntime(JSObject natives) {
@@ -86,10 +91,17 @@ public final class ModuleLoader {
     // engine.
     Realm.defineConstant(
         natives, "matchIteratorPrototype", realm.jsRealm.getRegExpStringIteratorPrototype());
-    TruffleString key = Strings.constant("natives");
+    Realm.defineConstant(natives, "isLegacy", realm.isLegacy);
+Realm.defineConstant(natives, "segmentsPrototype", realm.jsRealm.getSegmentsPrototype());
+Realm.defineConstant(natives, "segmentIteratorPrototype", realm.jsRealm.getSegmentIteratorPrototype());
+TruffleString key = Strings.constant("natives");
     JSObject.set(realm.jsRealm.getGlobalObject(), key, natives);
     Object exports = evaluateModule(RUNTIME_MODULE);
+    evaluateModule(realm.isLegacy ? "legacy-globals" : "host-globals");
     JSObject.delete(realm.jsRealm.getGlobalObject(), key);
+    if (sources.keySet().stream().anyMatch(realm.sources::isMutable)) {
+      mutableData = new MutableData(realm, listScopes());
+    }
     return exports;
   }
 
@@ -117,23 +129,50 @@ public final class ModuleLoader {
   /** Ends loading, and freezes the built-ins and everything that the modules can reach. */
   public SharedData seal() {
 
-    SharedData data = new SharedData(realm);
+    Map<String, MaterializedFrame> scopes = listScopes();
+    SharedData data = new SharedData(realm, scopes.values(), mutableData == null ? Set.of() : mutableData.findValues(scopes));
     var importMetaFactory = realm.adoptNode(CreateImportMetaNode.create());
-    modules.values().forEach(module -> data.excludeScope(module.getEnvironment()));
-    modules.forEach(
-        (path, module) -> {
-          try {
-            data.enqueueValue(module.getImportMeta(importMetaFactory));
-            data.freezeModule(module.getEnvironment(), sources.containsKey(path));
-          } catch (SharedData.MutableValueException error) {
-            throw createError(
-                path,
-                findLine(path, "\\b" + Pattern.quote(error.variable) + "\\b\\s*="),
-                String.valueOf(error.getMessage()));
-          }
-        });
+    modules.forEach((path, module) -> data.freezeModule(path, module.getEnvironment(), module.getImportMeta(importMetaFactory)));
+realm.hasMutableModules = mutableData != null;
     realm.hasInterpreted = false;
     return data;
+  }
+
+  /** Returns the reasons to refuse modules that have loaded, and whose shared data is {@code data}. */
+  public List<ReleaseError> checkModules(SharedData data) {
+    List<ReleaseError> errors = new ArrayList<>();
+    for (String path : modules.keySet().stream().filter(ModulePaths::isModule).toList()) {
+      SyntaxChecker.checkModule(realm, path, requireNonNull(sources.get(path)))
+          .forEach(error -> errors.add(createError(path, error.line(), error.message()).getError()));
+    }
+    if (data.unfreezableValue != null) {
+      errors.add(describeUnfreezable(data.unfreezableValue));
+    }
+    return errors;
+  }
+
+  private ReleaseError describeUnfreezable(SharedData.UnfreezableValue found) {
+    // A global's value is found from a built-in module.
+    String assignment = "\\b" + Pattern.quote(found.variable().replace(SharedData.GLOBAL_PREFIX, "")) + "\\b[\\w.]*\\s*[?|]*=";
+    String path = sources.containsKey(found.path()) ? found.path()
+        : modules.keySet().stream().filter(other -> findLine(other, assignment) > 0).findFirst().orElse(ModulePaths.SCRIPT_DIRECTORY);
+    return createError(path, findLine(path, assignment),
+        "The module-level variable %s holds %s, which cannot be frozen; create it inside a function, %s"
+            .formatted(found.variable(), Values.describe(found.value()), realm.sources.describeRemedy(path))).getError();
+  }
+
+  private Map<String, MaterializedFrame> listScopes() {
+    Map<String, MaterializedFrame> scopes = new LinkedHashMap<>();
+    modules.forEach((path, module) -> scopes.put(path, module.getEnvironment()));
+    return scopes;
+  }
+
+  private String readCode(String path) {
+    if (path.endsWith(".json")) {
+      // As a literal, the key __proto__ would set a prototype.
+      return "export default JSON.parse(" + JSRuntime.quote(realm.sources.getJsonText(path)) + ");";
+    }
+    return sources.containsKey(path) ? sources.get(path) : readResource(path + ".js");
   }
 
   private JSModuleRecord compileModule(String path) {
@@ -141,8 +180,8 @@ public final class ModuleLoader {
     if (module != null) {
       return module;
     }
-    String text = sources.containsKey(path) ? sources.get(path) : readResource(path + ".js");
-    Source source =
+    String text = readCode(path);
+Source source =
         Source.newBuilder("js", text, path).mimeType(JavaScriptLanguage.MODULE_MIME_TYPE).build();
     try {
       module =
@@ -173,24 +212,15 @@ public final class ModuleLoader {
     if (specifier.equals(API_MODULE)) {
       return compileModule(API_MODULE);
     }
-    List<String> segments = new ArrayList<>();
-    for (String segment : (referrer + "/../" + specifier).split("/", -1)) {
-      if (segment.equals("..") && !segments.isEmpty()) {
-        segments.removeLast();
-      } else if (!segment.equals(".")) {
-        segments.add(segment);
+    for (String path : ModulePaths.listCandidates(referrer, specifier)) {
+      if (sources.containsKey(path)) {
+        return compileModule(path);
       }
     }
-    String path = String.join("/", segments);
-    if (!specifier.startsWith(".") || !sources.containsKey(path)) {
-      throw createError(
-          referrer,
-          findLine(referrer, "[\"']" + Pattern.quote(specifier) + "[\"']"),
-          "Cannot import \""
-              + specifier
-              + "\": expected \"leasehold\" or the relative path of a .js file in scripts/");
-    }
-    return compileModule(path);
+    throw createError(referrer, findLine(referrer, "[\"']" + Pattern.quote(specifier) + "[\"']"),
+        "Cannot import \"" + specifier + "\": " + (specifier.startsWith(".")
+            ? "the world has no such module or JSON file"
+            : "a package must be installed in the world, together with esbuild, and Node.js's own modules are not available"));
   }
 
   /** Finds imports of missing names, for which the linker would give no location. */

@@ -36,7 +36,12 @@ public final class NativeFunction extends FunctionCode {
       return value == null ? Undefined.instance : value;
     }
 
-    public Object[] toArray() {
+    /** Calls {@code function} with these arguments and the same {@code this}. */
+ Object passTo(Object function) {
+   return INTERPRETED.call(function, thisValue, first, second, third, others);
+ }
+
+ public Object[] toArray() {
       return collectArguments(0, first, second, third, others);
     }
   }
@@ -58,12 +63,5 @@ public final class NativeFunction extends FunctionCode {
     return body.call(new Arguments(thisValue, first, second, third, others));
   }
 
-  CallTarget createCallTarget(JSContext context) {
-    return new JavaScriptRootNode(context.getLanguage()) {
-      @Override
-      public Object execute(VirtualFrame frame) {
-        return callWithFrame(frame);
-      }
-    }.getCallTarget();
-  }
+  
 }

@@ -1,5 +1,13 @@
 package dev.leasehold.script.js;
 
+import com.oracle.truffle.api.object.DynamicObjectLibrary;
+import dev.leasehold.script.state.InvalidValueException;
+import com.oracle.truffle.js.runtime.builtins.JSDictionary;
+import com.oracle.truffle.js.runtime.objects.JSObjectUtil;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import dev.leasehold.script.state.ObjectNode;
+import com.oracle.truffle.api.object.Property;
 import com.oracle.truffle.api.object.Shape;
 import com.oracle.truffle.js.runtime.builtins.JSArrayObject;
 import com.oracle.truffle.js.runtime.builtins.JSProxyObject;
@@ -10,7 +18,7 @@ import dev.leasehold.script.state.Node;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The script object that stands for a state node in one handler. For an array and a dictionary, the
+ * The script object that stands for a state node in one handler. For an array, a dictionary and an {@link AdoptedObject}, the
  * script sees another object, {@link #scriptObject}, which delegates to this one.
  */
 @SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
@@ -18,6 +26,7 @@ class NodeView extends JSNonProxyObject {
   final Node node;
   final ViewTable views;
   JSObject scriptObject = this;
+ private boolean isLocal;
 
   NodeView(Shape shape, JSDynamicObject prototype, Node node, ViewTable views) {
     super(shape, prototype);
@@ -32,8 +41,57 @@ class NodeView extends JSNonProxyObject {
       candidate = array.getArray();
     } else if (value instanceof JSProxyObject proxy) {
       candidate = proxy.getProxyTarget();
+    } else if (isHashTableObject(value)) {
+      candidate = JSObjectUtil.getHiddenProperty((JSObject) value, AdoptedObject.TABLE_KEY);
     }
-    return candidate instanceof NodeView view && view.scriptObject == value ? view : null;
+    if (candidate instanceof NodeView view && view.scriptObject == value) {
+      view.views.requireRunning();
+      return view;
+    }
+    return null;
+  }
+
+  static boolean isHashTableObject(Object value) {
+    return value instanceof JSObject object && JSDictionary.isJSDictionaryObject(object);
+  }
+
+  /** Returns whether this is a {@code SortedMap} that was never stored, and so adopts no value. */
+  final boolean isLocal() {
+    return isLocal && !node.isSaved();
+  }
+
+  final void setLocal(boolean local) {
+    isLocal = local;
+  }
+
+  /** Requires that the node is an object. */
+  final void putEntry(String key, Object value) {
+    views.applyPendingWrite();
+    ((ObjectNode) node).put(views.getTransaction(node), key, views.adoptValue(value));
+  }
+
+  /** Discards the properties of the script's object, except hidden ones such as its {@code WeakMap} entries. */
+  final void resetShape(Shape emptyShape) {
+    Shape shape = scriptObject.getShape();
+    Map<Object, Object> hiddenValues = Map.of();
+    if (!views.factory.realm.plainObjects.layoutsByShape.containsKey(shape)) {
+      hiddenValues = new LinkedHashMap<>();
+      for (Property property : shape.getPropertyListInternal(true)) {
+        if (property.isHidden() && property.getKey() != JSObject.HIDDEN_PROTO) {
+          hiddenValues.put(property.getKey(), JSDynamicObject.getOrNull(scriptObject, property.getKey()));
+        }
+      }
+    }
+    DynamicObjectLibrary.getUncached().resetShape(scriptObject, emptyShape);
+    hiddenValues.forEach((key, value) -> JSObjectUtil.putHiddenProperty(scriptObject, key, value));
+  }
+
+  static InvalidValueException createIntegrityError() {
+    return new InvalidValueException("was frozen, sealed or given another prototype, which cannot be saved");
+  }
+
+  static RuntimeException createAttributeError() {
+    return Values.createTypeError("A property in state must be a writable, enumerable and configurable value");
   }
 
   static RuntimeException createUnsupportedError() {
@@ -48,4 +106,7 @@ class NodeView extends JSNonProxyObject {
    * InvalidValueException}.
    */
   void flush() {}
+
+  /** Hides, until {@link #refresh}, what GraalJS can read without a callback. */
+  void revoke() {}
 }

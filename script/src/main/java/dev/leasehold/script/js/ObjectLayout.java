@@ -40,6 +40,7 @@ public final class ObjectLayout {
 
   private final Realm realm;
   final List<String> keys;
+final String lastKey;
 
   /** The last key as JSON, with the colon. */
   final byte[] jsonKey;
@@ -59,7 +60,8 @@ public final class ObjectLayout {
   ObjectLayout(Realm realm, List<String> keys) {
     this.realm = realm;
     this.keys = keys;
-    jsonKey = JsonWriter.encodeKey(keys.isEmpty() ? "" : keys.getLast());
+    lastKey = keys.isEmpty() ? "" : keys.getLast();
+jsonKey = JsonWriter.encodeKey(lastKey);
     extensionLength = Math.max(0, keys.size() - FIELD_COUNT);
   }
 

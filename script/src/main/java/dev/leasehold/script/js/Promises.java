@@ -226,7 +226,10 @@ public final class Promises {
     for (Object job = jobs.pollLast(); job != null; job = jobs.pollLast()) {
       AsyncCall call = job instanceof AsyncCall direct ? direct : unwrapJob(job);
       if (call != null) {
+        // As in the interpreter, a resumption does not count as a call.
+        realm.leaveCall();
         call.resume();
+        realm.enterCall();
       } else {
         JSFunction.call(JSArguments.createZeroArg(Undefined.instance, job));
       }

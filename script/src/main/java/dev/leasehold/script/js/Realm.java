@@ -1,5 +1,10 @@
 package dev.leasehold.script.js;
 
+import java.util.function.BiFunction;
+import com.oracle.truffle.js.runtime.Errors;
+import com.oracle.truffle.js.runtime.objects.JSProperty;
+import com.oracle.truffle.js.runtime.builtins.JSRegExpGroupsObject;
+import com.oracle.truffle.api.object.Property;
 import static java.util.Objects.requireNonNull;
 
 import com.oracle.truffle.api.TruffleContext;
@@ -55,6 +60,12 @@ public final class Realm implements AutoCloseable {
   private static final String MAX_LENGTH =
       Long.toString(Math.min(1 << 26, Runtime.getRuntime().maxMemory() / 16));
 
+  /**
+   * The limit on nested function calls, which is about that of Node.js. Calls are counted, because
+   * the JVM's own limit depends on what its JIT compiler has done, and replay must not.
+   */
+  public static final int MAX_CALL_DEPTH = 10_240;
+
   private static final List<String> DISABLED_FEATURES =
       List.of(
           "console",
@@ -65,7 +76,7 @@ public final class Realm implements AutoCloseable {
           "java-package-globals",
           "global-arguments",
           "performance",
-          "intl-402",
+          
           "temporal",
           "shared-array-buffer",
           "atomics",
@@ -78,9 +89,17 @@ public final class Realm implements AutoCloseable {
   public final JSRealm jsRealm;
   public final JSContext context;
   public final PlainObjects plainObjects;
+  public final CleanupTracker cleanups = new CleanupTracker();
+  public final ReleaseSources sources;
+
+  /** See {@link LegacySemantics}. */
+  public final boolean isLegacy;
+
+  private int remainingCallDepth;
+
   private final NodeParent nodeParent;
   private final Shape objectShape;
-  private final Shape arrayShape;
+  final Shape arrayShape;
   private final Shape frozenArrayShape;
   private final JSDynamicObject objectPrototype;
   private final JSDynamicObject arrayPrototype;
@@ -90,6 +109,12 @@ public final class Realm implements AutoCloseable {
 
   /** The objects and scopes that {@link SharedData} has found. They live as long as the realm. */
   final Set<Object> sharedValues = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** The shape that each shared object had before {@link SharedData} froze it. */
+  final IdentityHashMap<JSObject, Shape> unfrozenShapes = new IdentityHashMap<>();
+
+  /** Whether some of {@link #sharedValues} are not frozen. */
+  boolean hasMutableModules;
 
   private @Nullable Object outerContext;
   @Nullable Execution execution;
@@ -124,15 +149,16 @@ public final class Realm implements AutoCloseable {
     }
   }
 
-  /** Creates a context for the given source texts. */
-  public Realm(Collection<String> sources) {
-    plainObjects = new PlainObjects(this, sources);
+  public Realm(ReleaseSources sources, boolean isLegacy) {
+    this.sources = sources;
+    this.isLegacy = isLegacy;
+    plainObjects = new PlainObjects(this, sources.texts.values());
     var builder =
         Context.newBuilder("js")
             .allowExperimentalOptions(true)
             .option("engine.WarnInterpreterOnly", "false")
             .option("js.timezone", "UTC")
-            .option("js.locale", "en-US")
+            .option("js.locale", "en-US").option("js.intl-402", Boolean.toString(!isLegacy)).option("js.text-encoding", Boolean.toString(!isLegacy))
             .option("js.string-length-limit", MAX_LENGTH)
             .option("js.max-typed-array-length", MAX_LENGTH);
     DISABLED_FEATURES.forEach(feature -> builder.option("js." + feature, "false"));
@@ -159,10 +185,37 @@ public final class Realm implements AutoCloseable {
     }
   }
 
+  /** Replaces built-in functions. No script may have run yet. */
+  public void correctBuiltIns() {
+    ArrayFunctions.define(this);
+    PropertyWrites.define(this);
+    cleanups.define(this);
+    if (isLegacy) {
+      LegacySemantics.define(this);
+    } else {
+      ArraySort.define(this);
+    }
+  }
+
   /** Makes this the calling thread's context, which every use of its values requires. */
   public void enter() {
     // The polyglot context's own method would also take a lock and allocate a list node.
     outerContext = truffleContext.enter(null);
+    // Version 0.1.0 had only the JVM's limit, which was below 20,000 calls.
+    remainingCallDepth = isLegacy ? 3 * MAX_CALL_DEPTH : MAX_CALL_DEPTH;
+    cleanups.beginStep();
+  }
+
+  /** Begins a script's function. Unless this throws, {@link #leaveCall} must follow. */
+  public void enterCall() {
+    if (remainingCallDepth <= 0) {
+      throw Errors.createRangeErrorStackOverflow();
+    }
+    remainingCallDepth--;
+  }
+
+  public void leaveCall() {
+    remainingCallDepth++;
   }
 
   public void leave() {
@@ -228,8 +281,29 @@ public final class Realm implements AutoCloseable {
   /** Returns whether all handlers share {@code value}, so that a cache may refer to it. */
   public boolean isShared(Object value) {
     return value instanceof JSObject object
-        && !JSShape.isExtensible(object.getShape())
-        && sharedValues.contains(value);
+        && mayBeShared(object) && sharedValues.contains(value);
+  }
+
+  private boolean mayBeShared(JSObject object) {
+    return hasMutableModules || !JSShape.isExtensible(object.getShape());
+  }
+
+  /** Returns whether an own property of {@code owner} is read-only only because it is shared. */
+  boolean wasWritable(JSObject owner, Object key) {
+    Shape shape = isLegacy || owner.isExtensible() ? null : unfrozenShapes.get(owner);
+    if (shape == null) {
+      return false;
+    }
+    // Elements, and the keys of a very large object, are not in the shape.
+    Property property = shape.getProperty(key);
+    return property == null
+        ? JSShape.isExtensible(shape) && owner.getOwnProperty(key).isDataDescriptor()
+        : JSProperty.isData(property) && JSProperty.isWritable(property);
+  }
+
+  /** Returns whether the properties of {@code object} are all that it contains. */
+  boolean isOrdinaryObject(JSObject object) {
+    return object instanceof JSOrdinaryObject || (object instanceof JSRegExpGroupsObject && !isLegacy);
   }
 
   /** Marks an object of the runtime, which is not extensible, as shared. */
@@ -248,7 +322,7 @@ public final class Realm implements AutoCloseable {
       return FunctionCode.INTERPRETED;
     }
     FunctionCode code =
-        JSShape.isExtensible(object.getShape()) ? null : codeByFunction.get(function);
+        mayBeShared(object) ? codeByFunction.get(function) : null;
     return code != null
         ? code
         : Objects.requireNonNullElse(Closure.findCode(object), FunctionCode.INTERPRETED);
@@ -270,12 +344,16 @@ public final class Realm implements AutoCloseable {
     defineConstant(owner, name, createFunction(name, 0, body));
   }
 
-  Object createFunction(String name, int length, NativeFunction.Body body) {
-    TruffleString key = Strings.constant(name);
+  /** Replaces a function with {@code wrapper}, which receives the original and the arguments. */
+  void wrapFunction(Object owner, String name, BiFunction<Object, NativeFunction.Arguments, Object> wrapper) {
+    PropertyKey key = new PropertyKey(name);
+    JSFunctionObject builtIn = (JSFunctionObject) Values.getProperty(owner, key);
+    Values.setProperty(owner, key, createFunction(name, builtIn.getFunctionData().getLength(), arguments -> wrapper.apply(builtIn, arguments)));
+  }
+
+  private Object createFunction(String name, int length, NativeFunction.Body body) {
     NativeFunction code = new NativeFunction(body);
-    JSFunctionData data =
-        JSFunctionData.createCallOnly(context, code.createCallTarget(context), length, key);
-    JSFunctionObject function = JSFunction.create(jsRealm, data);
+    JSFunctionObject function = code.createFunction(this, name, length);
     function.setIntegrityLevel(true, true);
     shareObject(function);
     setCode(function, code);

@@ -1,5 +1,6 @@
 package dev.leasehold.script.js;
 
+import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.api.object.DynamicObjectLibrary;
 import com.oracle.truffle.api.object.Property;
 import com.oracle.truffle.api.object.Shape;
@@ -71,7 +72,35 @@ public final class RecordView extends NodeView {
   }
 
   public void writeSlot(int slot, Object value) {
-    ((ObjectNode) node).setSlot(views.getTransaction(node), slot, value);
+    ((ObjectNode) node).setSlot(views.getTransaction(node), slot, views.adoptValue(value));
+  }
+
+  /** Follows a write of {@code value} that may have added a key to the view itself. */
+  void adoptAddedValue(Object value) {
+    if (!hasKeyChanges() || !(value instanceof JSObject)) {
+      return;
+    }
+    Object lastKey = getShape().getLastProperty().getKey();
+    if (JSDynamicObject.getOrNull(this, lastKey) == value) {
+      adoptProperty(lastKey);
+    } else if (views.toScriptValue(views.adoptValue(value)) != value) {
+      adoptAddedValues();
+    }
+  }
+
+  void adoptAddedValues() {
+    if (hasKeyChanges()) {
+      getShape().getKeyList().forEach(this::adoptProperty);
+    }
+  }
+
+  private void adoptProperty(Object key) {
+    if (key instanceof TruffleString && JSDynamicObject.getOrNull(this, key) instanceof JSObject value) {
+      Object stored = views.toScriptValue(views.adoptValue(value));
+      if (stored != value) {
+        DynamicObjectLibrary.getUncached().putIfPresent(this, key, stored);
+      }
+    }
   }
 
   static Shape createShape(Shape emptyShape, ObjectNode node) {
@@ -92,8 +121,11 @@ public final class RecordView extends NodeView {
       expectedShape = views.factory.getRecordShape(object);
     }
     if (getShape() != expectedShape) {
-      DynamicObjectLibrary.getUncached().resetShape(this, expectedShape);
-    }
+      resetShape(expectedShape); } }
+
+  @Override
+  void revoke() {
+    resetShape(views.factory.getRevokedShape());
   }
 
   boolean hasKeyChanges() {
@@ -109,14 +141,13 @@ public final class RecordView extends NodeView {
     Map<String, Object> added = new LinkedHashMap<>();
     Set<String> kept = new HashSet<>();
     if (getPrototypeOf() != views.factory.realm.jsRealm.getObjectPrototype() || !isExtensible()) {
-      throw new InvalidValueException(
-          "was frozen, sealed or given another prototype, which cannot be saved");
+      throw createIntegrityError();
     }
     int lastSlot = -1;
     for (Property property : getShape().getPropertyList()) {
       if (!(property.getKey() instanceof TruffleString key)
           || (property.getFlags() | JSProperty.PROXY) != FLAGS) {
-        throw StateImporter.createPropertyError(property.getKey());
+        throw PlainContainers.createPropertyError(property.getKey());
       }
       String name = Strings.toJavaString(key);
       // A redefined key keeps its position; one that was deleted and added again is out of order.

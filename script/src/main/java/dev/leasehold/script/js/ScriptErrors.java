@@ -1,5 +1,6 @@
 package dev.leasehold.script.js;
 
+import java.util.regex.Pattern;
 import com.oracle.truffle.api.RootCallTarget;
 import com.oracle.truffle.api.source.SourceSection;
 import com.oracle.truffle.js.runtime.GraalJSException;
@@ -19,7 +20,19 @@ import org.jspecify.annotations.Nullable;
 public final class ScriptErrors {
   private static final int MAX_COMPILED_FRAME_COUNT = 10;
 
+  /** The messages of GraalJS and of {@link SharedData} for a write to a frozen object. */
+  private static final Pattern REFUSED_WRITE = Pattern.compile("not a (writable|configurable) property|read.only property|not extensible|non-extensible|frozen|sealed|Cannot (re)?define property|Cannot add property|module-level value");
+
   private ScriptErrors() {}
+
+  /** Returns a line of advice if {@code thrown} may be a refused write to module-level data, else an empty string. */
+  public static String adviseOnRefusedWrite(Realm realm, Object thrown, Object stackSource) {
+    if (!(thrown instanceof JSErrorObject error && REFUSED_WRITE.matcher(String.valueOf(error.getException().getMessage())).find())) {
+      return "";
+    }
+    List<Frame> frames = listFrames(stackSource);
+    return frames.isEmpty() ? "" : "\nModule-level data is constant; " + realm.sources.describeRemedy(frames.getFirst().file);
+  }
 
   /** Returns the thrown script value, or null if {@code exception} did not come from a script. */
   public static @Nullable Object getThrownValue(Throwable exception) {
@@ -32,15 +45,13 @@ public final class ScriptErrors {
    * Returns the frames in the world's scripts, one per line, of an {@code Error} object or a Java
    * exception.
    */
-  public static String formatStack(Object thrown) {
+  public static String formatStack(Realm realm, Object thrown) {
     StringBuilder text = new StringBuilder();
     for (Frame frame : listFrames(thrown)) {
       text.append("\n    at ")
           .append(frame.function)
           .append(" (")
-          .append(frame.file)
-          .append(':')
-          .append(frame.line)
+          .append(realm.sources.findOrigin(frame.file, frame.line))
           .append(')');
     }
     return text.toString();
@@ -53,15 +64,15 @@ public final class ScriptErrors {
   public static @Nullable String findLocation(Object function) {
     return (function instanceof JSFunctionObject object
             && JSFunction.getCallTarget(object) instanceof RootCallTarget target)
-        ? formatLocation(target.getRootNode().getSourceSection())
+        ? formatLocation((Realm) object.getRealm().getEmbedderData(), target.getRootNode().getSourceSection())
         : null;
   }
 
   /** Returns {@code file:line}, or null if {@code section} is not in the world's scripts. */
-  public static @Nullable String formatLocation(@Nullable SourceSection section) {
+  public static @Nullable String formatLocation(Realm realm, @Nullable SourceSection section) {
     return (section != null
-            && section.getSource().getName().startsWith(ModuleLoader.SCRIPT_DIRECTORY))
-        ? section.getSource().getName() + ":" + section.getStartLine()
+            && ReleaseSources.isReleaseFile(section.getSource().getName()))
+        ? realm.sources.findOrigin(section.getSource().getName(), section.getStartLine()).toString()
         : null;
   }
 
@@ -98,7 +109,7 @@ public final class ScriptErrors {
   public static void addCompiledFrame(
       GraalJSException exception, Frame definition, int lineOffset) {
     // A module-level error is frozen, and must not carry information from one handler to another.
-    if (!definition.file.startsWith(ModuleLoader.SCRIPT_DIRECTORY)
+    if (!ReleaseSources.isReleaseFile(definition.file)
         || (exception.getErrorObjectLazy() instanceof JSErrorObject error
             && !error.isExtensible())) {
       return;
@@ -134,7 +145,7 @@ public final class ScriptErrors {
   static Object createStackProperty(JSRealm realm, JSDynamicObject error) {
     return Values.fromString(
         JSError.prepareStackNoCallback(realm, error, new GraalJSException.JSStackTraceElement[0])
-            + formatStack(JSError.getException((JSObject) error)));
+            + formatStack((Realm) realm.getEmbedderData(), JSError.getException((JSObject) error)));
   }
 
   static List<Frame> listFrames(Object thrown) {
@@ -157,7 +168,7 @@ public final class ScriptErrors {
     List<Frame> frames = new ArrayList<>();
     for (GraalJSException.JSStackTraceElement element : elements) {
       String file = String.valueOf(element.getFileName());
-      if (file.startsWith(ModuleLoader.SCRIPT_DIRECTORY)
+      if (ReleaseSources.isReleaseFile(file)
           && !Realm.isCompiled(element.getFunction())) {
         frames.add(
             new Frame(String.valueOf(element.getFunctionName()), file, element.getLineNumber()));

@@ -36,7 +36,7 @@ public final class ScriptJson {
     this.realm = realm;
   }
 
-  /** Parses {@code json}; an empty array gives {@code {}}. */
+  /** Parses {@code json}; an empty array gives {@code {}}. An integer that would be rounded throws {@link InvalidValueException}. */
   public Object parse(byte[] json) {
     try {
       return json.length == 0 ? realm.createObject() : new ValueReader(json).readDocument();
@@ -81,9 +81,10 @@ public final class ScriptJson {
       do {
         ObjectLayout predicted = builder.predictSuccessor();
         if (predicted != null && skipBytes(predicted.jsonKey)) {
-          builder.appendProperty(predicted, readValue());
+          builder.appendProperty(predicted, readEntry(predicted.lastKey, 0));
         } else {
-          builder.putProperty(readKey(), readValue());
+          String key = readKey();
+builder.putProperty(key, readEntry(key, 0));
         }
       } while (skipToken(','));
       requireToken('}');
@@ -91,6 +92,11 @@ public final class ScriptJson {
     }
 
     @Override
+ protected void checkLargeInteger(String digits, double number) {
+  if (!realm.isLegacy) { super.checkLargeInteger(digits, number); }
+ }
+
+ @Override
     protected Object createArray(Object[] elements) {
       return realm.createArray(elements);
     }
@@ -124,6 +130,7 @@ public final class ScriptJson {
 
     @Override
     protected void writeObject(ObjectNode object) {
+views.applyPendingWrite();
       if (views.findView(object) instanceof RecordView view && view.hasKeyChanges()) {
         writeOwnProperties(view);
       } else {
@@ -153,7 +160,7 @@ public final class ScriptJson {
         writeElements(object, array.getLength());
       } else if (JSObject.get(object, Strings.TO_JSON) instanceof JSFunctionObject toJson) {
         writeValue(Values.callFunction(toJson, object));
-      } else if (object instanceof JSOrdinaryObject) {
+      } else if (realm.isOrdinaryObject(object)) {
         writeOwnProperties(object);
       } else {
         throw createTypeError(object);

@@ -1,5 +1,10 @@
 package dev.leasehold.script.js;
 
+import org.jspecify.annotations.Nullable;
+import com.oracle.truffle.js.runtime.objects.JSObject;
+import com.oracle.truffle.js.nodes.access.JSReadFrameSlotNode;
+import com.oracle.truffle.js.runtime.objects.ScriptOrModule;
+import com.oracle.truffle.api.source.SourceSection;
 import com.oracle.truffle.api.frame.VirtualFrame;
 import com.oracle.truffle.api.instrumentation.Tag;
 import com.oracle.truffle.api.strings.TruffleString;
@@ -23,12 +28,11 @@ import com.oracle.truffle.js.runtime.objects.Undefined;
 import java.util.Set;
 
 /**
- * Builds the syntax tree of scripts. It makes each function run its compiled code if it has any,
- * and adds a check for a stop request to each {@code catch} and {@code finally} block: GraalJS
+ * Builds the syntax tree of scripts. It makes each function run its compiled code if it has any, counts nested calls, and adds a check for a stop request to each {@code catch} and {@code finally} block: GraalJS
  * checks only in loops and when a function returns normally, and {@code function f() { try { f(); }
  * finally { f(); } }} does neither.
  */
-final class ScriptNodeFactory extends NodeFactory {
+class ScriptNodeFactory extends NodeFactory {
   private final Realm realm;
 
   ScriptNodeFactory(Realm realm) {
@@ -37,7 +41,7 @@ final class ScriptNodeFactory extends NodeFactory {
 
   @Override
   public FunctionBodyNode createFunctionBody(JavaScriptNode body) {
-    return super.createFunctionBody(new CompiledCodeEntry(body));
+    return super.createFunctionBody(new CompiledCodeEntry(new CountedCall(body)));
   }
 
   @Override
@@ -50,9 +54,7 @@ final class ScriptNodeFactory extends NodeFactory {
       JavaScriptNode destructuring,
       JavaScriptNode condition) {
     return super.createTryCatch(
-        context,
-        tryBlock,
-        createExprBlock(new StopCheck(), catchBlock),
+        context, realm.cleanups.new ProtectedBlock(tryBlock, false), createExprBlock(new StopCheck(), catchBlock),
         writeErrorVariable,
         blockScope,
         destructuring,
@@ -61,93 +63,73 @@ final class ScriptNodeFactory extends NodeFactory {
 
   @Override
   public JavaScriptNode createTryFinally(JavaScriptNode tryBlock, JavaScriptNode finallyBlock) {
-    return super.createTryFinally(tryBlock, createExprBlock(new StopCheck(), finallyBlock));
+    // Loops and patterns have finally blocks of their own, which are not in the source.
+    return super.createTryFinally(
+        finallyBlock.hasSourceSection() ? realm.cleanups.new ProtectedBlock(tryBlock, true) : tryBlock,
+        createExprBlock(new StopCheck(), finallyBlock));
   }
 
   @Override
-  public JavaScriptNode createBinary(
-      JSContext context, BinaryOperation operation, JavaScriptNode left, JavaScriptNode right) {
-    if (left instanceof JSConstantNode || right instanceof JSConstantNode) {
-      return super.createBinary(context, operation, left, right);
-    }
-    return switch (operation) {
-      case IDENTICAL, EQUAL -> new Equality(operation == BinaryOperation.IDENTICAL, left, right);
-      case NOT_IDENTICAL, NOT_EQUAL ->
-          createUnary(
-              UnaryOperation.NOT,
-              new Equality(operation == BinaryOperation.NOT_IDENTICAL, left, right));
-      default -> super.createBinary(context, operation, left, right);
-    };
+  public JavaScriptNode createGeneratorBody(JSContext context, JavaScriptNode body, JSWriteFrameSlotNode writeYieldValue, JSReadFrameSlotNode readYieldResult, SourceSection section, TruffleString name, ScriptOrModule module) {
+    return super.createGeneratorBody(context, new CountedCall(body), writeYieldValue, readYieldResult, section, name, module);
   }
 
   @Override
-  public WritePropertyNode createWriteProperty(
-      JavaScriptNode target,
-      TruffleString name,
-      JavaScriptNode value,
-      JSContext context,
-      boolean isStrict) {
-    return name.equals(Strings.LENGTH)
-        ? new ArrayNodes.LengthWrite(target, value, context)
-        : super.createWriteProperty(target, name, value, context, isStrict);
+  public JSTargetableNode createReadProperty(JSContext context, JavaScriptNode target, TruffleString name) {
+    return createReadProperty(context, target, name, false);
   }
 
   @Override
-  public WriteElementNode createWriteElementNode(
-      JavaScriptNode target,
-      JavaScriptNode key,
-      JavaScriptNode value,
-      JSContext context,
-      boolean isStrict) {
-    return new ArrayNodes.ElementWrite(target, key, value, context);
+  public JSTargetableNode createReadProperty(JSContext context, JavaScriptNode target, TruffleString name, boolean isMethod) {
+    return name.equals(JSObject.PROTO) ? new PropertyNodes.PrototypeRead(realm, target) : super.createReadProperty(context, target, name, isMethod);
   }
 
   @Override
-  public WriteElementNode createCompoundWriteElementNode(
-      JavaScriptNode target,
-      JavaScriptNode key,
-      JavaScriptNode value,
-      JSWriteFrameSlotNode keyWriter,
-      JSContext context,
-      boolean isStrict) {
-    return new ArrayNodes.CompoundElementWrite(target, key, value, keyWriter, context);
+  public WritePropertyNode createWriteProperty(JavaScriptNode target, TruffleString name, JavaScriptNode value, JSContext context, boolean isStrict) {
+    return new PropertyNodes.NamedWrite(realm, target, name, value);
   }
 
   @Override
-  public JSTargetableNode createDeleteProperty(
-      JavaScriptNode target, JavaScriptNode key, boolean isStrict) {
-    return new ArrayNodes.Deletion(target, key);
+  public WriteElementNode createWriteElementNode(JavaScriptNode target, JavaScriptNode key, JavaScriptNode value, JSContext context, boolean isStrict) {
+    return new PropertyNodes.ElementWrite(realm, target, key, value);
   }
 
-  /** {@code ===} or {@code ==}, with the rule of {@link CopiedValues}. */
-  private static final class Equality extends JavaScriptNode {
-    @Child private JavaScriptNode left;
-    @Child private JavaScriptNode right;
-    @Child private JavaScriptNode comparison;
+  @Override
+  public WriteElementNode createCompoundWriteElementNode(JavaScriptNode target, JavaScriptNode key, JavaScriptNode value, @Nullable JSWriteFrameSlotNode keyWriter, JSContext context, boolean isStrict) {
+    return new PropertyNodes.ElementWrite(realm, target, keyWriter == null ? key : new PropertyNodes.CompoundKey(key, keyWriter), value);
+  }
 
-    Equality(boolean isStrict, JavaScriptNode left, JavaScriptNode right) {
-      this.left = left;
-      this.right = right;
-      comparison =
-          isStrict ? JSIdenticalNode.createStrictEqualityComparison() : JSEqualNode.create();
+  @Override
+  public JSTargetableNode createDeleteProperty(JavaScriptNode target, JavaScriptNode key, boolean isStrict) {
+    return new PropertyNodes.Deletion(target, key);
+  }
+
+  @Override
+ public JavaScriptNode createOptionalChain(JavaScriptNode chain) {
+   return chain instanceof PropertyNodes.Deletion ? chain : super.createOptionalChain(chain);
+ }
+
+ /** The body of a function or generator, which counts toward {@link Realm#MAX_CALL_DEPTH}. */
+  private final class CountedCall extends JavaScriptNode {
+    @Child private JavaScriptNode body;
+
+    CountedCall(JavaScriptNode body) {
+      this.body = body;
     }
 
     @Override
     public Object execute(VirtualFrame frame) {
-      Object first = left.execute(frame);
-      Object second = right.execute(frame);
-      return CopiedValues.areOriginalAndCopy(first, second)
-          || (comparison instanceof JSIdenticalNode strict
-              ? strict.executeBoolean(first, second)
-              : ((JSEqualNode) comparison).executeBoolean(first, second));
+      realm.enterCall();
+      try {
+        return body.execute(frame);
+      } finally {
+        realm.leaveCall();
+      }
     }
 
     @Override
     protected JavaScriptNode copyUninitialized(Set<Class<? extends Tag>> materializedTags) {
-      return new Equality(
-          comparison instanceof JSIdenticalNode,
-          cloneUninitialized(left, materializedTags),
-          cloneUninitialized(right, materializedTags));
+      return new CountedCall(cloneUninitialized(body, materializedTags));
     }
   }
 

@@ -1,5 +1,13 @@
 package dev.leasehold.script.js;
 
+import java.util.Collection;
+import java.util.stream.IntStream;
+import dev.leasehold.script.state.InvalidValueException;
+import com.oracle.truffle.js.runtime.objects.JSAttributes;
+import com.oracle.truffle.js.runtime.builtins.JSPromise;
+import java.util.Set;
+import com.oracle.truffle.api.object.Shape;
+import java.lang.invoke.VarHandle;
 import com.oracle.truffle.api.frame.FrameDescriptor;
 import com.oracle.truffle.api.frame.FrameSlotKind;
 import com.oracle.truffle.api.frame.MaterializedFrame;
@@ -43,43 +51,48 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the data that all objects in a realm share constant: a change to it would be neither saved
- * nor undone, and would leak between objects. Objects are frozen. Variables and private fields
- * cannot be frozen, so those that a script could assign are compared after each step.
+ * nor undone, and would leak between objects. Objects are frozen. Variables, private fields and the bytes of typed arrays cannot be frozen, so those that a script could change are compared after each step. {@link MutableData} is exempt.
  */
 @SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
 public final class SharedData {
-  private static final Pattern MUTATOR = Pattern.compile("set.*|add|delete|clear|getOrInsert.*");
+  static final String GLOBAL_PREFIX = "globalThis.";
+private static final VarHandle BUFFER_BYTES = PrivateFields.findField(JSArrayBufferObject.Heap.class, "byteArray");
+private static final Pattern MUTATOR = Pattern.compile("set.*|add|delete|clear|getOrInsert.*");
 
   private final Realm realm;
   private final List<JSFunctionObject> functions = new ArrayList<>();
-  private final ArrayDeque<Object> queue = new ArrayDeque<>();
+  private final Set<Object> mutableValues;
+private final ArrayDeque<Visit> queue = new ArrayDeque<>();
+private final List<Buffer> buffers = new ArrayList<>();
   private final List<Variable> variables = new ArrayList<>();
 
   /** Regular expressions with the g or y flag, which need a writable {@code lastIndex}. */
   private final List<JSObject> statefulPatterns = new ArrayList<>();
 
-  private record Variable(
-      String name, Object value, Supplier<Object> getter, Consumer<Object> setter) {}
+  @Nullable UnfreezableValue unfreezableValue;
+
+/** The module-level variable through which a value was found, and the module whose code owns it. */
+  private record Origin(String variable, String path) {}
+
+  private record Visit(Object value, Origin origin) {}
+
+  private record Buffer(Origin origin, JSArrayBufferObject object, byte[] bytes, byte[] originalBytes) {}
+
+  private record Variable(Origin origin, Object value, Supplier<Object> getter, Consumer<Object> setter) {}
 
   /** A module's variable refers to a value that cannot be made constant. */
-  static final class MutableValueException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-    final String variable;
+  record UnfreezableValue(String variable, String path, Object value) {}
 
-    MutableValueException(String variable, Object value) {
-      super(
-          "The module-level variable "
-              + variable
-              + " holds "
-              + Values.describe(value)
-              + ", which cannot be frozen; create it inside a function");
-      this.variable = variable;
-    }
-  }
-
-  SharedData(Realm realm) {
+/** The search skips {@code moduleScopes}, so that each variable is reported under its own module. */
+  SharedData(Realm realm, Collection<MaterializedFrame> moduleScopes, Set<Object> mutableValues) {
     this.realm = realm;
-    enqueueValue(realm.jsRealm.getGlobalObject());
+    this.mutableValues = mutableValues;
+    realm.sharedValues.addAll(moduleScopes);
+    JSDynamicObject global = realm.jsRealm.getGlobalObject();
+    for (Object key : global.ownPropertyKeys()) {
+      enqueueValue(global.getOwnProperty(key).getValue(), new Origin(GLOBAL_PREFIX + key, ModuleLoader.RUNTIME_MODULE));
+    }
+    enqueueValue(global, new Origin("globalThis", ModuleLoader.RUNTIME_MODULE));
   }
 
   /** Returns every function that top-level code has left reachable, except bound functions. */
@@ -87,22 +100,28 @@ public final class SharedData {
     return functions;
   }
 
-  /** Restores what a step has changed. Returns the name of a variable that it assigned, or null. */
-  public @Nullable String restore() {
-    String assigned = null;
+  /** Restores what a step has changed. Returns the error for such a change, or null. */
+public @Nullable InvalidValueException restore() {
+Origin assigned = null;
     // Compiled code assigns neither module-level variables nor private fields.
     for (int index = 0; realm.hasInterpreted && index < variables.size(); index++) {
       Variable variable = variables.get(index);
       Object current = variable.getter.get();
       if (current != variable.value && !JSRuntime.isSameValue(current, variable.value)) {
         variable.setter.accept(variable.value);
-        assigned = variable.name;
+        assigned = variable.origin; } }
+    for (int index = 0; index < buffers.size(); index++) {
+      Buffer buffer = buffers.get(index);
+      if (buffer.object.isDetached() || !Arrays.equals(buffer.bytes, buffer.originalBytes)) {
+        BUFFER_BYTES.set(buffer.object, buffer.bytes);
+        System.arraycopy(buffer.originalBytes, 0, buffer.bytes, 0, buffer.bytes.length);
+        assigned = buffer.origin;
       }
     }
     for (int index = 0; index < statefulPatterns.size(); index++) {
       JSObject.set(statefulPatterns.get(index), JSRegExp.LAST_INDEX, 0);
     }
-    return assigned;
+    return assigned == null ? null : new InvalidValueException("is a module-level variable, which a turn must not change; " + realm.sources.describeRemedy(assigned.path)).prependPath(assigned.variable);
   }
 
   /**
@@ -123,134 +142,81 @@ public final class SharedData {
     }
   }
 
-  /**
-   * Excludes a module's scope from the search, so that its variables are reported under its own
-   * path.
-   */
-  void excludeScope(MaterializedFrame scope) {
-    realm.sharedValues.add(scope);
-  }
-
-  void freezeModule(MaterializedFrame scope, boolean watchVariables) {
+  void freezeModule(String path, MaterializedFrame scope, Object importMeta) {
+    enqueueValue(importMeta, new Origin("import.meta", path));
+    watchVariables(scope, path);
     for (int slot = 0; slot < scope.getFrameDescriptor().getNumberOfSlots(); slot++) {
-      visitSlot(scope, slot, watchVariables);
-      String variable = String.valueOf(scope.getFrameDescriptor().getSlotName(slot));
-      for (Object value = queue.poll(); value != null; value = queue.poll()) {
-        if (value instanceof MaterializedFrame frame) {
-          visitClosureScope(frame, watchVariables);
-        } else {
-          freezeObject((JSObject) value, variable);
-        }
-      }
+      enqueueValue(References.readSlot(scope, slot), new Origin(String.valueOf(scope.getFrameDescriptor().getSlotName(slot)), path));
+    }
+    for (Visit visit = queue.poll(); visit != null; visit = queue.poll()) {
+      String definingPath = References.findDefiningPath(visit.value);
+      visitValue(visit.value, definingPath == null ? visit.origin : new Origin(visit.origin.variable, definingPath));
     }
   }
 
-  void enqueueValue(@Nullable Object value) {
-    if ((value instanceof JSObject || value instanceof MaterializedFrame)
-        && realm.sharedValues.add(value)) {
-      queue.add(value);
+  private void enqueueValue(@Nullable Object value, Origin origin) {
+    if (value != null && References.isObjectOrScope(value) && realm.sharedValues.add(value)) {
+      queue.add(new Visit(value, origin));
     }
   }
 
-  private void visitClosureScope(MaterializedFrame scope, boolean watchVariables) {
-    for (int slot = 0; slot < scope.getFrameDescriptor().getNumberOfSlots(); slot++) {
-      visitSlot(scope, slot, watchVariables);
+  private void visitValue(Object value, Origin origin) {
+    References.listTargets(value).forEach(target -> enqueueValue(target, origin));
+    if (value instanceof JSFunctionObject function && !(value instanceof JSFunctionObject.Bound)) {
+      functions.add(function);
     }
-    for (Object argument : scope.getArguments()) {
-      enqueueValue(argument);
+    if (value instanceof MaterializedFrame scope) {
+      watchVariables(scope, origin.path);
+    } else if (value instanceof JSRegExpObject pattern && JSObject.get(pattern, JSRegExp.FLAGS).toString().matches(".*[gy].*")) {
+      statefulPatterns.add(pattern);
+      pattern.setIntegrityLevel(false, true);
+    } else if (!mutableValues.contains(value)) {
+      freezeObject((JSObject) value, origin);
     }
   }
 
-  private void visitSlot(MaterializedFrame scope, int slot, boolean watchVariable) {
+  private void watchVariables(MaterializedFrame scope, String path) {
+    if (mutableValues.contains(scope) || !ReleaseSources.isReleaseFile(path)) {
+      return;
+    }
     FrameDescriptor descriptor = scope.getFrameDescriptor();
-    Object value = scope.getTag(slot) == FrameSlotKind.Illegal.tag ? null : scope.getValue(slot);
-    boolean isInternal = JSFrameUtil.isInternal(descriptor, slot);
-    String name = String.valueOf(descriptor.getSlotName(slot));
-    if (!isInternal
-        || value instanceof MaterializedFrame
-        || value instanceof JSOrdinaryObject
-        || value instanceof JSFunctionObject
-        || name.equals("*default*")) {
-      enqueueValue(value);
-    }
-    boolean isAssignable =
-        !isInternal
-            && !JSFrameUtil.isConst(descriptor, slot)
-            && !JSFrameUtil.isImportBinding(descriptor, slot);
-    if (watchVariable && isAssignable && value != null) {
-      variables.add(
-          new Variable(
-              name,
-              value,
-              () -> scope.getValue(slot),
-              original -> scope.setObject(slot, original)));
-    }
+    IntStream.range(0, descriptor.getNumberOfSlots())
+        .filter(slot -> !JSFrameUtil.isInternal(descriptor, slot) && !JSFrameUtil.isConst(descriptor, slot)
+            && !JSFrameUtil.isImportBinding(descriptor, slot) && References.readSlot(scope, slot) != null)
+        .forEach(slot -> variables.add(new Variable(new Origin(String.valueOf(descriptor.getSlotName(slot)), path), scope.getValue(slot), () -> scope.getValue(slot), original -> scope.setObject(slot, original))));
   }
 
-  private void freezeObject(JSObject object, String variable) {
+  private void freezeObject(JSObject object, Origin origin) {
+    Shape unfrozenShape = object.getShape();
     switch (object) {
-      case JSModuleNamespaceObject _ -> {
+      case JSModuleNamespaceObject _, JSProxyObject _ -> {
         return;
       }
-      case JSFunctionObject.Bound bound -> {
-        enqueueValue(bound.getBoundTargetFunction());
-        enqueueValue(bound.getBoundThis());
-        Arrays.stream(bound.getBoundArguments()).forEach(this::enqueueValue);
+      case JSMapObject _, JSSetObject _, JSWeakMapObject _, JSWeakSetObject _, JSDateObject _ -> disableMutators(object, origin.variable);
+      case JSArrayBufferObject buffer when !buffer.isDetached() && buffer.isFixedLength() -> {
+        byte[] bytes = JSArrayBufferObject.getByteArray(buffer);
+        buffers.add(new Buffer(origin, buffer, bytes, bytes.clone()));
       }
-      case JSFunctionObject function -> {
-        functions.add(function);
-        enqueueValue(function.getEnclosingFrame());
-        enqueueValue(function.getLexicalThis());
-      }
-      case JSMapObject _, JSSetObject _ -> {
-        Object arrayFrom =
-            JSObject.get(realm.jsRealm.getArrayConstructor(), Strings.constant("from"));
-        enqueueValue(Values.callFunction(arrayFrom, Undefined.instance, object));
-        disableMutators(object, variable);
-      }
-      case JSDateObject _ -> disableMutators(object, variable);
-      case JSTypedArrayObject _,
-          JSArrayBufferObject _,
-          JSDataViewObject _,
-          JSWeakMapObject _,
-          JSWeakSetObject _,
-          JSProxyObject _,
-          JSPromiseObject _,
-          JSGeneratorObject _,
-          JSAsyncGeneratorObject _,
-          JSIteratorObject _ ->
-          throw new MutableValueException(variable, object);
-      default -> {}
+      case JSPromiseObject promise when !JSPromise.isPending(promise) -> {}
+      case JSArrayBufferObject _, JSPromiseObject _, JSGeneratorObject _, JSAsyncGeneratorObject _ -> unfreezableValue = new UnfreezableValue(origin.variable, origin.path, object);
+ default -> {
+   if (!(object instanceof JSOrdinaryObject) && JSRuntime.isPrototypeOf(object, realm.jsRealm.getIteratorPrototype())) {
+     unfreezableValue = new UnfreezableValue(origin.variable, origin.path, object);
+   }
+ }
     }
-    visitProperties(object);
-    if (object instanceof JSRegExpObject
-        && JSObject.get(object, JSRegExp.FLAGS).toString().matches(".*[gy].*")) {
-      statefulPatterns.add(object);
-      object.setIntegrityLevel(false, true);
+    for (HiddenKey key : References.listPrivateFields(object)) {
+      variables.add(new Variable(new Origin(key.getName(), origin.path), JSDynamicObject.getOrNull(object, key), () -> JSDynamicObject.getOrNull(object, key), original -> JSObjectUtil.putHiddenProperty(object, key, original)));
+    }
+    if (object instanceof JSTypedArrayObject) {
+      // Its elements cannot be frozen, but its other properties can.
+      for (Property property : unfrozenShape.getPropertyList()) {
+        JSDynamicObject.setPropertyFlags(object, property.getKey(), property.getFlags() | JSAttributes.NOT_CONFIGURABLE | JSAttributes.NOT_WRITABLE);
+      }
+      object.preventExtensions(true);
     } else {
+      realm.unfrozenShapes.put(object, unfrozenShape);
       object.setIntegrityLevel(true, true);
-    }
-  }
-
-  private void visitProperties(JSObject object) {
-    for (Object key : object.ownPropertyKeys()) {
-      PropertyDescriptor descriptor = object.getOwnProperty(key);
-      enqueueValue(descriptor.getValue());
-      enqueueValue(descriptor.getGet());
-      enqueueValue(descriptor.getSet());
-    }
-    enqueueValue(object.getPrototypeOf());
-    for (Property property : object.getShape().getPropertyListInternal(true)) {
-      if (property.getKey() instanceof HiddenKey key && key.getName().startsWith("#")) {
-        Object value = JSDynamicObject.getOrNull(object, key);
-        enqueueValue(value);
-        variables.add(
-            new Variable(
-                key.getName(),
-                value,
-                () -> JSDynamicObject.getOrNull(object, key),
-                original -> JSObjectUtil.putHiddenProperty(object, key, original)));
-      }
     }
   }
 
@@ -268,7 +234,7 @@ public final class SharedData {
                 throw Values.createTypeError(
                     "The module-level value "
                         + variable
-                        + " is read-only; keep data that changes in ctx.state");
+                        + " is read-only");
               });
         }
       }

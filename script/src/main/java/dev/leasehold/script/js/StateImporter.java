@@ -38,25 +38,13 @@ public final class StateImporter implements UnaryOperator<Object> {
   private final Realm realm;
   private long copiedBytes;
 
-  /**
-   * The copies of plain objects and arrays. One object gives one node, so that sharing is detected.
-   */
-  private @Nullable IdentityHashMap<JSObject, Node> copies;
+  private final ViewTable views;
+  private final LegacySemantics.@Nullable Copies legacyCopies;
 
-  public StateImporter(Realm realm) {
-    this.realm = realm;
-  }
-
-  static InvalidValueException createPropertyError(Object key) {
-    return new InvalidValueException(
-        "has the property "
-            + key
-            + ", which cannot be saved: it is an accessor, has a symbol as its key, or has special attributes");
-  }
-
-  static InvalidValueException createArrayPropertyError() {
-    return new InvalidValueException(
-        "is an array with a property that is not an ordinary element, which cannot be saved");
+  public StateImporter(ViewTable views) {
+    this.views = views;
+    realm = views.factory.realm;
+    legacyCopies = realm.isLegacy ? new LegacySemantics.Copies() : null;
   }
 
   @Override
@@ -81,108 +69,24 @@ public final class StateImporter implements UnaryOperator<Object> {
       NodeView view = NodeView.findView(object);
       return view != null ? view.node : importObject(object);
     } else if (value instanceof Symbol || value instanceof BigInt) {
-      throw createTypeError(value);
+      throw PlainContainers.createTypeError(value);
     }
     return value;
   }
 
-  /** Returns whether {@code value} is a plain object that this step has not stored in the state. */
-  public boolean isUnsavedObject(Object value) {
-    return value instanceof JSOrdinaryObject object
-        && object.isExtensible()
-        && (copies == null || !copies.containsKey(object));
+  /** Returns whether {@code value} is a plain object that was never stored in the state. */
+  public static boolean isUnsavedObject(Object value) {
+    return value instanceof JSOrdinaryObject object && object.isExtensible() && NodeView.findView(object) == null;
   }
 
-  /** See {@link CopiedValues}. */
-  public void freezeOriginals() {
-    if (copies != null) {
-      copies.forEach(CopiedValues::freezeOriginal);
-    }
-  }
-
-  /**
-   * A frozen value, such as a module's constant, is copied at each path: no write can reveal the
-   * sharing.
-   */
+  /** Converts a container that {@link StateAdopter} has left, or reports why that is impossible. */
   private Node importObject(JSObject object) {
-    if (object instanceof JSProxyObject) {
-      throw new InvalidValueException("is a Proxy, which cannot be saved");
+    Node node = PlainContainers.createNode(realm, object);
+    if (legacyCopies != null) {
+      return legacyCopies.registerCopy(realm, object, node);
+    } else if (!PlainContainers.isConstant(realm, object)) {
+      views.bindOriginal(object, node);
     }
-    if (!object.isExtensible() && object.testIntegrityLevel(true)) {
-      return copyObject(object);
-    }
-    if (copies == null) {
-      copies = new IdentityHashMap<>(4);
-    }
-    return copies.computeIfAbsent(object, this::copyObject);
-  }
-
-  private Node copyObject(JSObject object) {
-    PlainObjects.Field[] fields = realm.plainObjects.findFields(object);
-    if (fields == null) {
-      return copyGenerically(object);
-    }
-    String[] keys = new String[fields.length];
-    Object[] values = new Object[fields.length];
-    for (int index = 0; index < fields.length; index++) {
-      keys[index] = fields[index].name();
-      values[index] = fields[index].getValue(object);
-    }
-    return new ObjectNode(keys, values);
-  }
-
-  private Node copyGenerically(JSObject object) {
-    if (object instanceof JSArrayObject array
-        && array.getPrototypeOf() == realm.jsRealm.getArrayPrototype()) {
-      return copyArray(array);
-    }
-    if (!(object instanceof JSOrdinaryObject)
-        || (object.getPrototypeOf() != realm.jsRealm.getObjectPrototype()
-            && object.getPrototypeOf() != Null.instance)) {
-      throw createTypeError(object);
-    }
-    List<Object> ownKeys = object.ownPropertyKeys();
-    String[] keys = new String[ownKeys.size()];
-    Object[] values = new Object[keys.length];
-    for (int index = 0; index < keys.length; index++) {
-      PropertyDescriptor descriptor = object.getOwnProperty(ownKeys.get(index));
-      if (!(ownKeys.get(index) instanceof TruffleString key)
-          || !descriptor.isDataDescriptor()
-          || !descriptor.getEnumerable()) {
-        throw createPropertyError(ownKeys.get(index));
-      }
-      keys[index] = Strings.toJavaString(key);
-      values[index] = descriptor.getValue();
-    }
-    ObjectNode copy = new ObjectNode(keys, values);
-    copy.hasPrototype = object.getPrototypeOf() != Null.instance;
-    return copy;
-  }
-
-  private static Node copyArray(JSArrayObject array) {
-    long length = JSArray.arrayGetLength(array);
-    if (length > ArrayNode.MAX_LENGTH) {
-      throw new InvalidValueException(
-          "has " + length + " elements; the limit is " + ArrayNode.MAX_LENGTH);
-    }
-    if (array.getShape().getPropertyCount() > 1
-        && !array.getShape().getKeyList().stream()
-            .allMatch(key -> key.equals(Strings.LENGTH) || JSRuntime.isArrayIndex(key))) {
-      throw createArrayPropertyError();
-    }
-    Object[] elements = new Object[(int) length];
-    for (int index = 0; index < length; index++) {
-      PropertyDescriptor descriptor =
-          JSArray.isJSFastArray(array) ? null : array.getOwnProperty(Strings.fromInt(index));
-      if (descriptor != null && !descriptor.isDataDescriptor()) {
-        throw createArrayPropertyError();
-      }
-      elements[index] = JSObject.get(array, index);
-    }
-    return new ArrayNode(elements);
-  }
-
-  private static InvalidValueException createTypeError(Object value) {
-    return new InvalidValueException("is " + Values.describe(value) + ", which cannot be saved");
+    return node;
   }
 }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Finds the syntax that GraalJS 25.0.3 would run with a wrong result (journal/script-review.md). It
  * visits a module in the order of evaluation.
  */
-public final class SyntaxChecker extends NodeVisitor<LexicalContext> {
+final class SyntaxChecker extends NodeVisitor<LexicalContext> {
   private static final long MAX_EXACT_INTEGER = 1L << 53;
 
   private final Source source;
@@ -44,7 +44,7 @@ public final class SyntaxChecker extends NodeVisitor<LexicalContext> {
   }
 
   /** Requires that {@code text} has no syntax error. */
-  public static List<ReleaseError> checkModule(Realm realm, String path, String text) {
+  static List<ReleaseError> checkModule(Realm realm, String path, String text) {
     SyntaxChecker checker = new SyntaxChecker(Source.newBuilder("js", text, path).build());
     GraalJSParserHelper.parseModule(
             realm.context, checker.source, realm.context.getParserOptions().withStrict(true))

@@ -1,5 +1,6 @@
 package dev.leasehold.script.js;
 
+import com.oracle.truffle.js.runtime.builtins.JSProxyObject;
 import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.runtime.BigInt;
 import com.oracle.truffle.js.runtime.Errors;
@@ -201,5 +202,19 @@ public final class Values {
           : "an " + object.getClassName();
     }
     return JSRuntime.safeToString(value).toString();
+  }
+
+
+  /** Converts the key of {@code receiver[key]} if that has side effects, which must not be repeated. */
+  public static Object toReusableKey(Object receiver, Object key) {
+    return (key instanceof JSObject && !isAbsent(receiver)) ? JSRuntime.toPropertyKey(key) : key;
+  }
+
+  static Object unwrapProxies(Object value) {
+    Object target = value;
+    while (target instanceof JSProxyObject proxy) {
+      target = proxy.getProxyTarget();
+    }
+    return target;
   }
 }

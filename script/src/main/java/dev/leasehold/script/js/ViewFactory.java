@@ -1,5 +1,8 @@
 package dev.leasehold.script.js;
 
+import com.oracle.truffle.js.runtime.builtins.JSArrayObject;
+import com.oracle.truffle.js.runtime.builtins.JSDictionary;
+import java.util.List;
 import com.oracle.truffle.api.object.Shape;
 import com.oracle.truffle.js.runtime.builtins.JSOrdinary;
 import com.oracle.truffle.js.runtime.builtins.JSProxy;
@@ -25,10 +28,14 @@ public final class ViewFactory {
   /** A longer key is data, which no cache may retain. */
   private static final int MAX_RECORD_KEY_LENGTH = 128;
 
-  final Realm realm;
+  private static final Object[] NO_ELEMENTS = {};
+
+final Realm realm;
   final JSObject sortedMapPrototype;
   final JSObject bytesPrototype;
-  private final JSDynamicObject objectPrototype;
+  final Shape adoptedShape;
+final Shape adoptedNullPrototypeShape;
+private final JSDynamicObject objectPrototype;
   private final JSObject dictionaryHandler;
   private final Shape emptyShape;
   private final Shape nullPrototypeShape;
@@ -36,6 +43,7 @@ public final class ViewFactory {
   private final Shape bytesShape;
   private final Map<KeyTable, Shape> recordShapes = new HashMap<>();
   private int cachedKeyCount;
+private @Nullable Shape revokedShape;
 
   public ViewFactory(Realm realm) {
     this.realm = realm;
@@ -47,6 +55,32 @@ public final class ViewFactory {
     nullPrototypeShape = realm.context.makeEmptyShapeWithNullPrototype(JSOrdinary.BARE_INSTANCE);
     sortedMapShape = createEmptyShape(sortedMapPrototype, JSShape.NOT_EXTENSIBLE_FLAG);
     bytesShape = createEmptyShape(bytesPrototype, JSShape.NOT_EXTENSIBLE_FLAG);
+    adoptedShape = createHashTableShape(emptyShape);
+    adoptedNullPrototypeShape = createHashTableShape(nullPrototypeShape);
+  }
+
+  /** Unlike GraalJS's own, this shape uses no field of its object, so it fits any class. */
+  private static Shape createHashTableShape(Shape base) {
+    return Shape.newBuilder(base).dynamicType(JSDictionary.INSTANCE).shapeFlags(JSShape.getDefaultShapeFlags(JSDictionary.INSTANCE)).build();
+  }
+
+  /** Returns a shape without properties, whose prototype throws on every access. */
+  Shape getRevokedShape() {
+    if (revokedShape == null) {
+      JSObject traps = realm.createObject();
+      for (String trap : List.of("get", "set", "has")) {
+        realm.defineFunction(traps, trap, _ -> { throw ViewTable.createForeignAccessError(); });
+      }
+      revokedShape = createEmptyShape(JSProxy.create(realm.context, realm.jsRealm, realm.createObject(), traps), JSShape.NOT_EXTENSIBLE_FLAG);
+    }
+    return revokedShape;
+  }
+
+  /** Makes {@code original}, from which {@code node} was created, forward to that node. */
+  NodeView convertOriginal(JSObject original, Node node, ViewTable views) {
+    return node instanceof ArrayNode array
+        ? new ArrayView(emptyShape, objectPrototype, array, views, (JSArrayObject) original)
+        : new AdoptedObject(emptyShape, objectPrototype, (ObjectNode) node, views, original);
   }
 
   private Shape createEmptyShape(JSDynamicObject prototype, int flags) {
@@ -69,7 +103,7 @@ public final class ViewFactory {
       target.scriptObject = JSProxy.create(realm.context, realm.jsRealm, target, dictionaryHandler);
       return target;
     } else if (node instanceof ArrayNode array) {
-      return new ArrayView(emptyShape, objectPrototype, array, views);
+      return convertOriginal(realm.createArray(NO_ELEMENTS), array, views);
     } else if (node instanceof SortedMapNode) {
       return new NodeView(sortedMapShape, sortedMapPrototype, node, views);
     }

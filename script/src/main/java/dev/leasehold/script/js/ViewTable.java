@@ -1,5 +1,7 @@
 package dev.leasehold.script.js;
 
+import com.oracle.truffle.js.runtime.objects.JSObject;
+import dev.leasehold.script.state.SortedMapNode;
 import static java.util.Objects.requireNonNull;
 
 import com.oracle.truffle.js.runtime.objects.Null;
@@ -24,6 +26,7 @@ public final class ViewTable {
   private int viewCount;
   private @Nullable Transaction transaction;
   private @Nullable String readOnlyScope;
+private AdoptedObject.@Nullable Lookup latestLookup;
 
   public ViewTable(ViewFactory factory) {
     this.factory = factory;
@@ -43,6 +46,7 @@ public final class ViewTable {
 
   /** Completes the step's changes to nodes. Called once, before the transaction is prepared. */
   public void flush() {
+applyPendingWrite();
     for (int index = 0; index < viewCount; index++) {
       try {
         views[index].flush();
@@ -58,13 +62,56 @@ public final class ViewTable {
 
   public void endStep() {
     transaction = null;
+    latestLookup = null;
+    for (int index = 0; factory.realm.hasMutableModules && index < viewCount; index++) {
+      views[index].revoke();
+    }
+  }
+
+  /** Throws if another handler uses one of these views, which a mutable module may have kept. */
+  void requireRunning() {
+    if (transaction == null) {
+      throw createForeignAccessError();
+    }
+  }
+
+  static RuntimeException createForeignAccessError() {
+    return Values.createTypeError("A module has kept this value from the state of another handler; cache or store a structuredClone of it");
+  }
+
+  void setLatestLookup(AdoptedObject.Lookup lookup) {
+    latestLookup = lookup;
+  }
+
+  /** Must precede each use of an {@link AdoptedObject}'s node. */
+  void applyPendingWrite() {
+    AdoptedObject.Lookup lookup = latestLookup;
+    if (lookup != null) {
+      latestLookup = null;
+      lookup.applyWrite();
+    }
+  }
+
+  /** Returns the entry for a script value that is being stored. See {@link StateAdopter}. */
+  public Object adoptValue(Object value) {
+    return value instanceof JSObject object && !factory.realm.isLegacy ? new StateAdopter(this).adoptContainer(object) : value;
+  }
+
+  void bindOriginal(JSObject original, Node node) {
+    addView(factory.convertOriginal(original, node, this));
+  }
+
+  Object createSortedMap() {
+    NodeView view = addView(factory.createView(new SortedMapNode(), this));
+    view.setLocal(true);
+    return view;
   }
 
   /** Converts the value of an entry; null, for an absent entry, becomes {@code undefined}. */
   public Object toScriptValue(@Nullable Object value) {
     if (value instanceof Node node) {
       NodeView view = findView(node);
-      return (view != null ? view : addView(node)).scriptObject;
+      return (view != null ? view : addView(factory.createView(node, this))).scriptObject;
     } else if (value instanceof String text) {
       return Values.fromString(text);
     } else if (value == Constant.NULL) {
@@ -79,12 +126,11 @@ public final class ViewTable {
         : null;
   }
 
-  private NodeView addView(Node node) {
-    NodeView view = factory.createView(node, this);
+  private NodeView addView(NodeView view) {
     if (viewCount == views.length) {
       views = Arrays.copyOf(views, Math.max(4, viewCount * 2));
     }
-    node.viewIndex = viewCount;
+    view.node.viewIndex = viewCount;
     views[viewCount++] = view;
     return view;
   }

@@ -1,11 +1,12 @@
 package dev.leasehold.script.runtime;
 
+import dev.leasehold.script.js.PropertyNodes;
 import com.oracle.truffle.js.nodes.access.ReadElementNode;
 import com.oracle.truffle.js.nodes.access.WriteElementNode;
 import com.oracle.truffle.js.runtime.Errors;
 import com.oracle.truffle.js.runtime.JSRuntime;
 import com.oracle.truffle.js.runtime.builtins.JSArrayObject;
-import dev.leasehold.script.js.ArrayFunctions;
+
 import dev.leasehold.script.js.DictionaryTraps;
 import dev.leasehold.script.js.Realm;
 import dev.leasehold.script.js.Values;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class ElementAccess {
   private final Realm realm;
   private @Nullable ReadElementNode genericReader;
-  private @Nullable WriteElementNode genericWriter;
+  private PropertyNodes.@Nullable ElementWrite genericWriter;
 
   public ElementAccess(Realm realm) {
     this.realm = realm;
@@ -42,9 +43,8 @@ public final class ElementAccess {
       throw Errors.createTypeErrorCannotSetProperty(JSRuntime.safeToString(key), receiver, null);
     }
     if (genericWriter == null) {
-      genericWriter = realm.adoptNode(WriteElementNode.create(realm.context, true));
+      genericWriter = realm.adoptNode(new PropertyNodes.ElementWrite(realm));
     }
-    genericWriter.executeWithTargetAndIndexAndValue(receiver, key, value);
-    ArrayFunctions.resetStorageIfEmpty(receiver);
+    genericWriter.writeElement(receiver, key, value, receiver);
   }
 }

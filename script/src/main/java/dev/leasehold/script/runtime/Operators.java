@@ -14,7 +14,7 @@ import com.oracle.truffle.js.runtime.Strings;
 import com.oracle.truffle.js.runtime.builtins.JSNumber;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import dev.leasehold.script.js.ArrayBuilder;
-import dev.leasehold.script.js.CopiedValues;
+
 import dev.leasehold.script.js.ObjectBuilder;
 import dev.leasehold.script.js.Promises;
 import dev.leasehold.script.js.Realm;
@@ -196,14 +196,13 @@ public final class Operators {
     return left == right
         || ((left instanceof TruffleString || left instanceof Boolean || left instanceof BigInt)
             && left.equals(right))
-        || CopiedValues.areOriginalAndCopy(left, right);
+        ;
   }
 
   public boolean isLooselyEqual(Object left, Object right) {
     return Values.isAbsent(right)
         ? Values.isAbsent(left)
-        : ((Boolean) applyBinary(BinaryOperation.EQUAL, left, right)
-            || CopiedValues.areOriginalAndCopy(left, right));
+        : (Boolean) applyBinary(BinaryOperation.EQUAL, left, right);
   }
 
   public boolean isStrictlyUnequal(Object left, Object right) {
@@ -259,15 +258,7 @@ public final class Operators {
     return JSRuntime.toPropertyKey(value);
   }
 
-  /**
-   * Converts the key of {@code receiver[key]} if that has side effects, which a read and a write
-   * must not repeat.
-   */
-  public static Object toReusableKey(Object receiver, Object key) {
-    return (key instanceof JSObject && !Values.isAbsent(receiver))
-        ? JSRuntime.toPropertyKey(key)
-        : key;
-  }
+  
 
   public static void requireDestructurable(Object value) {
     if (Values.isAbsent(value)) {

@@ -1,5 +1,6 @@
 package dev.leasehold.script.runtime;
 
+import dev.leasehold.script.js.PropertyNodes;
 import com.oracle.truffle.api.object.Property;
 import com.oracle.truffle.api.object.Shape;
 import com.oracle.truffle.api.strings.TruffleString;
@@ -7,7 +8,7 @@ import com.oracle.truffle.js.nodes.access.PropertySetNode;
 import com.oracle.truffle.js.runtime.Strings;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.JSProperty;
-import dev.leasehold.script.js.ArrayFunctions;
+
 import dev.leasehold.script.js.DictionaryTraps;
 import dev.leasehold.script.js.ObjectLayout;
 import dev.leasehold.script.js.Realm;
@@ -84,9 +85,9 @@ public final class PropertyWriter {
       return;
     }
     if (genericNode == null) {
-      genericNode = realm.adoptNode(PropertySetNode.create(key, false, realm.context, true));
+      genericNode = realm.adoptNode(new PropertyNodes.NamedSetter(realm, key, false));
     }
     genericNode.setValue(receiver, value);
-    ArrayFunctions.resetStorageIfEmpty(receiver);
+    
   }
 }

@@ -22,6 +22,9 @@ public final class ArrayNode extends Node {
   private static final int INSERT = 2;
   private static final int REMOVE = 3;
 
+  /** A hole in a node that is not saved, whose writes need no markers. */
+  private static final Written HOLE = new Written();
+
   /** The elements are at {@code [head, head + size)}. */
   private Object[] elements;
 
@@ -33,6 +36,19 @@ public final class ArrayNode extends Node {
   public ArrayNode(Object[] elements) {
     this.elements = elements;
     this.size = elements.length;
+  }
+
+  /** Takes ownership of {@code elements}, in which null is a hole. */
+  public static ArrayNode createWithHoles(@Nullable Object[] elements) {
+    @SuppressWarnings("NullAway") // The loop replaces each null.
+    ArrayNode array = new ArrayNode(elements);
+    for (int index = 0; index < elements.length; index++) {
+      if (elements[index] == null) {
+        elements[index] = HOLE;
+        array.holeCount++;
+      }
+    }
+    return array;
   }
 
   /** Stands in for an element that the transaction wrote or inserted. A null value is a hole. */
@@ -59,7 +75,12 @@ public final class ArrayNode extends Node {
 
   /** Replaces an element; a null {@code value} makes a hole. */
   public void set(Transaction transaction, int index, @Nullable Object value) {
-    boolean wasHole = get(index) == null;
+    int holeDifference = (value == null ? 1 : 0) - (get(index) == null ? 1 : 0);
+    if (!isSaved()) {
+      elements[head + index] = value == null ? HOLE : value;
+      holeCount += holeDifference;
+      return;
+    }
     Object element = elements[head + index];
     Written written = element instanceof Written existing ? existing : new Written();
     if (written != element && transaction.beginChange(this) instanceof ArrayChange change) {
@@ -68,19 +89,20 @@ public final class ArrayNode extends Node {
     }
     elements[head + index] = written;
     written.value = value;
-    holeCount += (value == null ? 1 : 0) - (wasHole ? 1 : 0);
+    holeCount += holeDifference;
   }
 
   public void insertHoles(Transaction transaction, int index, int count) {
     Objects.checkIndex(index, size + 1);
-    transaction.countInsertion(this, count);
     Object[] holes = new Object[count];
-    Arrays.setAll(holes, _ -> new Written());
-    Change change = transaction.beginChange(this);
-    ensureCapacity(index, count);
-    Transaction.reserveStack();
-    if (change instanceof ArrayChange arrayChange) {
-      arrayChange.recordInsertion(index, count);
+    if (transaction.beginChange(this) instanceof ArrayChange change) {
+      transaction.countInsertion(this, count);
+      Arrays.setAll(holes, _ -> new Written());
+      ensureCapacity(index, count);
+      Transaction.reserveStack();
+      change.recordInsertion(index, count);
+    } else {
+      Arrays.fill(holes, HOLE);
     }
     insertElements(index, holes);
     holeCount += count;
@@ -162,15 +184,6 @@ public final class ArrayNode extends Node {
       Object replacement = visitor.visit(null, index, value);
       if (replacement != value) {
         elements[head + index] = requireNonNull(replacement);
-      }
-    }
-  }
-
-  /** Removes the markers that untracked writes have left in a node that is being saved. */
-  void removeWriteMarkers() {
-    for (int index = head; index < head + size; index++) {
-      if (elements[index] instanceof Written written && written.value != null) {
-        elements[index] = written.value;
       }
     }
   }

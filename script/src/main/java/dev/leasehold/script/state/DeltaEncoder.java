@@ -122,8 +122,6 @@ final class DeltaEncoder extends ValueEncoder {
     }
     if (node instanceof ObjectNode object) {
       object.compact();
-    } else if (node instanceof ArrayNode array) {
-      array.removeWriteMarkers();
     }
   }
 

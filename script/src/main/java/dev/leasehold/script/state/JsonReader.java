@@ -2,6 +2,7 @@ package dev.leasehold.script.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A strict parser of UTF-8 JSON that builds its subclass's values directly. Jackson is not used
  * here because it refuses keys that scripts can create, and costs more per message
- * (journal/script-turn-cost.md). Malformed input throws {@link IllegalArgumentException}.
+ * (journal/script-turn-cost.md). Malformed input throws {@link IllegalArgumentException}, and an integer that a double cannot hold throws {@link InvalidValueException}.
  */
 public abstract class JsonReader {
   /** A sorted map takes three JSON levels. */
@@ -66,6 +67,23 @@ public abstract class JsonReader {
     };
   }
 
+  /** Reads the value of {@code key} or, if that is null, of {@code index}, and names it in an error. */
+  protected final Object readEntry(@Nullable String key, int index) {
+    try {
+      return readValue();
+    } catch (InvalidValueException error) {
+      throw error.prependEntry(key, index);
+    }
+  }
+
+  /** Throws unless {@code digits} are the exact value of {@code number}, or its shortest form. */
+  protected void checkLargeInteger(String digits, double number) {
+    BigDecimal integer = new BigDecimal(digits);
+    if (integer.compareTo(new BigDecimal(number)) != 0 && integer.compareTo(BigDecimal.valueOf(number)) != 0) {
+      throw new InvalidValueException("is " + digits + ", an integer that a JavaScript number cannot hold; write it as a string");
+    }
+  }
+
   /** Returns null if the object is empty. */
   protected final @Nullable String readFirstKey() {
     return skipToken('}') ? null : readKey();
@@ -110,7 +128,7 @@ public abstract class JsonReader {
     List<Object> elements = new ArrayList<>();
     if (!skipToken(']')) {
       do {
-        elements.add(readValue());
+        elements.add(readEntry(null, elements.size()));
       } while (skipToken(','));
       requireToken(']');
     }
@@ -145,10 +163,12 @@ public abstract class JsonReader {
         && (magnitude != 0 || !isNegative)) {
       return isNegative ? -magnitude : magnitude;
     }
-    double number =
-        Double.parseDouble(new String(json, start, position - start, StandardCharsets.ISO_8859_1));
+    String text = new String(json, start, position - start, StandardCharsets.ISO_8859_1);
+    double number = Double.parseDouble(text);
     if (Double.isInfinite(number)) {
       throw createError("a number within the range of a double");
+    } else if (position == integerEnd && Math.abs(number) >= 0x1p53) {
+      checkLargeInteger(text, number);
     }
     return Numbers.boxFiniteNumber(number);
   }

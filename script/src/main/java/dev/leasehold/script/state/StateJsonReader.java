@@ -15,7 +15,9 @@ public final class StateJsonReader extends JsonReader {
 
   /** Parses one JSON value, or throws {@link IllegalArgumentException}. */
   public static Object parse(byte[] json) {
-    return new StateJsonReader(json).readDocument();
+    try { return new StateJsonReader(json).readDocument(); } catch (InvalidValueException error) {
+      throw new IllegalArgumentException(error.prependPath("state").getMessage(), error);
+    }
   }
 
   @Override
@@ -40,8 +42,7 @@ public final class StateJsonReader extends JsonReader {
       }
       node = new BytesNode(Base64.getDecoder().decode(text));
     } else if (StateJsonWriter.OBJECT_KEY.equals(firstKey)) {
-      requireToken('{');
-      node = readProperties(readFirstKey());
+      return readWrappedObject();
     } else {
       return readProperties(firstKey);
     }
@@ -51,10 +52,21 @@ public final class StateJsonReader extends JsonReader {
     return node;
   }
 
-  private Node readProperties(@Nullable String firstKey) {
+  private Node readWrappedObject() {
+    requireToken('{');
+    ObjectNode object = readProperties(readFirstKey());
+    String nextKey = readNextKey();
+    object.hasPrototype = nextKey == null;
+    if (nextKey != null && !(nextKey.equals(StateJsonWriter.PROTOTYPE_KEY) && readValue().equals(Constant.NULL) && readNextKey() == null)) {
+      throw new IllegalArgumentException("Only \"prototype\": null may follow $object in its object");
+    }
+    return object;
+  }
+
+  private ObjectNode readProperties(@Nullable String firstKey) {
     Map<String, Object> properties = new LinkedHashMap<>();
     for (String key = firstKey; key != null; key = readNextKey()) {
-      properties.put(key, readValue());
+      properties.put(key, readEntry(key, 0));
     }
     return new ObjectNode(
         properties.keySet().toArray(new String[0]), properties.values().toArray());

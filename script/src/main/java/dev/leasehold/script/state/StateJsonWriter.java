@@ -14,6 +14,9 @@ public class StateJsonWriter extends JsonWriter {
   /** Wraps an object that has one of these three keys, so that it is read back as an object. */
   static final String OBJECT_KEY = "$object";
 
+  /** Follows {@link #OBJECT_KEY}, with the value null, for an object without a prototype. */
+  static final String PROTOTYPE_KEY = "prototype";
+
   private static final byte[] NULL = "null".getBytes(UTF_8);
   private static final byte[] TRUE = "true".getBytes(UTF_8);
   private static final byte[] FALSE = "false".getBytes(UTF_8);
@@ -73,12 +76,15 @@ public class StateJsonWriter extends JsonWriter {
   }
 
   protected void writeObject(ObjectNode object) {
-    if (!hasValue(object, SORTED_MAP_KEY)
+    if (object.hasPrototype && !hasValue(object, SORTED_MAP_KEY)
         && !hasValue(object, BYTES_KEY)
         && !hasValue(object, OBJECT_KEY)) {
       writeProperties(object);
     } else {
-      writeWrapped(OBJECT_KEY, () -> writeProperties(object));
+      writeWrapped(OBJECT_KEY, () -> {
+ writeProperties(object);
+ if (!object.hasPrototype) { writeKey(PROTOTYPE_KEY); writeBytes(NULL); }
+ });
     }
   }
 

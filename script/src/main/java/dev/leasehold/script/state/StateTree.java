@@ -95,6 +95,14 @@ public final class StateTree {
     }
   }
 
+  /** Frees the IDs from {@code firstId} on. After a replay has diverged, the log defines them. */
+  void releaseNodeIds(long firstId) {
+    for (long id = firstId; nodesById != null && id < nextNodeId; id++) {
+      nodesById.remove(id);
+    }
+    nextNodeId = firstId;
+  }
+
   public void endLoad() {
     nodesById = null;
   }

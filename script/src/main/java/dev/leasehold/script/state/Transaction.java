@@ -122,7 +122,7 @@ public final class Transaction {
     linker.undo();
     changes.forEach(Change::undo);
     changes.clear();
-    tree.nextNodeId = originalNextNodeId;
+    tree.releaseNodeIds(originalNextNodeId);
     tree.refreshCachedState();
   }
 }

@@ -74,7 +74,9 @@ function cloneValue(value, copies) {
     for (const [key, entry] of value) copy.set(cloneValue(key, copies), cloneValue(entry, copies));
   } else if (value instanceof Set) {
     for (const entry of value) copy.add(cloneValue(entry, copies));
-  } else if (!ArrayBuffer.isView(value)) {
+  } else if (value instanceof Error && !(value instanceof CallError) && !natives.isLegacy) {
+    if (Object.hasOwn(value, "cause")) defineBuiltIn(copy, "cause", cloneValue(value.cause, copies));
+  } else if (!ArrayBuffer.isView(value) && !(copy instanceof String)) {
     for (const key of Object.keys(value)) copy[key] = cloneValue(value[key], copies);
   }
   return copy;
@@ -88,7 +90,9 @@ function createClone(value) {
   if (value instanceof Map) return new Map();
   if (value instanceof Set) return new Set();
   if (value instanceof ArrayBuffer) return value.slice();
-  if (value instanceof Error) return Object.assign(new Error(value.message), { name: value.name });
+  if (value instanceof Error) return cloneError(value);
+  if (!natives.isLegacy && [Boolean, Number, String, BigInt].some((type) => value instanceof type)) return Object(value.valueOf());
+  if (value instanceof DataView) return new DataView(value.buffer.slice(), value.byteOffset, value.byteLength);
   if (value instanceof Date || value instanceof RegExp || ArrayBuffer.isView(value)) {
     return new value.constructor(value);
   }
@@ -102,7 +106,20 @@ function createClone(value) {
   return {};
 }
 
-defineBuiltIn(globalThis, "structuredClone", (value) => cloneValue(value, new Map()));
+function cloneError(error) {
+  if (natives.isLegacy) return Object.assign(new Error(error.message), { name: error.name });
+  if (error instanceof CallError) return new CallError();
+  const types = [EvalError, RangeError, ReferenceError, SyntaxError, TypeError, URIError];
+  const ErrorType = types.find((type) => type.name === error.name) ?? Error;
+  const copy = new ErrorType(Object.hasOwn(error, "message") ? error.message : undefined);
+  copy.stack = error.stack;
+  return copy;
+}
+
+defineBuiltIn(globalThis, "structuredClone", (value, options = undefined) => {
+  if (options?.transfer?.length > 0 && !natives.isLegacy) throw new TypeError("structuredClone does not support options.transfer");
+  return cloneValue(value, new Map());
+});
 
 export function formatValue(value) {
   try {
@@ -133,21 +150,6 @@ for (const prototype of [Map.prototype, Set.prototype, Date.prototype]) {
       return (isReadOnly ? this[name] : mutator).apply(this, args);
     };
     defineBuiltIn(prototype, name, guardedMutator);
-  }
-}
-
-// A frozen property of a prototype forbids assigning that key on any object that inherits it, as in
-// `error.name = "X"` or `scores["constructor"] = 1`. An accessor keeps such assignments working.
-const ERROR_TYPES = [Error, AggregateError, RangeError, ReferenceError, SyntaxError, TypeError];
-for (const { prototype } of [Object, ...ERROR_TYPES]) {
-  for (const key of Object.getOwnPropertyNames(prototype)) {
-    const inherited = prototype[key];
-    Object.defineProperty(prototype, key, {
-      get: () => inherited,
-      set(value) {
-        natives.defineOwn(this, key, value);
-      },
-    });
   }
 }
 

@@ -11,6 +11,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -48,10 +49,20 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   public NettyEventLoop(
       String threadName, Duration wakeUpInterval, Consumer<Throwable> errorHandler) {
+    this(threadName, wakeUpInterval, 0, errorHandler);
+  }
+
+  /** A {@code stackBytes} of 0 selects the JVM's default. */
+  public NettyEventLoop(String threadName, Duration wakeUpInterval, long stackBytes, Consumer<Throwable> errorHandler) {
     this.errorHandler = errorHandler;
     this.loop =
         new PacedIoLoop(
-            new DefaultThreadFactory(threadName, true),
+            new DefaultThreadFactory(threadName, true) {
+ @Override
+ protected Thread newThread(Runnable task, String name) {
+   return new FastThreadLocalThread(threadGroup, task, name, stackBytes);
+ }
+},
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
             wakeUpInterval.toNanos());
   }

@@ -1,0 +1,20 @@
+package dev.leasehold.script;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class DifferentialTest {
+  private static final int PROGRAM_COUNT = 150;
+
+  @Test
+  void runsRandomProgramsLikeNodeJs() throws IOException {
+    DifferentialFuzzer.Totals totals = new DifferentialFuzzer.Totals();
+    try (DifferentialFuzzer fuzzer = new DifferentialFuzzer(totals)) {
+      fuzzer.checkSeeds(new AtomicInteger(), PROGRAM_COUNT);
+    }
+    assertThat(totals.differences).isEmpty();
+    assertThat(totals.failedMethodCount).hasValueBetween(1, PROGRAM_COUNT);
+    assertThat(totals.uncompiledMethodCount).hasValueLessThan(PROGRAM_COUNT / 2);
+  }
+}

@@ -1,0 +1,55 @@
+// Runs generated programs in Node.js, on plain data, with the documented rules for turns. Each input line is a
+// program in base64. Each output line has the result of each of its methods, and the state after it.
+/* global require, process, Buffer, setImmediate, TEMPLATE, show, forEachInvalidEntry */
+
+/** A constant is copied when it is stored. */
+// eslint-disable-next-line no-unused-vars
+const getTemplate = () => copyTree(TEMPLATE);
+
+/** Unlike `structuredClone`, keeps a null prototype. @param {any} value @returns {any} */
+function copyTree(value) {
+  if (typeof value !== "object" || value === null) return value;
+  if (Array.isArray(value)) return value.map(copyTree);
+  const copy = Object.create(Object.getPrototypeOf(value));
+  for (const key of Object.keys(value)) copy[key] = copyTree(value[key]);
+  return copy;
+}
+
+/** @param {(ctx: object) => Promise<string>} method @param {object} savedState */
+async function runHandler(method, savedState) {
+  const resolvers = [];
+  let cleanupTurn = -1;
+  let result;
+  const ctx = {
+    state: copyTree(savedState),
+    turn: 0,
+    call: () => new Promise((resolve) => resolvers.push(resolve)),
+    enterCleanup(setupTurn) {
+      if (setupTurn !== ctx.turn) cleanupTurn = ctx.turn;
+    },
+  };
+  method(ctx).then((value) => (result = value), () => (result = "failed"));
+  for (; ; ctx.turn++, resolvers.shift()()) {
+    await new Promise(setImmediate);
+    let isUndone = result === "failed" && cleanupTurn !== ctx.turn;
+    forEachInvalidEntry(ctx.state, () => (isUndone = true));
+    if (isUndone) return { result: "failed", state: savedState };
+    savedState = copyTree(ctx.state);
+    if (result !== undefined) return { result, state: savedState };
+  }
+}
+
+async function serveRequests() {
+  for await (const line of require("node:readline").createInterface({ input: process.stdin })) {
+    const outputs = [];
+    let state = {};
+    for (const method of Object.values(eval(`({ ${Buffer.from(line, "base64")} })`))) {
+      const outcome = await runHandler(method, state);
+      state = outcome.state;
+      outputs.push(outcome.result, show(state));
+    }
+    console.log(outputs.join(" "));
+  }
+}
+
+serveRequests();
