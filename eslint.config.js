@@ -22,7 +22,7 @@ export default [
   },
   { files: ["clients/**", "gateway/**", "examples/*/public/**"], languageOptions: { globals: globals.browser } },
   {
-    files: ["clients/*/test/**", "tests/system/src/test/js/**", "tests/*/*.js"],
+    files: ["admin/src/main/resources/**", "clients/*/test/**", "tests/system/src/test/js/**", "tests/*/*.js"],
     languageOptions: { globals: { ...globals.node, ...globals.browser } },
   },
 ];

@@ -1,5 +1,6 @@
 package dev.leasehold.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -24,6 +25,7 @@ final class InitCommand implements Callable<Integer> {
           "scripts/mine.js",
           "scripts/player.js",
           "scripts/lib/rules.js");
+  private static final List<String> TYPESCRIPT_FILES = List.of(TYPES_FILE, "package.json", "tsconfig.json", "scripts/mine.ts", "scripts/player.ts", "scripts/lib/rules.ts");
 
   @Parameters(
       paramLabel = "DIR",
@@ -35,6 +37,9 @@ final class InitCommand implements Callable<Integer> {
       description = "Only replace " + TYPES_FILE + " with that of this version.")
   private boolean updateTypes;
 
+  @CommandLine.Option(names = "--typescript", description = "Write the scripts in TypeScript, with a package.json for esbuild.")
+  private boolean usesTypeScript;
+
   @CommandLine.Spec private CommandLine.Model.@Nullable CommandSpec specification;
 
   @Override
@@ -45,28 +50,32 @@ final class InitCommand implements Callable<Integer> {
       output.println("Wrote " + directory.resolve(TYPES_FILE));
       return 0;
     }
-    for (String name : List.of("scripts", "jsconfig.json", TYPES_FILE)) {
+    List<String> names = usesTypeScript ? TYPESCRIPT_FILES : WORLD_FILES;
+for (String name : names.stream().map(path -> path.replaceFirst("/.*", "")).toList()) {
       if (Files.exists(directory.resolve(name), java.nio.file.LinkOption.NOFOLLOW_LINKS)) {
         throw new IllegalArgumentException(
             directory.resolve(name)
                 + " already exists; choose another directory, or use --update-types");
       }
     }
-    for (String name : WORLD_FILES) {
+    for (String name : names) {
       writeFile(name);
     }
     output.printf(
-        "Created a world in %1$s. Run it, then call it from another terminal:%n%n  leasehold dev %1$s%n  leasehold call --data-dir %2$s player/ann dig%n",
-        directory, directory.resolve(".leasehold"));
+        "Created a world in %1$s. Run it, then call it from another terminal:%n%n%3$s  leasehold dev %1$s%n  leasehold call --data-dir %2$s player/ann dig%n",
+        directory, directory.resolve(".leasehold"), usesTypeScript ? "  npm install --prefix %s%n".formatted(directory) : "");
     return 0;
   }
 
   private void writeFile(String name) throws IOException {
     Path file = directory.resolve(name).toAbsolutePath();
     Files.createDirectories(requireNonNull(file.getParent()));
-    try (InputStream input =
-        requireNonNull(InitCommand.class.getResourceAsStream("world/" + name), name)) {
-      Files.write(file, input.readAllBytes());
+    boolean isTypeScript = name.startsWith("scripts/") && name.endsWith(".ts");
+    String resource = "world/" + (isTypeScript ? name.replace(".ts", ".js") : name);
+    try (InputStream input = requireNonNull(InitCommand.class.getResourceAsStream(resource), name)) {
+      String text = new String(input.readAllBytes(), UTF_8);
+      // The scripts of both languages differ only in where a parameter's type stands.
+      Files.writeString(file, isTypeScript ? text.replaceAll("/\\*\\* @type \\{(.*)} \\*/ (\\{.*?})", "$2: $1") : text);
     }
   }
 }

@@ -114,11 +114,12 @@ public final class DifferentialFuzzer implements AutoCloseable {
     totals.programCount.incrementAndGet();
     totals.failedMethodCount.addAndGet(Collections.frequency(List.of(expected.split(" ")), "failed"));
     for (Map.Entry<String, TestObject> variant : variants.entrySet()) {
-      String actual = METHODS.stream().flatMap(name -> Stream.of(name + seed, "showState")).map(method -> runMethod(variant.getValue(), method)).collect(Collectors.joining(" "));
+      List<StepResult> replies = METHODS.stream().flatMap(name -> Stream.of(name + seed, "showState")).map(method -> variant.getValue().run(HandlerKind.METHOD, method, "{}")).toList();
+String actual = replies.stream().map(DifferentialFuzzer::formatReply).collect(Collectors.joining(" "));
       int index = Arrays.mismatch(expected.toCharArray(), actual.toCharArray());
       if (index >= 0) {
         String difference = "seed %d, %s:%n  expected %s%n  actual   %s".formatted(seed, variant.getKey(), getExcerpt(expected, index), getExcerpt(actual, index));
-        System.out.println(difference);
+        System.out.println(difference + replies.stream().filter(reply -> reply.failure() != null).map(reply -> "\n  failure  " + reply.failure().message().replace('\n', ' ')).collect(Collectors.joining()));
         totals.differences.add(difference);
         return;
       }
@@ -129,8 +130,7 @@ public final class DifferentialFuzzer implements AutoCloseable {
     return text.substring(Math.max(0, index - 50), Math.min(text.length(), index + 90));
   }
 
-  private static String runMethod(TestObject object, String method) {
-    StepResult reply = object.run(HandlerKind.METHOD, method, "{}");
+  private static String formatReply(StepResult reply) {
     if (reply.failure() == null) {
       return (String) StateJsonReader.parse(reply.result());
     }

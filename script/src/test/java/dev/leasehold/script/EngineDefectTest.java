@@ -119,6 +119,20 @@ class EngineDefectTest {
         .startsWith("ReferenceError");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", INTERPRETED})
+  void evaluatesOperandsOnceAndInOrderAroundAwait(String prefix) {
+    String body = """
+        const scores = { a: 1, b: 2 }, key = 'a';
+        let count = 0;
+        scores[key] += await 2;
+        delete (count++, scores)[await 'b'];
+        scores.missing?.(count++, await 1);
+        return [scores, count, deleteOptional()];
+        """;
+    assertThat(createObject("const deleteOptional = (owner) => delete owner?.key; async function run() {" + prefix + body + "}").call("run")).isEqualTo("[{'a':3},1,true]");
+  }
+
   @Test
   void acceptsDestructuringInSwitchCase() {
     String statement =

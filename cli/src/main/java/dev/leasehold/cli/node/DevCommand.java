@@ -70,7 +70,7 @@ public final class DevCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     CommandLine command = requireNonNull(specification).commandLine();
     PrintWriter output = command.getOut();
-    SortedMap<String, String> sources = WorldFiles.readScripts(worldDirectory);
+    WorldFiles files = WorldFiles.read(worldDirectory);
     Path baseDirectory =
         command.getParseResult().hasMatchedPositional(0) ? worldDirectory : Path.of("");
     Path directory =
@@ -92,7 +92,7 @@ public final class DevCommand implements Callable<Integer> {
       waitUntilReady(worker);
       cluster.completeBootstrap();
       ScriptWatcher watcher = new ScriptWatcher(worldDirectory, worker.getDeployer(), output);
-      watcher.deployIfChanged(sources);
+      watcher.deployIfChanged(files);
       output.println(cluster.describeEndpoints());
       output.println(
           "Ready. Watching "

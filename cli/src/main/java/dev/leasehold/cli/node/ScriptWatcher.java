@@ -1,5 +1,6 @@
 package dev.leasehold.cli.node;
 
+import org.jspecify.annotations.Nullable;
 import dev.leasehold.admin.client.WorldFiles;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.admin.Deployer;
@@ -25,6 +26,7 @@ final class ScriptWatcher {
   private Map<String, String> activeSources;
   private Map<String, String> attemptedSources;
   private String readError = "";
+private @Nullable WorldFiles builtFiles;
 
   ScriptWatcher(Path worldDirectory, Deployer deployer, PrintWriter output) {
     this.worldDirectory = worldDirectory;
@@ -36,16 +38,16 @@ final class ScriptWatcher {
 
   /** Returns only by interruption. */
   void watchScripts() throws InterruptedException {
-    Map<String, String> previousSources = attemptedSources;
+    WorldFiles previousFiles = null;
     while (true) {
       Thread.sleep(POLL_INTERVAL);
       try {
-        SortedMap<String, String> sources = WorldFiles.readScripts(worldDirectory);
+        WorldFiles files = WorldFiles.read(worldDirectory);
         // Two equal readings mean that the editor has finished writing.
-        if (sources.equals(previousSources)) {
-          deployIfChanged(sources);
-        }
-        previousSources = sources;
+        if (files.equals(previousFiles)) {
+ deployIfChanged(files);
+ }
+ previousFiles = files;
         readError = "";
       } catch (IOException | UncheckedIOException e) {
         if (!e.toString().equals(readError)) {
@@ -56,7 +58,25 @@ final class ScriptWatcher {
     }
   }
 
-  void deployIfChanged(SortedMap<String, String> sources) {
+  void deployIfChanged(WorldFiles files) {
+    if (files.equals(builtFiles)) {
+      return;
+    }
+    builtFiles = files;
+    try {
+      deploySources(files.buildRelease());
+    } catch (IOException e) {
+      attemptedSources = Map.of();
+      output.println(e.getMessage());
+      printRunningRelease();
+    }
+  }
+
+  private void printRunningRelease() {
+    output.println(activeSources.isEmpty() ? "Nothing is deployed yet. Correct the script and save it." : "The previous release keeps running.");
+  }
+
+  private void deploySources(SortedMap<String, String> sources) {
     if (sources.equals(attemptedSources)) {
       return;
     }
@@ -79,10 +99,7 @@ final class ScriptWatcher {
         activeSources = Map.of();
         attemptedSources = Map.of();
       } else {
-        output.println(
-            activeSources.isEmpty()
-                ? "Nothing is deployed yet. Correct the script and save it."
-                : "The previous release keeps running.");
+printRunningRelease();
       }
     }
   }

@@ -164,5 +164,18 @@ declare module "leasehold" {
   export function defineObject<S = Record<string, any>>(definition: ObjectDefinition<S>): ObjectDefinition<S>;
 }
 
-declare const console: Record<"debug" | "log" | "info" | "warn" | "error", (...values: unknown[]) => void>;
+declare const console: Record<"debug" | "log" | "info" | "warn" | "error" | "trace" | "dir" | "table" | "assert" | "group" | "groupEnd", (...values: unknown[]) => void>;
 declare function structuredClone<T>(value: T): T;
+declare function queueMicrotask(callback: () => void): void;
+declare function atob(base64: string): string;
+declare function btoa(bytes: string): string;
+declare const performance: { now(): number };
+declare const crypto: { randomUUID(): string; getRandomValues<T extends ArrayBufferView>(array: T): T };
+declare class TextEncoder {
+  encode(text?: string): Uint8Array;
+  encodeInto(text: string, destination: Uint8Array): { read: number; written: number };
+}
+declare class TextDecoder {
+  constructor(encoding?: string, options?: { fatal?: boolean; ignoreBOM?: boolean });
+  decode(bytes?: ArrayBuffer | ArrayBufferView, options?: { stream?: boolean }): string;
+}

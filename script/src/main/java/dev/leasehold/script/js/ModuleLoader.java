@@ -180,7 +180,8 @@ realm.hasMutableModules = mutableData != null;
     if (module != null) {
       return module;
     }
-    String text = readCode(path);
+    realm.sources.loadLineMap(path);
+String text = readCode(path);
 Source source =
         Source.newBuilder("js", text, path).mimeType(JavaScriptLanguage.MODULE_MIME_TYPE).build();
     try {

@@ -351,7 +351,7 @@ public final class Realm implements AutoCloseable {
     Values.setProperty(owner, key, createFunction(name, builtIn.getFunctionData().getLength(), arguments -> wrapper.apply(builtIn, arguments)));
   }
 
-  private Object createFunction(String name, int length, NativeFunction.Body body) {
+  Object createFunction(String name, int length, NativeFunction.Body body) {
     NativeFunction code = new NativeFunction(body);
     JSFunctionObject function = code.createFunction(this, name, length);
     function.setIntegrityLevel(true, true);

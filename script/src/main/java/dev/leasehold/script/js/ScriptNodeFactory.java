@@ -34,9 +34,11 @@ import java.util.Set;
  */
 class ScriptNodeFactory extends NodeFactory {
   private final Realm realm;
+private final Object argumentCollector;
 
   ScriptNodeFactory(Realm realm) {
     this.realm = realm;
+argumentCollector = realm.createFunction("collectArguments", 0, arguments -> realm.createArray(arguments.toArray()));
   }
 
   @Override
@@ -105,6 +107,13 @@ class ScriptNodeFactory extends NodeFactory {
   }
 
   @Override
+ public JavaScriptNode createFunctionCall(JSContext context, JavaScriptNode function, JavaScriptNode[] arguments) {
+   return SuspendingMethodCall.isNeededFor(function, arguments)
+      ? new SuspendingMethodCall((JSTargetableNode) function, super.createFunctionCall(context, createConstant(argumentCollector), arguments))
+      : super.createFunctionCall(context, function, arguments);
+ }
+
+ @Override
  public JavaScriptNode createOptionalChain(JavaScriptNode chain) {
    return chain instanceof PropertyNodes.Deletion ? chain : super.createOptionalChain(chain);
  }

@@ -1,0 +1,54 @@
+package dev.leasehold.admin.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import com.oracle.truffle.js.builtins.json.JSON;
+import java.util.Map;
+import java.nio.file.Path;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import static java.util.Objects.requireNonNull;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.OutputStream;
+
+/** Runs {@code bundle-world.js} in Node.js. */
+final class WorldBundler {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  /** The script's output. {@code error} is empty on success. */
+  record Output(TreeMap<String, String> files, String error) {}
+
+  private WorldBundler() {}
+
+  static SortedMap<String, String> bundleFiles(Path worldDirectory, Map<String, String> files) throws IOException {
+    Process node = startNode(worldDirectory);
+    try {
+      try (OutputStream input = node.getOutputStream()) {
+        JSON.writeValue(input, files);
+      }
+      byte[] json = node.getInputStream().readAllBytes();
+      int exitCode = node.onExit().join().exitValue();
+      if (exitCode != 0) {
+        throw new IOException("Node.js ended with exit code " + exitCode + " while it ran esbuild");
+      }
+      Output output = JSON.readValue(json, Output.class);
+      if (!output.error.isEmpty()) {
+        throw new IOException(output.error);
+      }
+      return output.files;
+    } finally {
+      node.destroy();
+    }
+  }
+
+  private static Process startNode(Path worldDirectory) throws IOException {
+    try (InputStream script = requireNonNull(WorldBundler.class.getResourceAsStream("bundle-world.js"))) {
+      return new ProcessBuilder("node", "--input-type=module", "--eval", new String(script.readAllBytes(), UTF_8))
+          .directory(worldDirectory.toAbsolutePath().toFile())
+          .redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    } catch (IOException e) {
+      throw new IOException("TypeScript and packages need Node.js: " + e.getMessage(), e);
+    }
+  }
+}
