@@ -6,7 +6,11 @@ export default [
   js.configs.recommended,
   {
     // The globals that object scripts have beyond the language's own.
-    languageOptions: { globals: Object.fromEntries(["console", "structuredClone", "crypto", "TextEncoder", "TextDecoder"].map((name) => [name, "readonly"])) },
+    languageOptions: {
+      globals: Object.fromEntries(
+        ["console", "structuredClone", "crypto", "TextEncoder", "TextDecoder"].map((name) => [name, "readonly"]),
+      ),
+    },
     rules: {
       eqeqeq: ["error", "smart"],
       "no-unused-vars": ["error", { argsIgnorePattern: "^_" }],

@@ -25,7 +25,14 @@ final class InitCommand implements Callable<Integer> {
           "scripts/mine.js",
           "scripts/player.js",
           "scripts/lib/rules.js");
-  private static final List<String> TYPESCRIPT_FILES = List.of(TYPES_FILE, "package.json", "tsconfig.json", "scripts/mine.ts", "scripts/player.ts", "scripts/lib/rules.ts");
+  private static final List<String> TYPESCRIPT_FILES =
+      List.of(
+          TYPES_FILE,
+          "package.json",
+          "tsconfig.json",
+          "scripts/mine.ts",
+          "scripts/player.ts",
+          "scripts/lib/rules.ts");
 
   @Parameters(
       paramLabel = "DIR",
@@ -37,7 +44,9 @@ final class InitCommand implements Callable<Integer> {
       description = "Only replace " + TYPES_FILE + " with that of this version.")
   private boolean updateTypes;
 
-  @CommandLine.Option(names = "--typescript", description = "Write the scripts in TypeScript, with a package.json for esbuild.")
+  @CommandLine.Option(
+      names = "--typescript",
+      description = "Write the scripts in TypeScript, with a package.json for esbuild.")
   private boolean usesTypeScript;
 
   @CommandLine.Spec private CommandLine.Model.@Nullable CommandSpec specification;
@@ -51,7 +60,7 @@ final class InitCommand implements Callable<Integer> {
       return 0;
     }
     List<String> names = usesTypeScript ? TYPESCRIPT_FILES : WORLD_FILES;
-for (String name : names.stream().map(path -> path.replaceFirst("/.*", "")).toList()) {
+    for (String name : names.stream().map(path -> path.replaceFirst("/.*", "")).toList()) {
       if (Files.exists(directory.resolve(name), java.nio.file.LinkOption.NOFOLLOW_LINKS)) {
         throw new IllegalArgumentException(
             directory.resolve(name)
@@ -63,7 +72,9 @@ for (String name : names.stream().map(path -> path.replaceFirst("/.*", "")).toLi
     }
     output.printf(
         "Created a world in %1$s. Run it, then call it from another terminal:%n%n%3$s  leasehold dev %1$s%n  leasehold call --data-dir %2$s player/ann dig%n",
-        directory, directory.resolve(".leasehold"), usesTypeScript ? "  npm install --prefix %s%n".formatted(directory) : "");
+        directory,
+        directory.resolve(".leasehold"),
+        usesTypeScript ? "  npm install --prefix %s%n".formatted(directory) : "");
     return 0;
   }
 
@@ -72,10 +83,13 @@ for (String name : names.stream().map(path -> path.replaceFirst("/.*", "")).toLi
     Files.createDirectories(requireNonNull(file.getParent()));
     boolean isTypeScript = name.startsWith("scripts/") && name.endsWith(".ts");
     String resource = "world/" + (isTypeScript ? name.replace(".ts", ".js") : name);
-    try (InputStream input = requireNonNull(InitCommand.class.getResourceAsStream(resource), name)) {
+    try (InputStream input =
+        requireNonNull(InitCommand.class.getResourceAsStream(resource), name)) {
       String text = new String(input.readAllBytes(), UTF_8);
       // The scripts of both languages differ only in where a parameter's type stands.
-      Files.writeString(file, isTypeScript ? text.replaceAll("/\\*\\* @type \\{(.*)} \\*/ (\\{.*?})", "$2: $1") : text);
+      Files.writeString(
+          file,
+          isTypeScript ? text.replaceAll("/\\*\\* @type \\{(.*)} \\*/ (\\{.*?})", "$2: $1") : text);
     }
   }
 }

@@ -70,7 +70,9 @@ final class Failures {
       return ScriptFailure.createScriptError(message);
     }
     return ScriptFailure.createScriptError(
-        message + (stack.isEmpty() ? step.describeLocation() : stack) + ScriptErrors.adviseOnRefusedWrite(step.release.realm, thrown, stackSource));
+        message
+            + (stack.isEmpty() ? step.describeLocation() : stack)
+            + ScriptErrors.adviseOnRefusedWrite(step.release.realm, thrown, stackSource));
   }
 
   String formatValue(Object value) {

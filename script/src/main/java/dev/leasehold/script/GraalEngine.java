@@ -1,22 +1,23 @@
 package dev.leasehold.script;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import dev.leasehold.protocol.release.Release;
 import java.util.IdentityHashMap;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The engine on GraalJS. Each release has a context of its own, so closing it frees its code. */
 final class GraalEngine implements ScriptEngine {
   /**
-   * {@code -Dleasehold.script.compiler=false} runs all scripts in GraalJS's interpreter. That avoids
-   * any defect of our compiler, and loads a release faster. It is not the default, because a step
-   * then costs about twice as much (journal/script-compiler.md). Set it to find out whether the
-   * compiler causes a wrong result, or to measure its gain. Workers of one cluster may differ.
+   * {@code -Dleasehold.script.compiler=false} runs all scripts in GraalJS's interpreter. That
+   * avoids any defect of our compiler, and loads a release faster. It is not the default, because a
+   * step then costs about twice as much (journal/script-compiler.md). Set it to find out whether
+   * the compiler causes a wrong result, or to measure its gain. Workers of one cluster may differ.
    */
-  static final boolean IS_COMPILER_ENABLED = !"false".equals(System.getProperty("leasehold.script.compiler"));
+  static final boolean IS_COMPILER_ENABLED =
+      !"false".equals(System.getProperty("leasehold.script.compiler"));
 
   private final GraalRelease.Mode mode;
 
@@ -27,7 +28,7 @@ final class GraalEngine implements ScriptEngine {
   private final IdentityHashMap<Release, GraalRelease> sharedReleases = new IdentityHashMap<>();
 
   GraalEngine(@Nullable Watchdog watchdog, boolean isCompilerEnabled) {
-mode = isCompilerEnabled ? GraalRelease.Mode.COMPILED : GraalRelease.Mode.INTERPRETED;
+    mode = isCompilerEnabled ? GraalRelease.Mode.COMPILED : GraalRelease.Mode.INTERPRETED;
     this.watchdog = watchdog;
   }
 
@@ -44,7 +45,10 @@ mode = isCompilerEnabled ? GraalRelease.Mode.COMPILED : GraalRelease.Mode.INTERP
 
   private GraalRelease loadOnOwnThread(Release release) {
     try {
-      return CompletableFuture.supplyAsync(() -> new GraalRelease(release, mode, watchdog, this::closeRelease), GraalEngine::startLoaderThread).join();
+      return CompletableFuture.supplyAsync(
+              () -> new GraalRelease(release, mode, watchdog, this::closeRelease),
+              GraalEngine::startLoaderThread)
+          .join();
     } catch (CompletionException error) {
       throw error.getCause() instanceof RuntimeException cause ? cause : error;
     }

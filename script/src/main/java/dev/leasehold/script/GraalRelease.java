@@ -1,25 +1,23 @@
 package dev.leasehold.script;
 
-import dev.leasehold.protocol.release.ModulePaths;
-import dev.leasehold.script.js.ReleaseSources;
 import static java.util.Objects.requireNonNull;
 
 import com.oracle.truffle.js.runtime.objects.JSObject;
+import dev.leasehold.protocol.release.ModulePaths;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.ReleaseError;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.script.compiler.ScriptCompiler;
 import dev.leasehold.script.js.AbandonedStepError;
-
 import dev.leasehold.script.js.ContainerFunctions;
 import dev.leasehold.script.js.Execution;
 import dev.leasehold.script.js.ModuleLoader;
 import dev.leasehold.script.js.Promises;
 import dev.leasehold.script.js.PropertyKey;
 import dev.leasehold.script.js.Realm;
+import dev.leasehold.script.js.ReleaseSources;
 import dev.leasehold.script.js.ScriptJson;
 import dev.leasehold.script.js.SharedData;
-
 import dev.leasehold.script.js.Values;
 import dev.leasehold.script.js.ViewFactory;
 import java.util.ArrayList;
@@ -69,7 +67,8 @@ final class GraalRelease implements LoadedRelease {
     LEGACY
   }
 
-  GraalRelease(Release release, Mode mode, @Nullable Watchdog watchdog, Consumer<GraalRelease> onClose) {
+  GraalRelease(
+      Release release, Mode mode, @Nullable Watchdog watchdog, Consumer<GraalRelease> onClose) {
     this.release = release;
     this.watchdog = watchdog;
     this.onClose = onClose;
@@ -92,8 +91,11 @@ final class GraalRelease implements LoadedRelease {
       failures = new Failures(json, loader.evaluateRuntime(createNatives(definitions)));
       evaluateModules(loader, definitions, mode == Mode.VALIDATED ? watchdog : null);
       sharedData = loader.seal();
-      List<ReleaseError> errors = mode == Mode.VALIDATED ? loader.checkModules(sharedData) : List.of();
- if (!errors.isEmpty()) { throw new InvalidReleaseException(errors); } else if (mode == Mode.COMPILED) {
+      List<ReleaseError> errors =
+          mode == Mode.VALIDATED ? loader.checkModules(sharedData) : List.of();
+      if (!errors.isEmpty()) {
+        throw new InvalidReleaseException(errors);
+      } else if (mode == Mode.COMPILED) {
         compiler.compileFunctions(sharedData.getFunctions());
         logInterpretedFunctions();
       }
@@ -124,7 +126,12 @@ final class GraalRelease implements LoadedRelease {
   private JSObject createNatives(List<Object> definitions) {
     JSObject natives = realm.createObject();
     ContainerFunctions.define(viewFactory, natives, () -> getCurrentStep().continuation.views);
-    RuntimeFunctions.define(realm, natives, this::getCurrentStep, () -> currentStep != null, release.manifest().loadTimeMillis());
+    RuntimeFunctions.define(
+        realm,
+        natives,
+        this::getCurrentStep,
+        () -> currentStep != null,
+        release.manifest().loadTimeMillis());
     realm.defineFunction(
         natives,
         "registerDefinition",
@@ -144,7 +151,9 @@ final class GraalRelease implements LoadedRelease {
       ModuleLoader loader, List<Object> definitions, @Nullable Watchdog loadWatchdog) {
     Set<ReleaseError> errors = new LinkedHashSet<>();
     for (String path : new TreeSet<>(release.sources().keySet())) {
- if (!path.startsWith(ModulePaths.SCRIPT_DIRECTORY) || !ModulePaths.isModule(path)) { continue; }
+      if (!path.startsWith(ModulePaths.SCRIPT_DIRECTORY) || !ModulePaths.isModule(path)) {
+        continue;
+      }
       if (loadWatchdog != null) {
         loadWatchdog.beginWatch(realm, path, false);
       }
@@ -184,8 +193,8 @@ final class GraalRelease implements LoadedRelease {
         }
       }
     }
-    
-if (!errors.isEmpty()) {
+
+    if (!errors.isEmpty()) {
       throw new InvalidReleaseException(List.copyOf(errors));
     }
   }
@@ -203,7 +212,9 @@ if (!errors.isEmpty()) {
   }
 
   ReleaseManifest createManifest() {
-    return new ReleaseManifest(types.values().stream().map(type -> type.manifest).toList(), release.manifest().loadTimeMillis());
+    return new ReleaseManifest(
+        types.values().stream().map(type -> type.manifest).toList(),
+        release.manifest().loadTimeMillis());
   }
 
   /** Returns these scripts in {@link Mode#LEGACY}, which are loaded at the first call. */

@@ -27,8 +27,8 @@ final class Handler {
   long replayBytes;
   boolean hasReplied;
 
-/** Whether version 0.1.0 began this handler. */
-boolean isLegacy;
+  /** Whether version 0.1.0 began this handler. */
+  boolean isLegacy;
 
   /** Null before the first step, until replay after a load, and once stopped. */
   @Nullable Continuation continuation;

@@ -24,7 +24,8 @@ final class HandlerReplay {
     for (Handler handler : instance.listAllHandlers()) {
       if (handler.findStopReason() == null) {
         GraalRelease release = (GraalRelease) host.getRelease(handler.releaseNumber);
-handler.continuation = new Continuation(handler.isLegacy ? release.getLegacyRelease() : release);
+        handler.continuation =
+            new Continuation(handler.isLegacy ? release.getLegacyRelease() : release);
       }
     }
     return log.buildState((tree, entry) -> replayStep(instance, tree, entry));
@@ -39,7 +40,7 @@ handler.continuation = new Continuation(handler.isLegacy ? release.getLegacyRele
     Step step =
         new Step(instance, tree, handler, entry.input(), new HostAccess(entry.observations()));
     step.wasUndoneWhenLogged = (entry.fingerprint() & Step.UNDONE_BIT) != 0;
-step.run();
+    step.run();
     if (!step.isHandlerFinished()
         && step.getFingerprint() == entry.fingerprint()
         && Arrays.equals(step.changes, entry.changes())) {

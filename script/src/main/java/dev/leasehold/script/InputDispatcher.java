@@ -1,11 +1,11 @@
 package dev.leasehold.script;
 
-import dev.leasehold.script.state.InvalidValueException;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.script.js.Promises;
 import dev.leasehold.script.js.PropertyKey;
 import dev.leasehold.script.js.Values;
+import dev.leasehold.script.state.InvalidValueException;
 import java.util.ArrayList;
 
 /**
@@ -109,7 +109,8 @@ final class InputDispatcher {
             step.release.contextObject,
             invocation.kind() == HandlerKind.TICK
                 ? Values.UNDEFINED
-                : parseArguments(step, invocation.arguments())); }
+                : parseArguments(step, invocation.arguments()));
+  }
 
   private static Object parseArguments(Step step, byte[] json) {
     try {

@@ -9,8 +9,12 @@ sealed interface LogEntry {
 
   record StateVersion(int version) implements LogEntry {}
 
-  /** Precedes the first {@link HandlerStep} of a handler. {@code isLegacy} if version 0.1.0 wrote it. */
-record Suspension(long handlerId, int release, Invocation invocation, byte[] attachment, boolean isLegacy)
+  /**
+   * Precedes the first {@link HandlerStep} of a handler. {@code isLegacy} if version 0.1.0 wrote
+   * it.
+   */
+  record Suspension(
+      long handlerId, int release, Invocation invocation, byte[] attachment, boolean isLegacy)
       implements LogEntry {}
 
   /**

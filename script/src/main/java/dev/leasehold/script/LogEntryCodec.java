@@ -24,7 +24,7 @@ final class LogEntryCodec {
   private static final int HANDLER_STEP = 3;
   private static final int FINISH = 4;
   private static final int STOP = 5;
-private static final int SUSPENSION = 6;
+  private static final int SUSPENSION = 6;
 
   private static final int START = 0;
   private static final int RESOLVE = 1;
@@ -43,7 +43,8 @@ private static final int SUSPENSION = 6;
       output.writeByte(CHANGE);
       output.writeBytes(change.changes());
     } else if (entry instanceof LogEntry.Suspension suspension) {
-      writeHeader(output, suspension.isLegacy() ? LEGACY_SUSPENSION : SUSPENSION, suspension.handlerId());
+      writeHeader(
+          output, suspension.isLegacy() ? LEGACY_SUSPENSION : SUSPENSION, suspension.handlerId());
       output.writeInt(suspension.release());
       writeInvocation(output, suspension.invocation());
       output.writeBytes(suspension.attachment());
@@ -66,7 +67,11 @@ private static final int SUSPENSION = 6;
       case STATE_VERSION -> new LogEntry.StateVersion(input.readInt());
       case SUSPENSION, LEGACY_SUSPENSION ->
           new LogEntry.Suspension(
-              input.readLong(), input.readInt(), readInvocation(input), input.readBytes(), type == LEGACY_SUSPENSION);
+              input.readLong(),
+              input.readInt(),
+              readInvocation(input),
+              input.readBytes(),
+              type == LEGACY_SUSPENSION);
       case HANDLER_STEP ->
           new LogEntry.HandlerStep(
               input.readLong(),

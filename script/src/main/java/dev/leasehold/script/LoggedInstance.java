@@ -1,7 +1,5 @@
 package dev.leasehold.script;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ErrorCode;
@@ -12,6 +10,8 @@ import dev.leasehold.script.state.StateJsonReader;
 import dev.leasehold.script.state.StateJsonWriter;
 import dev.leasehold.script.state.StateTree;
 import dev.leasehold.script.state.Transaction;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -50,9 +50,9 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
   private @Nullable List<Step> previews;
 
   /** The suspended handlers of {@link #startUnloggedQuery} by ID; null if there is none. */
-private @Nullable Long2ObjectMap<Handler> unloggedQueries;
+  private @Nullable Long2ObjectMap<Handler> unloggedQueries;
 
-LoggedInstance(String objectId) {
+  LoggedInstance(String objectId) {
     this.objectId = objectId;
     this.typeName = ObjectIds.getType(objectId).intern();
   }
@@ -94,7 +94,7 @@ LoggedInstance(String objectId) {
   private void addHandler(Handler handler, LogEntry.Suspension suspension) {
     handler.id = suspension.handlerId();
     handler.attachment = suspension.attachment();
-handler.isLegacy = suspension.isLegacy();
+    handler.isLegacy = suspension.isLegacy();
     handler.logOffset = entryBytes;
     putHandler(handler);
     nextHandlerId = handler.id + 1;
@@ -124,20 +124,29 @@ handler.isLegacy = suspension.isLegacy();
   }
 
   @Override
-  public StepResult startUnloggedQuery(LoadedRelease release, Invocation invocation, long handlerId, ScriptHost host) {
+  public StepResult startUnloggedQuery(
+      LoadedRelease release, Invocation invocation, long handlerId, ScriptHost host) {
     if (handlerId >= 0 || invocation.kind() != HandlerKind.QUERY) {
-      throw new IllegalArgumentException("Expected a query and a negative handlerId, but got " + invocation.kind() + " and " + handlerId);
+      throw new IllegalArgumentException(
+          "Expected a query and a negative handlerId, but got "
+              + invocation.kind()
+              + " and "
+              + handlerId);
     }
     return startHandler(release, invocation, handlerId, host);
   }
 
   @Override
   public List<SuspendedHandler> listUnloggedQueries() {
-    return unloggedQueries == null ? List.of() : unloggedQueries.values().stream().map(Handler::describe).toList();
+    return unloggedQueries == null
+        ? List.of()
+        : unloggedQueries.values().stream().map(Handler::describe).toList();
   }
 
   private @Nullable Handler findAnyHandler(long handlerId) {
-    return handlerId < 0 && unloggedQueries != null ? unloggedQueries.get(handlerId) : findHandler(handlerId);
+    return handlerId < 0 && unloggedQueries != null
+        ? unloggedQueries.get(handlerId)
+        : findHandler(handlerId);
   }
 
   private void keepUnloggedQuery(Handler handler, ScriptHost host) {
@@ -150,7 +159,8 @@ handler.isLegacy = suspension.isLegacy();
     }
   }
 
-  private StepResult startHandler(LoadedRelease loadedRelease, Invocation invocation, long handlerId, ScriptHost host) {
+  private StepResult startHandler(
+      LoadedRelease loadedRelease, Invocation invocation, long handlerId, ScriptHost host) {
     GraalRelease release = (GraalRelease) loadedRelease;
     ObjectType type = release.findType(typeName);
     if (type == null || !type.canRun(invocation)) {
@@ -164,7 +174,7 @@ handler.isLegacy = suspension.isLegacy();
     restoreHandlers(host);
     Handler handler = new Handler(release.getRelease().number(), invocation);
     handler.id = handlerId;
-handler.continuation = new Continuation(release);
+    handler.continuation = new Continuation(release);
     Step step = runStep(handler, StepInput.START, host);
     if (!step.undone
         && (invocation.kind() == HandlerKind.INIT || invocation.kind() == HandlerKind.MIGRATION)) {
@@ -238,7 +248,7 @@ handler.continuation = new Continuation(release);
   private @Nullable Handler findWaitingHandler(
       long handlerId, int operationIndex, ScriptHost host) {
     restoreHandlers(host);
-Handler handler = findAnyHandler(handlerId);
+    Handler handler = findAnyHandler(handlerId);
     return (handler == null
             || (handler.continuation != null
                 && handler.continuation.findOperation(operationIndex) == null))
@@ -296,13 +306,17 @@ Handler handler = findAnyHandler(handlerId);
         appendEntry(step.continuation, new LogEntry.Change(step.changes));
       }
       removeHandler(handler);
-} else if (handler.id < 0) {
-keepUnloggedQuery(handler, host);
-} else {
+    } else if (handler.id < 0) {
+      keepUnloggedQuery(handler, host);
+    } else {
       if (handler.id == 0) {
         var suspension =
             new LogEntry.Suspension(
-                nextHandlerId, handler.releaseNumber, handler.invocation, host.createAttachment(), false);
+                nextHandlerId,
+                handler.releaseNumber,
+                handler.invocation,
+                host.createAttachment(),
+                false);
         addHandler(handler, suspension);
         appendEntry(step.continuation, suspension);
       }
@@ -335,7 +349,7 @@ keepUnloggedQuery(handler, host);
   @Override
   public @Nullable StepResult cancelHandler(long handlerId, ScriptFailure failure) {
     Handler handler = findAnyHandler(handlerId);
-return handler == null ? null : finishHandler(handler, handler.hasReplied ? null : failure);
+    return handler == null ? null : finishHandler(handler, handler.hasReplied ? null : failure);
   }
 
   private StepResult finishHandler(Handler handler, @Nullable ScriptFailure failure) {
@@ -347,7 +361,9 @@ return handler == null ? null : finishHandler(handler, handler.hasReplied ? null
     if (handler.id > 0) {
       deleteHandler(handler.id);
       appendEntry(handler.continuation, new LogEntry.Finish(handler.id));
-    } else if (unloggedQueries != null && unloggedQueries.remove(handler.id) != null && unloggedQueries.isEmpty()) {
+    } else if (unloggedQueries != null
+        && unloggedQueries.remove(handler.id) != null
+        && unloggedQueries.isEmpty()) {
       unloggedQueries = null;
     }
   }
@@ -443,7 +459,7 @@ return handler == null ? null : finishHandler(handler, handler.hasReplied ? null
   @Override
   public byte @Nullable [] getAttachment(long handlerId) {
     Handler handler = findAnyHandler(handlerId);
-return handler == null ? null : handler.attachment;
+    return handler == null ? null : handler.attachment;
   }
 
   @Override

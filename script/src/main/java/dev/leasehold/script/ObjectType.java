@@ -1,11 +1,10 @@
 package dev.leasehold.script;
 
-import dev.leasehold.protocol.release.ModulePaths;
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.release.ModulePaths;
 import dev.leasehold.protocol.release.PlayerAccess;
 import dev.leasehold.protocol.release.TypeManifest;
-import dev.leasehold.script.js.ModuleLoader;
 import dev.leasehold.script.js.PropertyKey;
 import dev.leasehold.script.js.Realm;
 import dev.leasehold.script.js.ScriptErrors;
@@ -31,7 +30,7 @@ final class ObjectType {
       List.of("canGive", "canReceive", "onGiven", "onReceived");
 
   final TypeManifest manifest;
-private final String path;
+  private final String path;
   private final Map<String, EntryPoint> members;
   private final Map<String, EntryPoint> methods;
   private final Map<String, EntryPoint> queries;
@@ -47,7 +46,7 @@ private final String path;
   }
 
   ObjectType(Realm realm, String name, String path, Object definition) {
-this.path = path;
+    this.path = path;
     Function<String, Object> properties =
         key -> Values.getProperty(definition, new PropertyKey(key));
     members = readEntryPoints(realm, definition);
@@ -114,10 +113,6 @@ this.path = path;
   String describeLocation(Invocation invocation) {
     EntryPoint entryPoint = findEntryPoint(invocation);
     String location = entryPoint == null ? null : ScriptErrors.findLocation(entryPoint.function);
-    return "\n    in "
-        + invocation.name()
-        + " ("
-        + (location != null ? location : path)
-        + ")";
+    return "\n    in " + invocation.name() + " (" + (location != null ? location : path) + ")";
   }
 }

@@ -1,14 +1,13 @@
 package dev.leasehold.script;
 
-import java.util.HashSet;
-import dev.leasehold.protocol.release.ModulePaths;
 import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.release.ModulePaths;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.ReleaseError;
 import dev.leasehold.protocol.release.ReleaseManifest;
-import dev.leasehold.script.js.ModuleLoader;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,10 +48,12 @@ final class ReleaseValidator {
     }
   }
 
-  private static ReleaseManifest evaluateSources(Map<String, String> sources, long loadTimeMillis, Watchdog watchdog) {
+  private static ReleaseManifest evaluateSources(
+      Map<String, String> sources, long loadTimeMillis, Watchdog watchdog) {
     Release candidate = new Release(0, sources, new ReleaseManifest(List.of(), loadTimeMillis));
     try (GraalRelease loaded =
-        new GraalRelease(candidate, GraalRelease.Mode.VALIDATED, watchdog, GraalRelease::closeRealms)) {
+        new GraalRelease(
+            candidate, GraalRelease.Mode.VALIDATED, watchdog, GraalRelease::closeRealms)) {
       return loaded.createManifest();
     }
   }
@@ -60,7 +61,7 @@ final class ReleaseValidator {
   private static void checkPaths(Set<String> paths) {
     List<ReleaseError> errors = new ArrayList<>();
     Set<String> typeNames = new HashSet<>();
-for (String path : new TreeSet<>(paths)) {
+    for (String path : new TreeSet<>(paths)) {
       Matcher typePath = ObjectType.PATH.matcher(path);
       if (!ModulePaths.isModule(path) && !path.endsWith(".json")) {
         errors.add(
@@ -70,8 +71,13 @@ for (String path : new TreeSet<>(paths)) {
             new ReleaseError(
                 path, 0, "", "A type's name can have only letters, digits, '_' and '-'"));
       } else if (typePath.matches() && !typeNames.add(typePath.group(1))) {
- errors.add(new ReleaseError(path, 0, "", "Another file in scripts/ also defines the type " + typePath.group(1)));
- }
+        errors.add(
+            new ReleaseError(
+                path,
+                0,
+                "",
+                "Another file in scripts/ also defines the type " + typePath.group(1)));
+      }
     }
     if (paths.stream().noneMatch(ObjectType.PATH.asMatchPredicate())) {
       errors.add(

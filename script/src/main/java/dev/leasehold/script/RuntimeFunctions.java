@@ -1,12 +1,12 @@
 package dev.leasehold.script;
 
-import dev.leasehold.script.state.InvalidValueException;
-import java.security.SecureRandom;
 import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import dev.leasehold.script.js.NativeFunction;
 import dev.leasehold.script.js.Realm;
 import dev.leasehold.script.js.Values;
+import dev.leasehold.script.state.InvalidValueException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -14,17 +14,21 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
- * The Java parts of {@code Date}, {@code Math.random}, {@code crypto}, {@code Symbol.for}, {@code console} and
- * {@code refuse}.
+ * The Java parts of {@code Date}, {@code Math.random}, {@code crypto}, {@code Symbol.for}, {@code
+ * console} and {@code refuse}.
  */
 final class RuntimeFunctions {
   private static final SecureRandom SECURE_RANDOM = new SecureRandom();
 
-private RuntimeFunctions() {}
+  private RuntimeFunctions() {}
 
   static void define(
-      Realm realm, JSObject natives, Supplier<Step> steps, BooleanSupplier isInStep, long loadTimeMillis) {
-SplittableRandom loadRandom = new SplittableRandom(loadTimeMillis);
+      Realm realm,
+      JSObject natives,
+      Supplier<Step> steps,
+      BooleanSupplier isInStep,
+      long loadTimeMillis) {
+    SplittableRandom loadRandom = new SplittableRandom(loadTimeMillis);
     realm.defineFunction(
         natives,
         "isConstantSymbolKey",
@@ -32,13 +36,34 @@ SplittableRandom loadRandom = new SplittableRandom(loadTimeMillis);
             !isInStep.getAsBoolean()
                 || isConstantSymbolKey(steps.get().release, (TruffleString) arguments.get(0)));
     realm.defineFunction(
-        natives, "now", _ -> Values.fromLong(isInStep.getAsBoolean() ? steps.get().hostAccess.getTimeMillis() : loadTimeMillis));
-    realm.defineFunction(natives, "random", _ -> isInStep.getAsBoolean() ? getNextRandom(steps.get()) : loadRandom.nextDouble());
-    realm.defineFunction(natives, "getSixRandomBytes", _ -> Values.fromLong(isInStep.getAsBoolean() ? observeSecureBits(steps.get()) : loadRandom.nextLong() >>> 16));
-    realm.defineFunction(natives, "failTurn", arguments -> {
-      RuntimeException error = new InvalidValueException(arguments.get(1).toString()).prependPath(arguments.get(0).toString());
-      throw isInStep.getAsBoolean() ? error : Values.createTypeError(String.valueOf(error.getMessage()));
-    });
+        natives,
+        "now",
+        _ ->
+            Values.fromLong(
+                isInStep.getAsBoolean() ? steps.get().hostAccess.getTimeMillis() : loadTimeMillis));
+    realm.defineFunction(
+        natives,
+        "random",
+        _ -> isInStep.getAsBoolean() ? getNextRandom(steps.get()) : loadRandom.nextDouble());
+    realm.defineFunction(
+        natives,
+        "getSixRandomBytes",
+        _ ->
+            Values.fromLong(
+                isInStep.getAsBoolean()
+                    ? observeSecureBits(steps.get())
+                    : loadRandom.nextLong() >>> 16));
+    realm.defineFunction(
+        natives,
+        "failTurn",
+        arguments -> {
+          RuntimeException error =
+              new InvalidValueException(arguments.get(1).toString())
+                  .prependPath(arguments.get(0).toString());
+          throw isInStep.getAsBoolean()
+              ? error
+              : Values.createTypeError(String.valueOf(error.getMessage()));
+        });
     realm.defineFunction(
         natives,
         "copyDetails",
@@ -80,7 +105,10 @@ SplittableRandom loadRandom = new SplittableRandom(loadTimeMillis);
 
   /** Returns 48 bits. Unlike those of {@code Math.random}, they do not follow from a seed. */
   private static long observeSecureBits(Step step) {
-    return step.hostAccess.observeNumber(host -> (step.release.isDeterministic() ? host.nextRandomSeed() : SECURE_RANDOM.nextLong()) >>> 16);
+    return step.hostAccess.observeNumber(
+        host ->
+            (step.release.isDeterministic() ? host.nextRandomSeed() : SECURE_RANDOM.nextLong())
+                >>> 16);
   }
 
   private static double getNextRandom(Step step) {

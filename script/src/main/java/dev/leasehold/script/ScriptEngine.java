@@ -21,7 +21,8 @@ public interface ScriptEngine extends AutoCloseable {
    *     executor's thread
    */
   static ScriptEngine create(ScriptLimits limits, Consumer<String> onUnstoppableStep) {
-    return new GraalEngine(new Watchdog(limits, onUnstoppableStep), GraalEngine.IS_COMPILER_ENABLED);
+    return new GraalEngine(
+        new Watchdog(limits, onUnstoppableStep), GraalEngine.IS_COMPILER_ENABLED);
   }
 
   /**
@@ -34,8 +35,8 @@ public interface ScriptEngine extends AutoCloseable {
 
   /**
    * Compiles and evaluates {@code sources} in a temporary context. Callable from any thread.
-   * @param loadTimeMillis the time that top-level code sees, now and whenever the release is loaded
    *
+   * @param loadTimeMillis the time that top-level code sees, now and whenever the release is loaded
    * @throws InvalidReleaseException with the file, line and source line of each error
    */
   static ReleaseManifest validate(Map<String, String> sources, long loadTimeMillis) {

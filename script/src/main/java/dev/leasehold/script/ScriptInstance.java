@@ -88,14 +88,18 @@ public interface ScriptInstance {
 
   /**
    * Like {@link #start}, for a query that may suspend but leaves no delta, and so is lost with this
-   * instance. {@link #getHandlerCount} and {@link #listHandlers} omit it, and it blocks no snapshot.
+   * instance. {@link #getHandlerCount} and {@link #listHandlers} omit it, and it blocks no
+   * snapshot.
    *
    * @param handlerId negative. A late response must not reach another query, so it must not repeat
    *     in a later instance of the object
    */
-  StepResult startUnloggedQuery(LoadedRelease release, Invocation invocation, long handlerId, ScriptHost host);
+  StepResult startUnloggedQuery(
+      LoadedRelease release, Invocation invocation, long handlerId, ScriptHost host);
 
-  /** Lists the suspended handlers of {@link #startUnloggedQuery}, whose releases must stay loaded. */
+  /**
+   * Lists the suspended handlers of {@link #startUnloggedQuery}, whose releases must stay loaded.
+   */
   List<SuspendedHandler> listUnloggedQueries();
 
   /**

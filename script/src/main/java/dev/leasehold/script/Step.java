@@ -27,8 +27,8 @@ final class Step {
   private static final Logger LOGGER = LoggerFactory.getLogger(Step.class);
   private static final int MAX_RESULT_BYTES = 16 << 20;
 
-/** The bit of {@link #getFingerprint} that says whether the step was undone. */
-static final int UNDONE_BIT = 2;
+  /** The bit of {@link #getFingerprint} that says whether the step was undone. */
+  static final int UNDONE_BIT = 2;
 
   final LoggedInstance instance;
   final Handler handler;
@@ -48,7 +48,6 @@ static final int UNDONE_BIT = 2;
 
   /** Set in replay. Version 0.1.0 undid every step that threw. */
   boolean wasUndoneWhenLogged;
-
 
   // The outcome. For a plan or commit, failure concerns the exchange; otherwise result or failure
   // is the reply.
@@ -339,15 +338,18 @@ static final int UNDONE_BIT = 2;
   }
 
   /**
-   * Undoes the step because the script threw, unless it has cleaned up after an earlier step. {@code stackSource} is the value, or the exception
-   * that carried it.
+   * Undoes the step because the script threw, unless it has cleaned up after an earlier step.
+   * {@code stackSource} is the value, or the exception that carried it.
    */
   private void fail(Object thrown, Object stackSource) {
     failure = release.failures.toFailure(this, thrown, stackSource);
     if (isExchangeCallback()) {
-      getExchange().thrownValue = thrown; }
+      getExchange().thrownValue = thrown;
+    }
     result = null;
-    if (isExchangeCallback() || wasUndoneWhenLogged || !release.realm.cleanups.hasEnteredCleanup()) {
+    if (isExchangeCallback()
+        || wasUndoneWhenLogged
+        || !release.realm.cleanups.hasEnteredCleanup()) {
       undo();
     }
   }

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param attachment from {@link ScriptHost#createAttachment}; null if the handler never suspended
  * @param result UTF-8 JSON; {@code undefined} becomes {@code null}. Must not be modified
- * @param failure if set, the step may still have changes and effects, and the worker aborts the handler's undecided exchanges
+ * @param failure if set, the step may still have changes and effects, and the worker aborts the
+ *     handler's undecided exchanges
  * @param finished whether the handler is gone; the worker then aborts its undecided exchanges too
  * @param limitExceeded whether the step was stopped by the CPU or allocation limit
  */

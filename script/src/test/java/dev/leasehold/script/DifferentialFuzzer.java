@@ -1,24 +1,25 @@
 package dev.leasehold.script;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.script.state.StateJsonReader;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.stream.Collectors;
-import java.io.IOException;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.leasehold.script.state.StateJsonReader;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
-import static java.util.Objects.requireNonNull;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.BufferedWriter;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Checks that seeded random programs give the same results in Node.js, compiled, interpreted, and
@@ -47,8 +48,14 @@ public final class DifferentialFuzzer implements AutoCloseable {
 
   DifferentialFuzzer(Totals totals) throws IOException {
     this.totals = totals;
-    node = new ProcessBuilder("node", "--input-type=commonjs", "--eval", "'use strict';" + PRELUDE + TestObject.readResource("fuzz-reference.js"))
-        .redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    node =
+        new ProcessBuilder(
+                "node",
+                "--input-type=commonjs",
+                "--eval",
+                "'use strict';" + PRELUDE + TestObject.readResource("fuzz-reference.js"))
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
   }
 
   public static void main(String[] arguments) throws InterruptedException {
@@ -61,42 +68,61 @@ public final class DifferentialFuzzer implements AutoCloseable {
     AtomicInteger nextSeed = new AtomicInteger(firstSeed);
     List<Thread> threads = new ArrayList<>();
     for (int index = 0; index < Integer.parseInt(arguments[2]); index++) {
-      threads.add(Thread.ofPlatform().start(() -> {
-        try (DifferentialFuzzer fuzzer = new DifferentialFuzzer(totals)) {
-          fuzzer.checkSeeds(nextSeed, firstSeed + programCount);
-        } catch (IOException error) {
-          throw new UncheckedIOException(error);
-        }
-      }));
+      threads.add(
+          Thread.ofPlatform()
+              .start(
+                  () -> {
+                    try (DifferentialFuzzer fuzzer = new DifferentialFuzzer(totals)) {
+                      fuzzer.checkSeeds(nextSeed, firstSeed + programCount);
+                    } catch (IOException error) {
+                      throw new UncheckedIOException(error);
+                    }
+                  }));
     }
     for (Thread thread : threads) {
       thread.join();
     }
-    System.out.printf("%s of %d programs ran, and %d differ. Of their methods, %s fail in Node.js too, and %s were not compiled.%n",
-        totals.programCount, programCount, totals.differences.size(), totals.failedMethodCount, totals.uncompiledMethodCount);
+    System.out.printf(
+        "%s of %d programs ran, and %d differ. Of their methods, %s fail in Node.js too, and %s were not compiled.%n",
+        totals.programCount,
+        programCount,
+        totals.differences.size(),
+        totals.failedMethodCount,
+        totals.uncompiledMethodCount);
     System.exit(totals.differences.isEmpty() && totals.programCount.get() == programCount ? 0 : 1);
   }
 
   /** Takes batches from {@code nextSeed} until that reaches {@code endSeed}. */
   void checkSeeds(AtomicInteger nextSeed, int endSeed) throws IOException {
-    for (int seed = nextSeed.getAndAdd(BATCH_SIZE); seed < endSeed; seed = nextSeed.getAndAdd(BATCH_SIZE)) {
+    for (int seed = nextSeed.getAndAdd(BATCH_SIZE);
+        seed < endSeed;
+        seed = nextSeed.getAndAdd(BATCH_SIZE)) {
       checkBatch(seed, Math.min(endSeed, seed + BATCH_SIZE));
     }
   }
 
   private static String generateProgram(int seed) {
     ProgramGenerator generator = new ProgramGenerator(seed);
-    return METHODS.stream().map(name -> "async %s%d(ctx) {\n%s},\n".formatted(name, seed, generator.generateBody())).collect(Collectors.joining());
+    return METHODS.stream()
+        .map(name -> "async %s%d(ctx) {\n%s},\n".formatted(name, seed, generator.generateBody()))
+        .collect(Collectors.joining());
   }
 
   private void checkBatch(int firstSeed, int endSeed) throws IOException {
-    List<String> programs = IntStream.range(firstSeed, endSeed).mapToObj(DifferentialFuzzer::generateProgram).toList();
-    String source = PRELUDE + "const getTemplate = () => TEMPLATE;\n"
-        + "export default defineObject({ methods: { showState: (ctx) => show(ctx.state),\n" + String.join("", programs) + "} });";
-    try (ScriptEngine compiler = new GraalEngine(null, true); ScriptEngine interpreter = new GraalEngine(null, false)) {
+    List<String> programs =
+        IntStream.range(firstSeed, endSeed).mapToObj(DifferentialFuzzer::generateProgram).toList();
+    String source =
+        PRELUDE
+            + "const getTemplate = () => TEMPLATE;\n"
+            + "export default defineObject({ methods: { showState: (ctx) => show(ctx.state),\n"
+            + String.join("", programs)
+            + "} });";
+    try (ScriptEngine compiler = new GraalEngine(null, true);
+        ScriptEngine interpreter = new GraalEngine(null, false)) {
       LoadedRelease compiled = TestObject.compile(compiler, source);
       LoadedRelease interpreted = interpreter.loadRelease(compiled.getRelease());
-      totals.uncompiledMethodCount.addAndGet(((GraalRelease) compiled).compiler.listInterpretedFunctions().size());
+      totals.uncompiledMethodCount.addAndGet(
+          ((GraalRelease) compiled).compiler.listInterpretedFunctions().size());
       for (int seed = firstSeed; seed < endSeed; seed++) {
         Map<String, TestObject> variants = new LinkedHashMap<>();
         variants.put("compiled", new TestObject(compiled, ReloadMode.NEVER));
@@ -112,14 +138,28 @@ public final class DifferentialFuzzer implements AutoCloseable {
 
   private void compareVariants(int seed, String expected, Map<String, TestObject> variants) {
     totals.programCount.incrementAndGet();
-    totals.failedMethodCount.addAndGet(Collections.frequency(List.of(expected.split(" ")), "failed"));
+    totals.failedMethodCount.addAndGet(
+        Collections.frequency(List.of(expected.split(" ")), "failed"));
     for (Map.Entry<String, TestObject> variant : variants.entrySet()) {
-      List<StepResult> replies = METHODS.stream().flatMap(name -> Stream.of(name + seed, "showState")).map(method -> variant.getValue().run(HandlerKind.METHOD, method, "{}")).toList();
-String actual = replies.stream().map(DifferentialFuzzer::formatReply).collect(Collectors.joining(" "));
+      List<StepResult> replies =
+          METHODS.stream()
+              .flatMap(name -> Stream.of(name + seed, "showState"))
+              .map(method -> variant.getValue().run(HandlerKind.METHOD, method, "{}"))
+              .toList();
+      String actual =
+          replies.stream().map(DifferentialFuzzer::formatReply).collect(Collectors.joining(" "));
       int index = Arrays.mismatch(expected.toCharArray(), actual.toCharArray());
       if (index >= 0) {
-        String difference = "seed %d, %s:%n  expected %s%n  actual   %s".formatted(seed, variant.getKey(), getExcerpt(expected, index), getExcerpt(actual, index));
-        System.out.println(difference + replies.stream().filter(reply -> reply.failure() != null).map(reply -> "\n  failure  " + reply.failure().message().replace('\n', ' ')).collect(Collectors.joining()));
+        String difference =
+            "seed %d, %s:%n  expected %s%n  actual   %s"
+                .formatted(
+                    seed, variant.getKey(), getExcerpt(expected, index), getExcerpt(actual, index));
+        System.out.println(
+            difference
+                + replies.stream()
+                    .filter(reply -> reply.failure() != null)
+                    .map(reply -> "\n  failure  " + reply.failure().message().replace('\n', ' '))
+                    .collect(Collectors.joining()));
         totals.differences.add(difference);
         return;
       }

@@ -1,9 +1,11 @@
 package dev.leasehold.script;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
 class DifferentialTest {
   private static final int PROGRAM_COUNT = 150;
 

@@ -122,7 +122,8 @@ class EngineDefectTest {
   @ParameterizedTest
   @ValueSource(strings = {"", INTERPRETED})
   void evaluatesOperandsOnceAndInOrderAroundAwait(String prefix) {
-    String body = """
+    String body =
+        """
         const scores = { a: 1, b: 2 }, key = 'a';
         let count = 0;
         scores[key] += await 2;
@@ -130,7 +131,14 @@ class EngineDefectTest {
         scores.missing?.(count++, await 1);
         return [scores, count, deleteOptional()];
         """;
-    assertThat(createObject("const deleteOptional = (owner) => delete owner?.key; async function run() {" + prefix + body + "}").call("run")).isEqualTo("[{'a':3},1,true]");
+    assertThat(
+            createObject(
+                    "const deleteOptional = (owner) => delete owner?.key; async function run() {"
+                        + prefix
+                        + body
+                        + "}")
+                .call("run"))
+        .isEqualTo("[{'a':3},1,true]");
   }
 
   @Test

@@ -94,9 +94,9 @@ class PlainDataTest {
 
   @Test
   void savesWriteToValueThatFailedCommitStored() {
- object.call("writeAfterFailedCommit");
- assertThat(object.getState()).contains("[['a',{'count':2}]]");
-}
+    object.call("writeAfterFailedCommit");
+    assertThat(object.getState()).contains("[['a',{'count':2}]]");
+  }
 
   @Test
   void parsesNegativeZero() {

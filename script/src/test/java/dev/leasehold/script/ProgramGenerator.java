@@ -4,10 +4,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.SplittableRandom;
-/** Expands {@code fuzz-grammar.txt} to the body of an async method. {@code <symbol!>} excludes {@code await}. */
+
+/**
+ * Expands {@code fuzz-grammar.txt} to the body of an async method. {@code <symbol!>} excludes
+ * {@code await}.
+ */
 final class ProgramGenerator {
   private static final int MAX_DEPTH = 4;
   private static final int STATEMENT_COUNT = 9;
@@ -46,15 +50,24 @@ final class ProgramGenerator {
   }
 
   private String expandSymbols(String template, int depth, boolean mayAwait) {
-    return SYMBOL.matcher(template.replace("<@>", Integer.toString(expansionCount++))).replaceAll(symbol -> {
-      boolean allowsAwait = mayAwait && symbol.group(2).isEmpty();
-      return Matcher.quoteReplacement(expandSymbols(chooseAlternative(GRAMMAR.get(symbol.group(1)), depth, allowsAwait), depth + 1, allowsAwait));
-    });
+    return SYMBOL
+        .matcher(template.replace("<@>", Integer.toString(expansionCount++)))
+        .replaceAll(
+            symbol -> {
+              boolean allowsAwait = mayAwait && symbol.group(2).isEmpty();
+              return Matcher.quoteReplacement(
+                  expandSymbols(
+                      chooseAlternative(GRAMMAR.get(symbol.group(1)), depth, allowsAwait),
+                      depth + 1,
+                      allowsAwait));
+            });
   }
 
   private String chooseAlternative(List<String> alternatives, int depth, boolean mayAwait) {
     String choice = alternatives.get(random.nextInt(alternatives.size()));
-    boolean isAllowed = (mayAwait || !choice.contains("await")) && (depth < MAX_DEPTH || !SYMBOL.matcher(choice).find());
+    boolean isAllowed =
+        (mayAwait || !choice.contains("await"))
+            && (depth < MAX_DEPTH || !SYMBOL.matcher(choice).find());
     return isAllowed ? choice : alternatives.getFirst();
   }
 }

@@ -65,14 +65,15 @@ class ReplayDeterminismTest {
     assertThat(TestObject.getResult(object.completeOperation(0))).isEqualTo("[5,2,7,5,0]");
   }
 
-
   @Test
   void loadsLoggedContainersAfterReplayHasCreatedOthers() {
-    String source = "export default defineObject({ methods: { run: (ctx) => ctx.call('echo/1', 'echo', (ctx.state.value = %s)) } });";
+    String source =
+        "export default defineObject({ methods: { run: (ctx) => ctx.call('echo/1', 'echo', (ctx.state.value = %s)) } });";
     LoadedRelease release = TestObject.compile(source.formatted("{ list: [] }"));
     TestObject object = new TestObject(release, ReloadMode.FROM_DELTAS);
     object.start("run");
-    object.host.releases.put(release.getRelease().number(), TestObject.compile(source.formatted("[{}]")));
+    object.host.releases.put(
+        release.getRelease().number(), TestObject.compile(source.formatted("[{}]")));
     assertThat(object.completeOperation(0).failure().message()).contains("when it was replayed");
     assertThat(object.getState()).isEqualTo("{'value':{'list':[]}}");
   }

@@ -1,20 +1,24 @@
 package dev.leasehold.script;
 
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** The rules that the differential fuzzer's programs do not reach, or take as given. */
 class SemanticsTest {
-  private static final LoadedRelease RELEASE = TestObject.compile(TestObject.readResource("stored-values.js"));
+  private static final LoadedRelease RELEASE =
+      TestObject.compile(TestObject.readResource("stored-values.js"));
 
   private final TestObject object = new TestObject(RELEASE, ReloadMode.FROM_DELTAS);
 
   @ParameterizedTest
-  @ValueSource(strings = {"catchBlock", "finallyBlock", "invalidResult", "catchCallback", "finallyCallback"})
+  @ValueSource(
+      strings = {"catchBlock", "finallyBlock", "invalidResult", "catchCallback", "finallyCallback"})
   void savesFailedTurnThatCleansUpAfterEarlierTurn(String method) {
     object.callExpectingFailure(method);
     assertThat(object.getState()).isEqualTo("{'gold':1}");
@@ -30,7 +34,11 @@ class SemanticsTest {
   }
 
   @ParameterizedTest
-  @org.junit.jupiter.params.provider.CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+  @org.junit.jupiter.params.provider.CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
       copyConstants     | [['torch',1],['torch',2],['torch',3],6,{'gold':5,'items':['torch']}]
       storePrototype    | [2,3]
       overrideInherited | [{'gold':1},{'gold':6},{'gold':2,'toString':3},4,2,'TypeError']
@@ -47,13 +55,17 @@ class SemanticsTest {
 
   @Test
   void limitsNestedCallsByTheirNumber() {
-    assertThat(CompletableFuture.supplyAsync(() -> object.call("measureDepth"), GraalEngine::startLoaderThread).join())
+    assertThat(
+            CompletableFuture.supplyAsync(
+                    () -> object.call("measureDepth"), GraalEngine::startLoaderThread)
+                .join())
         .isEqualTo("['RangeError',10238,10000]");
   }
 
   @Test
   void undoesWriteToModuleLevelTypedArray() {
-    assertThat(object.callExpectingFailure("writeTypedArray")).contains("OFFSETS is a module-level variable", "mutableModules");
+    assertThat(object.callExpectingFailure("writeTypedArray"))
+        .contains("OFFSETS is a module-level variable", "mutableModules");
     assertThat(object.call("readTypedArray")).isEqualTo("[0,-1]");
   }
 
@@ -72,8 +84,12 @@ class SemanticsTest {
   @Test
   void refusesIntegerThatDoubleCannotHold() {
     String json = "{\"orders\":[1,{\"id\":-9007199254740993}]}";
-    assertThat(object.run(HandlerKind.METHOD, "identity", json).failure().message()).startsWith("args.orders[1].id is -9007199254740993").contains("string");
-    assertThatThrownBy(() -> object.instance.setStateJson(json.getBytes(UTF_8), 1)).isInstanceOf(IllegalArgumentException.class).hasMessageStartingWith("state.orders[1].id");
+    assertThat(object.run(HandlerKind.METHOD, "identity", json).failure().message())
+        .startsWith("args.orders[1].id is -9007199254740993")
+        .contains("string");
+    assertThatThrownBy(() -> object.instance.setStateJson(json.getBytes(UTF_8), 1))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageStartingWith("state.orders[1].id");
     object.instance.setStateJson("[81234567890123456,81234567890123460]".getBytes(UTF_8), 1);
     assertThat(object.getState()).isEqualTo("[8.123456789012346E16,8.123456789012346E16]");
   }
@@ -81,10 +97,16 @@ class SemanticsTest {
   @Test
   void suspendsUnloggedQueryWithoutDelta() {
     ScriptInstance instance = object.instance;
-    instance.startUnloggedQuery(RELEASE, new Invocation(HandlerKind.QUERY, "readLater", new byte[0], null, null), -5, object.host);
+    instance.startUnloggedQuery(
+        RELEASE,
+        new Invocation(HandlerKind.QUERY, "readLater", new byte[0], null, null),
+        -5,
+        object.host);
     assertThat(instance.listUnloggedQueries()).hasSize(1);
     assertThat(instance.getHandlerCount()).isZero();
-    StepResult reply = instance.resolve(object.host.operations.getFirst().handlerId(), 0, new byte[0], object.host);
+    StepResult reply =
+        instance.resolve(
+            object.host.operations.getFirst().handlerId(), 0, new byte[0], object.host);
     assertThat(TestObject.getResult(reply)).isEqualTo("0");
     assertThat(reply.attachment()).containsExactly(42);
     assertThat(instance.hasDelta()).isFalse();

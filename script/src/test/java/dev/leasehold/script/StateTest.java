@@ -91,8 +91,8 @@ class StateTest {
 
   @Test
   void savesWriteToValueStoredInEarlierTurn() {
- object.call("writeToStoredValue");
- assertThat(object.getState()).endsWith("'point':{'nested':{'x':2}}}");
+    object.call("writeToStoredValue");
+    assertThat(object.getState()).endsWith("'point':{'nested':{'x':2}}}");
   }
 
   @Test

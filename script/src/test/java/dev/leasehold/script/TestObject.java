@@ -1,14 +1,14 @@
 package dev.leasehold.script;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.ReleaseManifest;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

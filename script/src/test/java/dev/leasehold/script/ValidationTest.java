@@ -93,8 +93,15 @@ class ValidationTest {
         .asString()
         .startsWith("scripts/a.js:2:")
         .contains("ids holds");
- assertThat(listErrors(Map.of("scripts/a.js", IMPORT + "globalThis.ids = [1].values();\nexport default defineObject({});")))
-   .singleElement().asString().startsWith("scripts/a.js:2:").contains("globalThis.ids holds");
+    assertThat(
+            listErrors(
+                Map.of(
+                    "scripts/a.js",
+                    IMPORT + "globalThis.ids = [1].values();\nexport default defineObject({});")))
+        .singleElement()
+        .asString()
+        .startsWith("scripts/a.js:2:")
+        .contains("globalThis.ids holds");
   }
 
   @Test

@@ -14,7 +14,8 @@ const getRank = (value) => (typeof value === "number" ? value & 3 : (typeof valu
 
 /** Shows key order, holes, negative zero and shared references. @param {any} value @returns {string} */
 function show(value, numbers = new Map()) {
-  if (!isContainer(value)) return Object.is(value, -0) ? "-0" : typeof value === "string" ? `<${value}>` : String(value);
+  if (!isContainer(value))
+    return Object.is(value, -0) ? "-0" : typeof value === "string" ? `<${value}>` : String(value);
   if (numbers.has(value)) return `#${numbers.get(value)}`;
   numbers.set(value, numbers.size);
   const entries = Object.keys(value).map((key) => `${key}:${show(value[key], numbers)}`);
@@ -25,7 +26,12 @@ function show(value, numbers = new Map()) {
 function forEachInvalidEntry(container, visit, visited = new Set([container])) {
   for (const key of Array.isArray(container) ? container.keys() : Object.keys(container)) {
     const value = container[key];
-    if (visited.has(value) || typeof value === "function" || (typeof value === "number" && !Number.isFinite(value)) || (value === undefined && Array.isArray(container))) {
+    if (
+      visited.has(value) ||
+      typeof value === "function" ||
+      (typeof value === "number" && !Number.isFinite(value)) ||
+      (value === undefined && Array.isArray(container))
+    ) {
       visit(container, key);
     } else if (isContainer(value)) {
       forEachInvalidEntry(value, visit, visited.add(value));

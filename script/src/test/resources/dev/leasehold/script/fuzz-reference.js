@@ -28,7 +28,10 @@ async function runHandler(method, savedState) {
       if (setupTurn !== ctx.turn) cleanupTurn = ctx.turn;
     },
   };
-  method(ctx).then((value) => (result = value), () => (result = "failed"));
+  method(ctx).then(
+    (value) => (result = value),
+    () => (result = "failed"),
+  );
   for (; ; ctx.turn++, resolvers.shift()()) {
     await new Promise(setImmediate);
     let isUndone = result === "failed" && cleanupTurn !== ctx.turn;

@@ -42,17 +42,31 @@ export default defineObject({
       wait(ctx).then(() => (ctx.state.isFinished = true));
     },
     constant: saveResult(({ state }) => getErrorName(() => (state.kit = { ...KIT }).items.push("bow"))),
-    inherited: saveResult(() => [getErrorName(() => (Object.create(KIT).items = 1)), getErrorName(() => (({}).toString = 1))]),
+    inherited: saveResult(() => [
+      getErrorName(() => (Object.create(KIT).items = 1)),
+      getErrorName(() => ({}.toString = 1)),
+    ]),
     sortTies: saveResult(() => {
       let seed = 1;
-      return Array.from({ length: 100 }, () => (seed = (seed * 16807) % 2147483647) % 5).sort((a, b) => (a < b ? 1 : -1)).join("");
+      return Array.from({ length: 100 }, () => (seed = (seed * 16807) % 2147483647) % 5)
+        .sort((a, b) => (a < b ? 1 : -1))
+        .join("");
     }),
-    locale: saveResult(() => [new Date(0).toLocaleDateString("en-CA", { timeZone: "America/Los_Angeles" }), (1234.5).toLocaleString()]),
+    locale: saveResult(() => [
+      new Date(0).toLocaleDateString("en-CA", { timeZone: "America/Los_Angeles" }),
+      (1234.5).toLocaleString(),
+    ]),
     builtIns: saveResult((ctx) => {
       const object = {};
       object.__proto__ = KIT;
       const { groups } = /(?<letter>a)/.exec("a");
-      return [RegExp.$1, Object.keys(object), structuredClone(new TypeError()) instanceof TypeError, typeof TextEncoder, getErrorName(() => ctx.emit("matched", groups))];
+      return [
+        RegExp.$1,
+        Object.keys(object),
+        structuredClone(new TypeError()) instanceof TypeError,
+        typeof TextEncoder,
+        getErrorName(() => ctx.emit("matched", groups)),
+      ];
     }),
     largeInteger: saveResult((ctx, { id }) => id),
     recursion: saveResult(() => countCalls(15_000)),

@@ -33,19 +33,38 @@ export default defineObject({
   init: () => ({ gold: 0 }),
   methods: {
     async catchBlock(ctx) {
-      try { await failLater(ctx); } catch (error) { refund(ctx); throw error; }
+      try {
+        await failLater(ctx);
+      } catch (error) {
+        refund(ctx);
+        throw error;
+      }
     },
     async finallyBlock(ctx) {
-      try { await failLater(ctx); } finally { refund(ctx); }
+      try {
+        await failLater(ctx);
+      } finally {
+        refund(ctx);
+      }
     },
     async invalidResult(ctx) {
-      try { await failLater(ctx); } catch { refund(ctx); return NaN; }
+      try {
+        await failLater(ctx);
+      } catch {
+        refund(ctx);
+        return NaN;
+      }
     },
     catchCallback: (ctx) => failLater(ctx).catch(() => refuse("no", refund(ctx))),
     finallyCallback: (ctx) => failLater(ctx).finally(refund.bind(null, ctx)),
     async catchOfSameTurn(ctx) {
       await wait(ctx);
-      try { await Promise.reject(new Error()).finally(() => {}); } catch (error) { refund(ctx); throw error; }
+      try {
+        await Promise.reject(new Error()).finally(() => {});
+      } catch (error) {
+        refund(ctx);
+        throw error;
+      }
     },
     async loopAndCombinator(ctx) {
       for (const [delay = await wait(ctx)] of new Set([[]])) {
@@ -53,7 +72,12 @@ export default defineObject({
       }
     },
     async invalidState(ctx) {
-      try { await failLater(ctx); } finally { refund(ctx); ctx.state.other = NaN; }
+      try {
+        await failLater(ctx);
+      } finally {
+        refund(ctx);
+        ctx.state.other = NaN;
+      }
     },
     async copyConstants(ctx) {
       const { state } = ctx;
@@ -86,7 +110,14 @@ export default defineObject({
       computed[["gold"]] += 1;
       Object.assign(assigned, { gold: 2, toString: 3 });
       list.map = 4;
-      return [named, computed, assigned, list.map, new Weapon().getDamage(), getErrorName(() => (Object.create(FROZEN).health = 2))];
+      return [
+        named,
+        computed,
+        assigned,
+        list.map,
+        new Weapon().getDamage(),
+        getErrorName(() => (Object.create(FROZEN).health = 2)),
+      ];
     },
     usePrototypeKey() {
       const [child, scores, name] = [{}, {}, "__proto__"];
@@ -109,7 +140,10 @@ export default defineObject({
       (1234.5).toLocaleString("de"),
       new Intl.DateTimeFormat("en-CA").format(),
     ],
-    sortTypedArray: () => Int8Array.from({ length: 200 }, (_, index) => (index * index) % 7).toSorted((a, b) => (a < b ? 1 : -1)).every((value, index, all) => index === 0 || all[index - 1] >= value),
+    sortTypedArray: () =>
+      Int8Array.from({ length: 200 }, (_, index) => (index * index) % 7)
+        .toSorted((a, b) => (a < b ? 1 : -1))
+        .every((value, index, all) => index === 0 || all[index - 1] >= value),
     measureDepth() {
       let depth = 0;
       const descend = () => [++depth].flatMap(descend);
@@ -119,7 +153,14 @@ export default defineObject({
       const id = (ctx.state.id = crypto.randomUUID());
       await wait(ctx);
       const { atob, btoa, self } = globalThis;
-      return [id === ctx.state.id && /^[\da-f]{8}-[\da-f]{4}-4/.test(id), ENCODER.encode("é").length, ["", "a", "ab", "abc\xff"].map(btoa), atob("YW Jj/w=="), self === globalThis, LOAD_VALUES[0]];
+      return [
+        id === ctx.state.id && /^[\da-f]{8}-[\da-f]{4}-4/.test(id),
+        ENCODER.encode("é").length,
+        ["", "a", "ab", "abc\xff"].map(btoa),
+        atob("YW Jj/w=="),
+        self === globalThis,
+        LOAD_VALUES[0],
+      ];
     },
     writeTypedArray: () => OFFSETS.fill(7),
     readTypedArray: () => OFFSETS,

@@ -195,7 +195,8 @@ public final class WorkerNode implements AutoCloseable {
     NettyEventLoop loop =
         new NettyEventLoop(
             "executor-" + number,
-            WAKE_UP_INTERVAL, ScriptEngine.THREAD_STACK_BYTES,
+            WAKE_UP_INTERVAL,
+            ScriptEngine.THREAD_STACK_BYTES,
             error -> background.execute(() -> replaceFailedExecutor(number, error)));
     ScriptEngine engine =
         ScriptEngine.create(config.scriptLimits(), objectId -> haltProcess(number, objectId));

@@ -1,16 +1,17 @@
 package dev.leasehold.admin.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.oracle.truffle.js.builtins.json.JSON;
 import java.io.IOException;
 import java.io.InputStream;
-import com.oracle.truffle.js.builtins.json.JSON;
-import java.util.Map;
+import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.OutputStream;
 
 /** Runs {@code bundle-world.js} in Node.js. */
 final class WorldBundler {
@@ -21,7 +22,8 @@ final class WorldBundler {
 
   private WorldBundler() {}
 
-  static SortedMap<String, String> bundleFiles(Path worldDirectory, Map<String, String> files) throws IOException {
+  static SortedMap<String, String> bundleFiles(Path worldDirectory, Map<String, String> files)
+      throws IOException {
     Process node = startNode(worldDirectory);
     try {
       try (OutputStream input = node.getOutputStream()) {
@@ -43,10 +45,13 @@ final class WorldBundler {
   }
 
   private static Process startNode(Path worldDirectory) throws IOException {
-    try (InputStream script = requireNonNull(WorldBundler.class.getResourceAsStream("bundle-world.js"))) {
-      return new ProcessBuilder("node", "--input-type=module", "--eval", new String(script.readAllBytes(), UTF_8))
+    try (InputStream script =
+        requireNonNull(WorldBundler.class.getResourceAsStream("bundle-world.js"))) {
+      return new ProcessBuilder(
+              "node", "--input-type=module", "--eval", new String(script.readAllBytes(), UTF_8))
           .directory(worldDirectory.toAbsolutePath().toFile())
-          .redirectError(ProcessBuilder.Redirect.INHERIT).start();
+          .redirectError(ProcessBuilder.Redirect.INHERIT)
+          .start();
     } catch (IOException e) {
       throw new IOException("TypeScript and packages need Node.js: " + e.getMessage(), e);
     }

@@ -1,23 +1,23 @@
 package dev.leasehold.admin.client;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import dev.leasehold.protocol.release.ModulePaths;
+import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import dev.leasehold.protocol.release.ModulePaths;
 import java.util.Objects;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
 import java.util.SortedMap;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-import java.nio.file.attribute.FileTime;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * One reading of a world directory. Equal readings give the same release.
@@ -25,33 +25,44 @@ import java.nio.file.attribute.FileTime;
  * @param texts the files by their path, such as {@code scripts/lib/dice.ts}
  * @param installTimes the installed packages that the files import, and esbuild
  */
-public record WorldFiles(Path directory, SortedMap<String, String> texts, Map<String, FileTime> installTimes) {
+public record WorldFiles(
+    Path directory, SortedMap<String, String> texts, Map<String, FileTime> installTimes) {
   private static final String BUNDLER = "esbuild";
 
-  /** Skips lines that begin as comments. Another false match only adds a file that nothing loads. */
-  private static final Pattern IMPORT = Pattern.compile("(?m)^[ \\t]*+(?://.*|/?\\*+ @.*)|\\b(?:from|import)\\s*+[\"']([^\"'\\p{Cntrl}]++)[\"']");
+  /**
+   * Skips lines that begin as comments. Another false match only adds a file that nothing loads.
+   */
+  private static final Pattern IMPORT =
+      Pattern.compile(
+          "(?m)^[ \\t]*+(?://.*|/?\\*+ @.*)|\\b(?:from|import)\\s*+[\"']([^\"'\\p{Cntrl}]++)[\"']");
 
   private static final Pattern PACKAGE_NAME = Pattern.compile("(?:@[\\w.-]+/)?\\w[\\w.-]*");
 
-  /** Returns the files of the world's release, in which TypeScript and packages have become JavaScript. */
+  /**
+   * Returns the files of the world's release, in which TypeScript and packages have become
+   * JavaScript.
+   */
   public static SortedMap<String, String> readScripts(Path worldDirectory) throws IOException {
     return read(worldDirectory).buildRelease();
   }
 
   /**
-   * Reads the settings, the modules that define types, all {@code .js} files under {@code scripts/}, and the
-   * files that these import. Hidden files, which editors create while saving, are skipped.
+   * Reads the settings, the modules that define types, all {@code .js} files under {@code
+   * scripts/}, and the files that these import. Hidden files, which editors create while saving,
+   * are skipped.
    */
   public static WorldFiles read(Path worldDirectory) throws IOException {
     Path scriptsDirectory = worldDirectory.resolve(ModulePaths.SCRIPT_DIRECTORY);
     if (!Files.isDirectory(scriptsDirectory)) {
-      throw new IOException(worldDirectory + " is not a world: it has no scripts directory (see 'leasehold init')");
+      throw new IOException(
+          worldDirectory + " is not a world: it has no scripts directory (see 'leasehold init')");
     }
     ArrayDeque<String> paths = new ArrayDeque<>();
     try (Stream<Path> files = Files.walk(scriptsDirectory, FileVisitOption.FOLLOW_LINKS)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         String path = ModulePaths.SCRIPT_DIRECTORY + scriptsDirectory.relativize(file);
-        boolean definesType = ModulePaths.isModule(path) && scriptsDirectory.equals(file.getParent());
+        boolean definesType =
+            ModulePaths.isModule(path) && scriptsDirectory.equals(file.getParent());
         if ((definesType || path.endsWith(".js")) && !path.contains("/.")) {
           paths.add(path);
         }
@@ -73,13 +84,20 @@ public record WorldFiles(Path directory, SortedMap<String, String> texts, Map<St
     return world;
   }
 
-  /** Runs esbuild if the world needs it. A package that cannot be bundled is left for validation to report. */
+  /**
+   * Runs esbuild if the world needs it. A package that cannot be bundled is left for validation to
+   * report.
+   */
   public SortedMap<String, String> buildRelease() throws IOException {
-    String typeScriptPath = texts.keySet().stream().filter(path -> path.endsWith("ts")).findFirst().orElse(null);
+    String typeScriptPath =
+        texts.keySet().stream().filter(path -> path.endsWith("ts")).findFirst().orElse(null);
     if (installTimes.containsKey(BUNDLER) && (typeScriptPath != null || installTimes.size() > 1)) {
       return WorldBundler.bundleFiles(directory, texts);
     } else if (typeScriptPath != null) {
-      throw new IOException(typeScriptPath + " needs esbuild; run 'npm install --save-dev esbuild' in " + directory.toAbsolutePath());
+      throw new IOException(
+          typeScriptPath
+              + " needs esbuild; run 'npm install --save-dev esbuild' in "
+              + directory.toAbsolutePath());
     }
     return texts;
   }
@@ -94,14 +112,16 @@ public record WorldFiles(Path directory, SortedMap<String, String> texts, Map<St
     }
     texts.put(path, text);
     List<String> importedPaths = new ArrayList<>();
-    for (Matcher statement = IMPORT.matcher(text); ModulePaths.isModule(path) && statement.find(); ) {
+    for (Matcher statement = IMPORT.matcher(text);
+        ModulePaths.isModule(path) && statement.find(); ) {
       String specifier = Objects.requireNonNullElse(statement.group(1), "");
       Matcher packageName = PACKAGE_NAME.matcher(specifier);
       if (specifier.startsWith(".")) {
         ModulePaths.listCandidates(path, specifier).stream()
             .filter(candidate -> ModulePaths.isModule(candidate) || candidate.endsWith(".json"))
             .filter(candidate -> Files.isRegularFile(directory.resolve(candidate)))
-            .findFirst().ifPresent(importedPaths::add);
+            .findFirst()
+            .ifPresent(importedPaths::add);
       } else if (packageName.lookingAt() && !specifier.equals("leasehold")) {
         addPackage(packageName.group());
       }
@@ -111,7 +131,9 @@ public record WorldFiles(Path directory, SortedMap<String, String> texts, Map<St
 
   /** Searches as Node.js does, and ignores a package that is not installed. */
   private void addPackage(String name) throws IOException {
-    for (Path parent = directory.toRealPath(); parent != null && !installTimes.containsKey(name); parent = parent.getParent()) {
+    for (Path parent = directory.toRealPath();
+        parent != null && !installTimes.containsKey(name);
+        parent = parent.getParent()) {
       Path packageDirectory = parent.resolve("node_modules").resolve(name);
       if (Files.isDirectory(packageDirectory)) {
         installTimes.put(name, Files.getLastModifiedTime(packageDirectory));

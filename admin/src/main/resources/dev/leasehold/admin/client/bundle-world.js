@@ -15,8 +15,16 @@ const files = /** @type {Record<string, string>} */ (await json(process.stdin));
 const esbuild = createRequire(resolve("package.json"))("esbuild");
 
 /** An import or re-export of a package, as esbuild prints it. */
-const PACKAGE_IMPORT = /^(?:import|export) (?:([\w$*,{}\s\P{ASCII}]+?) from )?"(?!\.|leasehold")([^"\n]+)"(?: with \{.*\})?;$/gmu;
-const OUTPUT_OPTIONS = /** @type {const} */ ({ format: "esm", target: "es2023", charset: "utf8", sourcemap: "external", sourcesContent: false, logLevel: "silent" });
+const PACKAGE_IMPORT =
+  /^(?:import|export) (?:([\w$*,{}\s\P{ASCII}]+?) from )?"(?!\.|leasehold")([^"\n]+)"(?: with \{.*\})?;$/gmu;
+const OUTPUT_OPTIONS = /** @type {const} */ ({
+  format: "esm",
+  target: "es2023",
+  charset: "utf8",
+  sourcemap: "external",
+  sourcesContent: false,
+  logLevel: "silent",
+});
 
 /**
  * Returns the comment that gives the original file and line for each run of lines in `code`.
@@ -42,7 +50,12 @@ function formatLineMap(code, sourceMapJson, mapDirectory) {
 function collectImports(path, code, usages) {
   for (const [, clause = "", specifier] of code.matchAll(PACKAGE_IMPORT)) {
     const line = files[path].split("\n").findIndex((text) => text.replaceAll("'", '"').includes(`"${specifier}"`)) + 1;
-    const usage = usages.get(specifier) ?? { names: new Set(), namespaceMembers: new Set(), needsAll: false, importer: `${path}:${line}` };
+    const usage = usages.get(specifier) ?? {
+      names: new Set(),
+      namespaceMembers: new Set(),
+      needsAll: false,
+      importer: `${path}:${line}`,
+    };
     usages.set(specifier, usage);
     if (/^[^{*]/.test(clause)) usage.names.add("default");
     for (const [, name] of clause.matchAll(/[{,]\s*([^\s,{}*]+)/g)) usage.names.add(name);
@@ -73,8 +86,14 @@ async function buildEntries(entries, usages) {
         {
           name: "entries",
           setup(build) {
-            build.onResolve({ filter: /^entry:/ }, ({ path }) => ({ path: path.replace("entry:", ""), namespace: "entry" }));
-            build.onLoad({ filter: /./, namespace: "entry" }, ({ path }) => ({ contents: entries.get(path), resolveDir: "." }));
+            build.onResolve({ filter: /^entry:/ }, ({ path }) => ({
+              path: path.replace("entry:", ""),
+              namespace: "entry",
+            }));
+            build.onLoad({ filter: /./, namespace: "entry" }, ({ path }) => ({
+              contents: entries.get(path),
+              resolveDir: ".",
+            }));
           },
         },
       ],
@@ -96,7 +115,16 @@ async function createEntry(specifier, usages) {
   if (needsAll) {
     const { inputs } = (await buildEntries(new Map([[specifier, exportAll]]), usages)).metafile;
     const { path } = inputs[`entry:${specifier}`].imports[0];
-    const { outputs } = (await esbuild.build({ ...OUTPUT_OPTIONS, entryPoints: [resolve(path)], outdir: "packages", sourcemap: false, write: false, metafile: true })).metafile;
+    const { outputs } = (
+      await esbuild.build({
+        ...OUTPUT_OPTIONS,
+        entryPoints: [resolve(path)],
+        outdir: "packages",
+        sourcemap: false,
+        write: false,
+        metafile: true,
+      })
+    ).metafile;
     // `export *` omits the default export, and all exports of CommonJS, which exist only at run time.
     if (Object.values(outputs)[0].exports.includes("default")) names.add("default");
     if (inputs[path].format === "cjs") namespaceMembers.forEach((name) => names.add(name));
@@ -110,7 +138,13 @@ async function bundleWorld() {
   const tsconfigRaw = existsSync("tsconfig.json") ? readFileSync("tsconfig.json", "utf8") : "{}";
   for (const path of Object.keys(files).filter((path) => !path.endsWith(".json"))) {
     const loader = path.endsWith("ts") ? "ts" : "js";
-    const { code, map } = await esbuild.transform(files[path], { ...OUTPUT_OPTIONS, format: undefined, loader, sourcefile: path, tsconfigRaw });
+    const { code, map } = await esbuild.transform(files[path], {
+      ...OUTPUT_OPTIONS,
+      format: undefined,
+      loader,
+      sourcefile: path,
+      tsconfigRaw,
+    });
     collectImports(path, code, usages);
     if (loader === "ts") files[path] = code + formatLineMap(code, map, ".");
   }
@@ -120,8 +154,12 @@ async function bundleWorld() {
   const texts = Object.fromEntries(outputFiles.map(({ path, text }) => [relative(".", path), text]));
   for (const path of Object.keys(texts).filter((path) => path.endsWith(".js"))) {
     // A module follows its dependencies, so the imported package comes first after the reversal.
-    const packages = Object.keys(metafile.outputs[path].inputs).reverse().flatMap((input) => input.match(/.*node_modules\/((?:@[^/]+\/)?[^/]+)/)?.[1] ?? []);
-    files[path] = `${texts[path]}\n//# leaseholdPackages=${[...new Set(packages)].join(" ")}` + formatLineMap(texts[path], texts[`${path}.map`], dirname(path));
+    const packages = Object.keys(metafile.outputs[path].inputs)
+      .reverse()
+      .flatMap((input) => input.match(/.*node_modules\/((?:@[^/]+\/)?[^/]+)/)?.[1] ?? []);
+    files[path] =
+      `${texts[path]}\n//# leaseholdPackages=${[...new Set(packages)].join(" ")}` +
+      formatLineMap(texts[path], texts[`${path}.map`], dirname(path));
   }
 }
 
@@ -131,6 +169,10 @@ try {
 } catch (failure) {
   const { errors } = /** @type {import("esbuild").BuildFailure} */ (failure);
   if (!errors) throw failure;
-  error = errors.map(({ location, text }) => (location ? `${location.file}:${location.line}: ${text}\n    ${location.lineText.trim().slice(0, 200)}` : text)).join("\n");
+  error = errors
+    .map(({ location, text }) =>
+      location ? `${location.file}:${location.line}: ${text}\n    ${location.lineText.trim().slice(0, 200)}` : text,
+    )
+    .join("\n");
 }
 process.stdout.write(JSON.stringify({ files, error }));

@@ -1,6 +1,5 @@
 package dev.leasehold.cli.node;
 
-import org.jspecify.annotations.Nullable;
 import dev.leasehold.admin.client.WorldFiles;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.admin.Deployer;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deploys a world whenever its scripts change. It compares contents ten times a second, which works
@@ -26,7 +26,7 @@ final class ScriptWatcher {
   private Map<String, String> activeSources;
   private Map<String, String> attemptedSources;
   private String readError = "";
-private @Nullable WorldFiles builtFiles;
+  private @Nullable WorldFiles builtFiles;
 
   ScriptWatcher(Path worldDirectory, Deployer deployer, PrintWriter output) {
     this.worldDirectory = worldDirectory;
@@ -45,9 +45,9 @@ private @Nullable WorldFiles builtFiles;
         WorldFiles files = WorldFiles.read(worldDirectory);
         // Two equal readings mean that the editor has finished writing.
         if (files.equals(previousFiles)) {
- deployIfChanged(files);
- }
- previousFiles = files;
+          deployIfChanged(files);
+        }
+        previousFiles = files;
         readError = "";
       } catch (IOException | UncheckedIOException e) {
         if (!e.toString().equals(readError)) {
@@ -73,7 +73,10 @@ private @Nullable WorldFiles builtFiles;
   }
 
   private void printRunningRelease() {
-    output.println(activeSources.isEmpty() ? "Nothing is deployed yet. Correct the script and save it." : "The previous release keeps running.");
+    output.println(
+        activeSources.isEmpty()
+            ? "Nothing is deployed yet. Correct the script and save it."
+            : "The previous release keeps running.");
   }
 
   private void deploySources(SortedMap<String, String> sources) {
@@ -99,7 +102,7 @@ private @Nullable WorldFiles builtFiles;
         activeSources = Map.of();
         attemptedSources = Map.of();
       } else {
-printRunningRelease();
+        printRunningRelease();
       }
     }
   }

@@ -164,7 +164,10 @@ declare module "leasehold" {
   export function defineObject<S = Record<string, any>>(definition: ObjectDefinition<S>): ObjectDefinition<S>;
 }
 
-declare const console: Record<"debug" | "log" | "info" | "warn" | "error" | "trace" | "dir" | "table" | "assert" | "group" | "groupEnd", (...values: unknown[]) => void>;
+declare const console: Record<
+  "debug" | "log" | "info" | "warn" | "error" | "trace" | "dir" | "table" | "assert" | "group" | "groupEnd",
+  (...values: unknown[]) => void
+>;
 declare function structuredClone<T>(value: T): T;
 declare function queueMicrotask(callback: () => void): void;
 declare function atob(base64: string): string;

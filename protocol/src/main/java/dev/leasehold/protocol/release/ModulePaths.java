@@ -3,11 +3,14 @@ package dev.leasehold.protocol.release;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+
 /** The names of a release's files, and the files that an import can mean. */
 public final class ModulePaths {
   public static final String SCRIPT_DIRECTORY = "scripts/";
 
-  /** Has the bundled npm packages: {@code packages/<specifier>.js}, and the code that they share. */
+  /**
+   * Has the bundled npm packages: {@code packages/<specifier>.js}, and the code that they share.
+   */
   public static final String PACKAGE_DIRECTORY = "packages/";
 
   public static final String SETTINGS_FILE = "leasehold.json";
@@ -15,16 +18,23 @@ public final class ModulePaths {
   /** A module keeps the name of its TypeScript file, although the release has only JavaScript. */
   public static final String EXTENSION_REGEX = "\\.m?[jt]s";
 
-  private static final Pattern MODULE_PATH = Pattern.compile(".*(?<!\\.d(?=\\.m?ts))" + EXTENSION_REGEX);
+  private static final Pattern MODULE_PATH =
+      Pattern.compile(".*(?<!\\.d(?=\\.m?ts))" + EXTENSION_REGEX);
 
   private ModulePaths() {}
 
-  /** Returns whether {@code path} names JavaScript or TypeScript code, and not only type declarations. */
+  /**
+   * Returns whether {@code path} names JavaScript or TypeScript code, and not only type
+   * declarations.
+   */
   public static boolean isModule(String path) {
     return MODULE_PATH.matcher(path).matches();
   }
 
-  /** Lists the paths that {@code specifier} can mean in the module {@code referrer}. The first that exists applies. */
+  /**
+   * Lists the paths that {@code specifier} can mean in the module {@code referrer}. The first that
+   * exists applies.
+   */
   public static List<String> listCandidates(String referrer, String specifier) {
     if (!specifier.startsWith(".")) {
       return List.of(PACKAGE_DIRECTORY + specifier + ".js");
@@ -41,6 +51,12 @@ public final class ModulePaths {
       }
     }
     String path = String.join("/", segments);
-    return List.of(path, path.replaceFirst("\\.(m?)js$", ".$1ts"), path + ".ts", path + ".js", path + "/index.ts", path + "/index.js");
+    return List.of(
+        path,
+        path.replaceFirst("\\.(m?)js$", ".$1ts"),
+        path + ".ts",
+        path + ".js",
+        path + "/index.ts",
+        path + "/index.js");
   }
 }

@@ -4,7 +4,8 @@ import dev.leasehold.protocol.codec.Added;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What the scripts of a release declare. {@code types} is sorted by name.
+/**
+ * What the scripts of a release declare. {@code types} is sorted by name.
  *
  * @param loadTimeMillis the time that top-level code sees on every worker, and its random seed
  */

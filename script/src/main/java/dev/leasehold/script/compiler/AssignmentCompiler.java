@@ -1,6 +1,5 @@
 package dev.leasehold.script.compiler;
 
-import dev.leasehold.script.js.Values;
 import static dev.leasehold.script.compiler.Operand.OPERATORS;
 
 import com.oracle.js.parser.TokenType;
@@ -14,6 +13,7 @@ import com.oracle.js.parser.ir.ObjectNode;
 import com.oracle.js.parser.ir.PropertyNode;
 import com.oracle.js.parser.ir.UnaryNode;
 import dev.leasehold.script.js.ObjectBuilder;
+import dev.leasehold.script.js.Values;
 import dev.leasehold.script.runtime.Iteration;
 import dev.leasehold.script.runtime.Operators;
 import dev.leasehold.script.runtime.Variables;

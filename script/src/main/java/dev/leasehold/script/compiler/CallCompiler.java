@@ -1,6 +1,5 @@
 package dev.leasehold.script.compiler;
 
-import dev.leasehold.script.js.PropertyNodes;
 import com.oracle.js.parser.ir.AccessNode;
 import com.oracle.js.parser.ir.BaseNode;
 import com.oracle.js.parser.ir.CallNode;
@@ -8,8 +7,8 @@ import com.oracle.js.parser.ir.Expression;
 import com.oracle.js.parser.ir.IdentNode;
 import com.oracle.js.parser.ir.IndexNode;
 import com.oracle.js.parser.ir.OptionalExpression;
-
 import dev.leasehold.script.js.FunctionCode;
+import dev.leasehold.script.js.PropertyNodes;
 import dev.leasehold.script.js.Values;
 import dev.leasehold.script.runtime.CallSite;
 import dev.leasehold.script.runtime.CompiledCode;
@@ -86,7 +85,7 @@ final class CallCompiler {
 
   /** Takes an identifier, never an array index, as {@code key}. */
   Reference createPropertyReference(Operand receiver, String key) {
-UnsupportedSyntaxException.throwIf(key.equals("__proto__"), "__proto__");
+    UnsupportedSyntaxException.throwIf(key.equals("__proto__"), "__proto__");
     return new Reference(
         () ->
             emitter.invoke(
@@ -191,7 +190,8 @@ UnsupportedSyntaxException.throwIf(key.equals("__proto__"), "__proto__");
             InterpretedOperation.class,
             linkage ->
                 new InterpretedOperation(
-                    linkage.getRealm(), (_, left, right) -> new PropertyNodes.Deletion(left, right)));
+                    linkage.getRealm(),
+                    (_, left, right) -> new PropertyNodes.Deletion(left, right)));
     emitter.markLine(node);
     emitter.invoke(InterpretedOperation.class, "execute", operation, receiver, key);
   }

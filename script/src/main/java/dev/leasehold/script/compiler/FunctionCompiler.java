@@ -158,7 +158,7 @@ final class FunctionCompiler {
     code.goto_(prologue);
     emitter.bindLabel(body);
     emitter.catchExceptions(() -> compileBody(emitter));
-emitter.invoke(CompiledCode.class, "leaveCall", Operand.CODE);
+    emitter.invoke(CompiledCode.class, "leaveCall", Operand.CODE);
 
     if (function.isAsync()) {
       emitter.invoke(Operators.class, "getThrownValue", Operand.STACK);
@@ -170,7 +170,7 @@ emitter.invoke(CompiledCode.class, "leaveCall", Operand.CODE);
     emitter.bindLabel(prologue);
     emitter.initializeLocals();
     emitter.checkStopped();
-emitter.invoke(CompiledCode.class, "enterCall", Operand.CODE);
+    emitter.invoke(CompiledCode.class, "enterCall", Operand.CODE);
     if (function.isAsync()) {
       compileResumptions(emitter);
       emitter.invoke(CompiledCode.class, "beginAsyncCall", Operand.CODE, Emitter.FUNCTION);
@@ -182,13 +182,14 @@ emitter.invoke(CompiledCode.class, "enterCall", Operand.CODE);
 
   private void compileBody(Emitter emitter) {
     Scopes scopes = new Scopes(emitter, function, outerScopes, captures);
-    new StatementCompiler(emitter, scopes, new ExpressionCompiler(this, emitter, scopes), function.isAsync())
+    new StatementCompiler(
+            emitter, scopes, new ExpressionCompiler(this, emitter, scopes), function.isAsync())
         .compileFunctionBody(function);
     if (function.isAsync()) {
       emitter.invoke(AsyncCall.class, "complete", Emitter.ASYNC_CALL, emitter.popToLocal());
     }
     emitter.invoke(CompiledCode.class, "leaveCall", Operand.CODE);
-emitter.code.areturn();
+    emitter.code.areturn();
   }
 
   /** Suspends until the value on the stack has settled, and pushes its result. */
@@ -202,7 +203,7 @@ emitter.code.areturn();
         Operand.ofInt(resumptions.size()),
         _ -> emitter.pushArray(resumption.locals));
     emitter.invoke(CompiledCode.class, "leaveCall", Operand.CODE);
-emitter.code.areturn();
+    emitter.code.areturn();
     resumptions.add(resumption);
     emitter.bindLabel(resumption.label);
     emitter.markLine(expression);

@@ -1,6 +1,5 @@
 package dev.leasehold.script.compiler;
 
-import dev.leasehold.script.runtime.CompiledCode;
 import com.oracle.js.parser.ir.Block;
 import com.oracle.js.parser.ir.BlockStatement;
 import com.oracle.js.parser.ir.BreakNode;
@@ -26,6 +25,7 @@ import com.oracle.js.parser.ir.VarNode;
 import com.oracle.js.parser.ir.WhileNode;
 import dev.leasehold.script.compiler.ControlFlow.Target;
 import dev.leasehold.script.js.Values;
+import dev.leasehold.script.runtime.CompiledCode;
 import dev.leasehold.script.runtime.Iteration;
 import dev.leasehold.script.runtime.Operators;
 import java.lang.classfile.CodeBuilder;
@@ -43,7 +43,7 @@ final class StatementCompiler {
   private final ExpressionCompiler expressions;
   private final ControlFlow flow;
   private final Target returnTarget;
-private final boolean isAsync;
+  private final boolean isAsync;
 
   /** Innermost last. */
   private final List<Breakable> breakables = new ArrayList<>();
@@ -55,8 +55,9 @@ private final boolean isAsync;
   private record Breakable(
       @Nullable String name, Target breakTarget, @Nullable Target continueTarget) {}
 
-  StatementCompiler(Emitter emitter, Scopes scopes, ExpressionCompiler expressions, boolean isAsync) {
-this.isAsync = isAsync;
+  StatementCompiler(
+      Emitter emitter, Scopes scopes, ExpressionCompiler expressions, boolean isAsync) {
+    this.isAsync = isAsync;
     this.emitter = emitter;
     this.scopes = scopes;
     this.expressions = expressions;
@@ -313,13 +314,17 @@ this.isAsync = isAsync;
       compileTryCatch(node, cleanupEntry);
       return;
     }
-    flow.withFinalizer(() -> compileTryCatch(node, cleanupEntry), _ -> {
-      cleanupEntry.run();
-      compileBlock(node.getFinallyBody());
-    });
+    flow.withFinalizer(
+        () -> compileTryCatch(node, cleanupEntry),
+        _ -> {
+          cleanupEntry.run();
+          compileBlock(node.getFinallyBody());
+        });
   }
 
-  /** Records the step in which a {@code try} begins. The result emits the start of its other blocks. */
+  /**
+   * Records the step in which a {@code try} begins. The result emits the start of its other blocks.
+   */
   private Runnable trackCleanup() {
     if (!isAsync) {
       return () -> {};
@@ -343,7 +348,7 @@ this.isAsync = isAsync;
     emitter.checkStopped();
     emitter.invoke(Operators.class, "getThrownValue", Operand.STACK);
     Operand thrown = emitter.popToLocal();
-cleanupEntry.run();
+    cleanupEntry.run();
     Block block = node.getCatchBlocks().getFirst();
     CatchNode clause = (CatchNode) block.getLastStatement();
     Expression parameter =

@@ -1,20 +1,20 @@
 package dev.leasehold.script.js;
 
-import java.util.Arrays;
-import java.util.function.BiFunction;
 import com.oracle.truffle.api.object.HiddenKey;
+import com.oracle.truffle.api.object.Shape;
 import com.oracle.truffle.js.runtime.builtins.JSDictionary;
 import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.JSObjectUtil;
 import com.oracle.truffle.js.runtime.objects.JSShape;
 import com.oracle.truffle.js.runtime.objects.Null;
-import org.jspecify.annotations.Nullable;
-import dev.leasehold.script.state.ObjectNode;
 import com.oracle.truffle.js.runtime.objects.PropertyDescriptor;
-import com.oracle.truffle.api.object.Shape;
+import dev.leasehold.script.state.ObjectNode;
+import java.util.Arrays;
+import java.util.function.BiFunction;
 import org.graalvm.collections.EconomicMap;
 import org.graalvm.collections.MapCursor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The view behind a plain object that the handler has stored in the state. The object keeps its
@@ -39,7 +39,8 @@ final class AdoptedObject extends NodeView implements EconomicMap<Object, Proper
     }
   }
 
-  AdoptedObject(Shape shape, JSDynamicObject prototype, ObjectNode node, ViewTable views, JSObject original) {
+  AdoptedObject(
+      Shape shape, JSDynamicObject prototype, ObjectNode node, ViewTable views, JSObject original) {
     super(shape, prototype, node, views);
     scriptObject = original;
     expectedShape = installTable();
@@ -47,7 +48,10 @@ final class AdoptedObject extends NodeView implements EconomicMap<Object, Proper
 
   private Shape installTable() {
     ViewFactory factory = views.factory;
-    resetShape(((ObjectNode) node).hasPrototype ? factory.adoptedShape : factory.adoptedNullPrototypeShape);
+    resetShape(
+        ((ObjectNode) node).hasPrototype
+            ? factory.adoptedShape
+            : factory.adoptedNullPrototypeShape);
     JSObjectUtil.putHiddenProperty(scriptObject, TABLE_KEY, this);
     return scriptObject.getShape();
   }
@@ -70,7 +74,8 @@ final class AdoptedObject extends NodeView implements EconomicMap<Object, Proper
     Shape shape = scriptObject.getShape();
     return shape != expectedShape
         && (!JSShape.isExtensible(shape)
-            || scriptObject.getPrototypeOf() != (((ObjectNode) node).hasPrototype ? getPrototypeOf() : Null.instance));
+            || scriptObject.getPrototypeOf()
+                != (((ObjectNode) node).hasPrototype ? getPrototypeOf() : Null.instance));
   }
 
   private static boolean hasDefaultAttributes(PropertyDescriptor descriptor) {
@@ -152,7 +157,9 @@ final class AdoptedObject extends NodeView implements EconomicMap<Object, Proper
   }
 
   @Override
-  public void replaceAll(BiFunction<? super Object, ? super PropertyDescriptor, ? extends PropertyDescriptor> function) {
+  public void replaceAll(
+      BiFunction<? super Object, ? super PropertyDescriptor, ? extends PropertyDescriptor>
+          function) {
     throw createUnusedError();
   }
 

@@ -5,14 +5,10 @@ import com.oracle.truffle.js.runtime.array.ScriptArray;
 import com.oracle.truffle.js.runtime.array.dyn.ConstantEmptyArray;
 import com.oracle.truffle.js.runtime.builtins.JSArray;
 import com.oracle.truffle.js.runtime.builtins.JSArrayObject;
-import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
 import com.oracle.truffle.js.runtime.builtins.JSProxy;
-import com.oracle.truffle.js.runtime.builtins.JSProxyObject;
-import dev.leasehold.script.state.ArrayNode;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
-import org.jspecify.annotations.Nullable;
 
 /** Corrects methods of {@code Array.prototype} for arrays with holes. */
 final class ArrayFunctions {
@@ -23,13 +19,9 @@ final class ArrayFunctions {
     for (String name : List.of("includes", "indexOf", "lastIndexOf")) {
       wrapMethod(realm, name, (builtIn, arguments) -> searchArray(realm, builtIn, arguments));
     }
-    
+
     for (String name : List.of("pop", "shift")) {
-      wrapMethod(
-          realm,
-          name,
-          (builtIn, arguments) ->
-              arguments.passTo(builtIn));
+      wrapMethod(realm, name, (builtIn, arguments) -> arguments.passTo(builtIn));
     }
     wrapMethod(
         realm,
@@ -78,7 +70,8 @@ final class ArrayFunctions {
 
   private static void wrapMethod(
       Realm realm, String name, BiFunction<Object, NativeFunction.Arguments, Object> wrapper) {
-    realm.wrapFunction(realm.jsRealm.getArrayPrototype(),
+    realm.wrapFunction(
+        realm.jsRealm.getArrayPrototype(),
         name,
         (builtIn, arguments) -> {
           Object result = wrapper.apply(builtIn, arguments);
@@ -108,6 +101,4 @@ final class ArrayFunctions {
             || !storage.hasElement(array, 0)
             || !storage.hasElement(array, length - 1));
   }
-
-  
 }

@@ -1,11 +1,12 @@
 package dev.leasehold.script.js;
 
-import java.util.Arrays;
-import java.util.Collections;
-import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.JSRuntime;
 import com.oracle.truffle.js.runtime.Strings;
+import com.oracle.truffle.js.runtime.objects.JSObject;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.function.UnaryOperator;
+
 /**
  * {@code sort} and {@code toSorted} with a comparator. GraalJS uses the JDK's sort, and leaves the
  * array unsorted when that finds the comparator inconsistent, as one is that never returns 0. Like
@@ -39,11 +40,16 @@ final class ArraySort {
     wrapMethod(realm, typedArrays, "toSorted", array -> realm.callFunction(copyTypedArray, array));
   }
 
-  private static void wrapMethod(Realm realm, Object prototype, String name, UnaryOperator<Object> selectTarget) {
-    realm.wrapFunction(prototype, name, (builtIn, arguments) ->
-        Values.isFunction(arguments.get(0))
-            ? sortInPlace(realm, (JSObject) selectTarget.apply(arguments.thisValue()), arguments.get(0))
-            : arguments.passTo(builtIn));
+  private static void wrapMethod(
+      Realm realm, Object prototype, String name, UnaryOperator<Object> selectTarget) {
+    realm.wrapFunction(
+        prototype,
+        name,
+        (builtIn, arguments) ->
+            Values.isFunction(arguments.get(0))
+                ? sortInPlace(
+                    realm, (JSObject) selectTarget.apply(arguments.thisValue()), arguments.get(0))
+                : arguments.passTo(builtIn));
   }
 
   /** Puts {@code undefined} after the sorted elements, and holes last. */
@@ -66,7 +72,12 @@ final class ArraySort {
     for (long index = 0; index < length && length > 1; index++) {
       Execution.checkStopped(realm);
       if (index < presentCount) {
-        JSObject.set(target, index, index < elements.length ? elements[(int) index] : Values.UNDEFINED, true, null);
+        JSObject.set(
+            target,
+            index,
+            index < elements.length ? elements[(int) index] : Values.UNDEFINED,
+            true,
+            null);
       } else {
         JSObject.delete(target, index, true);
       }
@@ -92,7 +103,9 @@ final class ArraySort {
     sortRange(middle, end);
     if (mustPrecede(elements[middle], elements[middle - 1])) {
       Object[] left = Arrays.copyOfRange(elements, start, middle);
-      for (int output = start, leftIndex = 0, rightIndex = middle; leftIndex < left.length; output++) {
+      for (int output = start, leftIndex = 0, rightIndex = middle;
+          leftIndex < left.length;
+          output++) {
         boolean takesRight = rightIndex < end && mustPrecede(elements[rightIndex], left[leftIndex]);
         elements[output] = takesRight ? elements[rightIndex++] : left[leftIndex++];
       }

@@ -1,7 +1,5 @@
 package dev.leasehold.script.js;
 
-import com.oracle.truffle.js.runtime.objects.JSShape;
-import com.oracle.truffle.api.object.DynamicObjectLibrary;
 import com.oracle.truffle.api.object.Shape;
 import com.oracle.truffle.js.runtime.JSRuntime;
 import com.oracle.truffle.js.runtime.array.DynamicArray;
@@ -9,6 +7,7 @@ import com.oracle.truffle.js.runtime.array.ScriptArray;
 import com.oracle.truffle.js.runtime.builtins.JSArray;
 import com.oracle.truffle.js.runtime.builtins.JSArrayObject;
 import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
+import com.oracle.truffle.js.runtime.objects.JSShape;
 import com.oracle.truffle.js.runtime.objects.Undefined;
 import dev.leasehold.script.state.ArrayNode;
 import dev.leasehold.script.state.Transaction;
@@ -23,9 +22,14 @@ final class ArrayView extends NodeView {
   private static final Storage STORAGE = new Storage();
 
   private final JSArrayObject array;
-  
+
   /** Replaces the storage of {@code array}, whose elements {@code node} must have. */
-  ArrayView(Shape shape, JSDynamicObject prototype, ArrayNode node, ViewTable views, JSArrayObject array) {
+  ArrayView(
+      Shape shape,
+      JSDynamicObject prototype,
+      ArrayNode node,
+      ViewTable views,
+      JSArrayObject array) {
     super(shape, prototype, node, views);
     this.array = array;
     scriptObject = array;
@@ -44,7 +48,9 @@ final class ArrayView extends NodeView {
     updateLength();
   }
 
-  /** With one element, a loop reaches the storage and throws, instead of finding the array empty. */
+  /**
+   * With one element, a loop reaches the storage and throws, instead of finding the array empty.
+   */
   @Override
   void revoke() {
     JSArray.arraySetLength(array, 1);
@@ -98,8 +104,8 @@ final class ArrayView extends NodeView {
 
     private static ArrayView getView(JSDynamicObject object) {
       ArrayView view = (ArrayView) ((JSArrayObject) object).getArray();
- view.views.requireRunning();
- return view;
+      view.views.requireRunning();
+      return view;
     }
 
     private static ArrayNode getNode(JSDynamicObject object) {
@@ -131,7 +137,8 @@ final class ArrayView extends NodeView {
       if (index >= length(object)) {
         insertHoles(object, length(object), index + 1 - length(object));
       }
-      getNode(object).set(getTransaction(object), (int) index, getView(object).views.adoptValue(value));
+      getNode(object)
+          .set(getTransaction(object), (int) index, getView(object).views.adoptValue(value));
       return this;
     }
 

@@ -2,15 +2,16 @@ package dev.leasehold.script.js;
 
 import com.oracle.truffle.api.exception.AbstractTruffleException;
 import com.oracle.truffle.api.frame.FrameDescriptor;
-import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
-import com.oracle.truffle.js.nodes.JavaScriptNode;
-import org.jspecify.annotations.Nullable;
-import com.oracle.truffle.js.nodes.control.ResumableNode;
-import java.util.Set;
-import com.oracle.truffle.api.instrumentation.Tag;
-import java.util.function.UnaryOperator;
 import com.oracle.truffle.api.frame.VirtualFrame;
+import com.oracle.truffle.api.instrumentation.Tag;
+import com.oracle.truffle.js.nodes.JavaScriptNode;
+import com.oracle.truffle.js.nodes.control.ResumableNode;
 import com.oracle.truffle.js.nodes.control.YieldException;
+import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Notices when a step enters a {@code catch} or {@code finally}, as a block or a promise callback,
  * that an earlier step has set up. Such code compensates for changes that are already saved, so its
@@ -22,29 +23,56 @@ public final class CleanupTracker {
 
   /** Wraps the methods of promises. {@code catch} calls {@code then}. */
   void define(Realm realm) {
-    FunctionCode code = new FunctionCode() {
-      @Override
-      public Object call(Object function, Object thisValue, @Nullable Object first, @Nullable Object second, @Nullable Object third, Object @Nullable [] others) {
-        enterCleanup(Closure.getCell(function, 0));
-        Object callback = Closure.getCell(function, 1);
-        return realm.getCode(callback).call(callback, thisValue, first, second, third, others);
-      }
-    };
+    FunctionCode code =
+        new FunctionCode() {
+          @Override
+          public Object call(
+              Object function,
+              Object thisValue,
+              @Nullable Object first,
+              @Nullable Object second,
+              @Nullable Object third,
+              Object @Nullable [] others) {
+            enterCleanup(Closure.getCell(function, 0));
+            Object callback = Closure.getCell(function, 1);
+            return realm.getCode(callback).call(callback, thisValue, first, second, third, others);
+          }
+        };
     JSFunctionObject template = code.createFunction(realm, "", 1);
     FrameDescriptor descriptor = Closure.createDescriptor(code);
-    UnaryOperator<Object> track = callback ->
-        isScriptCallback(realm, callback) ? Closure.create(template, descriptor, new Object[] {getStepToken(), callback}) : callback;
+    UnaryOperator<Object> track =
+        callback ->
+            isScriptCallback(realm, callback)
+                ? Closure.create(template, descriptor, new Object[] {getStepToken(), callback})
+                : callback;
     Object prototype = realm.jsRealm.getPromisePrototype();
-    realm.wrapFunction(prototype, "then", (builtIn, arguments) ->
-        FunctionCode.INTERPRETED.call(builtIn, arguments.thisValue(), arguments.get(0), track.apply(arguments.get(1)), null, null));
-    realm.wrapFunction(prototype, "finally", (builtIn, arguments) ->
-        FunctionCode.INTERPRETED.call(builtIn, arguments.thisValue(), track.apply(arguments.get(0)), null, null, null));
+    realm.wrapFunction(
+        prototype,
+        "then",
+        (builtIn, arguments) ->
+            FunctionCode.INTERPRETED.call(
+                builtIn,
+                arguments.thisValue(),
+                arguments.get(0),
+                track.apply(arguments.get(1)),
+                null,
+                null));
+    realm.wrapFunction(
+        prototype,
+        "finally",
+        (builtIn, arguments) ->
+            FunctionCode.INTERPRETED.call(
+                builtIn, arguments.thisValue(), track.apply(arguments.get(0)), null, null, null));
   }
 
-  /** Excludes the functions with which built-ins such as {@code Promise.all} forward a rejection. */
+  /**
+   * Excludes the functions with which built-ins such as {@code Promise.all} forward a rejection.
+   */
   private static boolean isScriptCallback(Realm realm, Object value) {
     return value instanceof JSFunctionObject function
-        ? !function.getFunctionData().isBuiltin() || function instanceof JSFunctionObject.Bound || realm.isShared(function)
+        ? !function.getFunctionData().isBuiltin()
+            || function instanceof JSFunctionObject.Bound
+            || realm.isShared(function)
         : Values.isFunction(value);
   }
 
@@ -58,7 +86,9 @@ public final class CleanupTracker {
     return stepNumber;
   }
 
-  /** Takes the {@link #getStepToken} from when the {@code try} began or the callback was registered. */
+  /**
+   * Takes the {@link #getStepToken} from when the {@code try} began or the callback was registered.
+   */
   public void enterCleanup(Object setupToken) {
     hasEnteredCleanup |= (Long) setupToken != stepNumber;
   }
@@ -84,7 +114,8 @@ public final class CleanupTracker {
 
     @Override
     public Object resume(VirtualFrame frame, int stateSlot) {
-      Object token = getStateAndReset(frame, stateSlot) instanceof Long saved ? saved : getStepToken();
+      Object token =
+          getStateAndReset(frame, stateSlot) instanceof Long saved ? saved : getStepToken();
       boolean entersCleanup = hasFinally;
       try {
         return body.execute(frame);

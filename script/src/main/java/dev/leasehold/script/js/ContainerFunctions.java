@@ -29,8 +29,7 @@ public final class ContainerFunctions {
     Realm realm = factory.realm;
     Realm.defineConstant(natives, "sortedMapPrototype", factory.sortedMapPrototype);
     Realm.defineConstant(natives, "byteArrayPrototype", factory.bytesPrototype);
-    realm.defineFunction(
-        natives, "createSortedMap", _ -> currentViews.get().createSortedMap());
+    realm.defineFunction(natives, "createSortedMap", _ -> currentViews.get().createSortedMap());
     realm.defineFunction(
         natives,
         "createByteArray",
@@ -64,7 +63,10 @@ public final class ContainerFunctions {
         arguments -> {
           SortedMapNode map = getMap(arguments);
           NodeView view = (NodeView) arguments.thisValue();
- map.put(view.views.getTransaction(map), getKey(arguments), view.isLocal() ? arguments.get(1) : view.views.adoptValue(arguments.get(1)));
+          map.put(
+              view.views.getTransaction(map),
+              getKey(arguments),
+              view.isLocal() ? arguments.get(1) : view.views.adoptValue(arguments.get(1)));
           return arguments.thisValue();
         });
     realm.defineFunction(
@@ -153,7 +155,7 @@ public final class ContainerFunctions {
   private static SortedMapNode getMap(NativeFunction.Arguments arguments) {
     if (arguments.thisValue() instanceof NodeView view && view.node instanceof SortedMapNode map) {
       view.views.requireRunning();
-return map;
+      return map;
     }
     throw Values.createTypeError(
         "this must be a SortedMap, but is " + Values.describe(arguments.thisValue()));
@@ -162,7 +164,7 @@ return map;
   private static BytesNode getBytes(NativeFunction.Arguments arguments) {
     if (arguments.thisValue() instanceof NodeView view && view.node instanceof BytesNode bytes) {
       view.views.requireRunning();
-return bytes;
+      return bytes;
     }
     throw Values.createTypeError(
         "this must be a ByteArray, but is " + Values.describe(arguments.thisValue()));

@@ -33,7 +33,7 @@ public final class DictionaryTraps {
       return null;
     }
     view.views.applyPendingWrite();
-Object value = ((ObjectNode) view.node).get(name);
+    Object value = ((ObjectNode) view.node).get(name);
     return value == null ? null : view.views.toScriptValue(value);
   }
 
@@ -52,7 +52,9 @@ Object value = ((ObjectNode) view.node).get(name);
   }
 
   private static @Nullable NodeView findDictionary(Object receiver) {
-    return receiver instanceof JSProxyObject || NodeView.isHashTableObject(receiver) ? NodeView.findView(receiver) : null;
+    return receiver instanceof JSProxyObject || NodeView.isHashTableObject(receiver)
+        ? NodeView.findView(receiver)
+        : null;
   }
 
   private static @Nullable String toName(Object key) {
@@ -124,8 +126,8 @@ Object value = ((ObjectNode) view.node).get(name);
 
   private static NodeView getView(NativeFunction.Arguments arguments) {
     NodeView view = (NodeView) arguments.get(0);
-view.views.requireRunning();
-return view;
+    view.views.requireRunning();
+    return view;
   }
 
   private static String getKey(NativeFunction.Arguments arguments) {

@@ -141,7 +141,8 @@ public final class Execution {
                   String location =
                       node == null
                           ? null
-                          : ScriptErrors.formatLocation(realm, node.getEncapsulatingSourceSection());
+                          : ScriptErrors.formatLocation(
+                              realm, node.getEncapsulatingSourceSection());
                   throw new StoppedError(
                       location == null ? reason : reason.concat("\n    at ").concat(location));
                 }

@@ -1,12 +1,12 @@
 package dev.leasehold.script.js;
 
-import com.oracle.truffle.js.runtime.builtins.JSFunction;
-import com.oracle.truffle.js.runtime.builtins.JSFunctionData;
-import com.oracle.truffle.js.runtime.JavaScriptRootNode;
-import com.oracle.truffle.js.runtime.Strings;
 import com.oracle.truffle.api.frame.VirtualFrame;
 import com.oracle.truffle.js.runtime.JSArguments;
 import com.oracle.truffle.js.runtime.JSRuntime;
+import com.oracle.truffle.js.runtime.JavaScriptRootNode;
+import com.oracle.truffle.js.runtime.Strings;
+import com.oracle.truffle.js.runtime.builtins.JSFunction;
+import com.oracle.truffle.js.runtime.builtins.JSFunctionData;
 import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -104,14 +104,17 @@ public abstract class FunctionCode {
         JSArguments.RUNTIME_ARGUMENT_COUNT);
   }
 
-
   final JSFunctionObject createFunction(Realm realm, String name, int length) {
-    JavaScriptRootNode root = new JavaScriptRootNode(realm.context.getLanguage()) {
-      @Override
-      public Object execute(VirtualFrame frame) {
-        return callWithFrame(frame);
-      }
-    };
-    return JSFunction.create(realm.jsRealm, JSFunctionData.createCallOnly(realm.context, root.getCallTarget(), length, Strings.constant(name)));
+    JavaScriptRootNode root =
+        new JavaScriptRootNode(realm.context.getLanguage()) {
+          @Override
+          public Object execute(VirtualFrame frame) {
+            return callWithFrame(frame);
+          }
+        };
+    return JSFunction.create(
+        realm.jsRealm,
+        JSFunctionData.createCallOnly(
+            realm.context, root.getCallTarget(), length, Strings.constant(name)));
   }
 }

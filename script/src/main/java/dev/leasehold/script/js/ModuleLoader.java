@@ -1,14 +1,12 @@
 package dev.leasehold.script.js;
 
-import com.oracle.truffle.api.frame.MaterializedFrame;
-import dev.leasehold.protocol.release.ModulePaths;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.oracle.js.parser.ParserException;
 import com.oracle.js.parser.ir.Module;
 import com.oracle.truffle.api.exception.AbstractTruffleException;
+import com.oracle.truffle.api.frame.MaterializedFrame;
 import com.oracle.truffle.api.source.Source;
 import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.lang.JavaScriptLanguage;
@@ -22,6 +20,7 @@ import com.oracle.truffle.js.runtime.builtins.JSPromiseObject;
 import com.oracle.truffle.js.runtime.objects.JSModuleRecord;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.Undefined;
+import dev.leasehold.protocol.release.ModulePaths;
 import dev.leasehold.protocol.release.ReleaseError;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,13 +34,14 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles and evaluates the modules of a release, which may import only each other and {@code
  * "leasehold"}.
  */
 public final class ModuleLoader {
-  
+
   public static final String API_MODULE = "leasehold";
   public static final String RUNTIME_MODULE = "runtime";
   private static final Pattern LINE_BREAK = Pattern.compile("\r\n|\r|\n");
@@ -54,7 +54,7 @@ public final class ModuleLoader {
 
   private @Nullable MutableData mutableData;
 
-/** A module could not be loaded. */
+  /** A module could not be loaded. */
   public static final class ModuleException extends RuntimeException {
     private static final long serialVersionUID = 1;
     private final transient ReleaseError error;
@@ -70,7 +70,10 @@ public final class ModuleLoader {
   }
 
   public ModuleLoader(Realm realm, Promises promises) {
-this.nodeFactory = realm.isLegacy ? new LegacySemantics.EqualityNodeFactory(realm) : new ScriptNodeFactory(realm);
+    this.nodeFactory =
+        realm.isLegacy
+            ? new LegacySemantics.EqualityNodeFactory(realm)
+            : new ScriptNodeFactory(realm);
     this.promises = promises;
     this.realm = realm;
     this.sources = realm.sources.texts;
@@ -92,9 +95,10 @@ this.nodeFactory = realm.isLegacy ? new LegacySemantics.EqualityNodeFactory(real
     Realm.defineConstant(
         natives, "matchIteratorPrototype", realm.jsRealm.getRegExpStringIteratorPrototype());
     Realm.defineConstant(natives, "isLegacy", realm.isLegacy);
-Realm.defineConstant(natives, "segmentsPrototype", realm.jsRealm.getSegmentsPrototype());
-Realm.defineConstant(natives, "segmentIteratorPrototype", realm.jsRealm.getSegmentIteratorPrototype());
-TruffleString key = Strings.constant("natives");
+    Realm.defineConstant(natives, "segmentsPrototype", realm.jsRealm.getSegmentsPrototype());
+    Realm.defineConstant(
+        natives, "segmentIteratorPrototype", realm.jsRealm.getSegmentIteratorPrototype());
+    TruffleString key = Strings.constant("natives");
     JSObject.set(realm.jsRealm.getGlobalObject(), key, natives);
     Object exports = evaluateModule(RUNTIME_MODULE);
     evaluateModule(realm.isLegacy ? "legacy-globals" : "host-globals");
@@ -130,20 +134,30 @@ TruffleString key = Strings.constant("natives");
   public SharedData seal() {
 
     Map<String, MaterializedFrame> scopes = listScopes();
-    SharedData data = new SharedData(realm, scopes.values(), mutableData == null ? Set.of() : mutableData.findValues(scopes));
+    SharedData data =
+        new SharedData(
+            realm,
+            scopes.values(),
+            mutableData == null ? Set.of() : mutableData.findValues(scopes));
     var importMetaFactory = realm.adoptNode(CreateImportMetaNode.create());
-    modules.forEach((path, module) -> data.freezeModule(path, module.getEnvironment(), module.getImportMeta(importMetaFactory)));
-realm.hasMutableModules = mutableData != null;
+    modules.forEach(
+        (path, module) ->
+            data.freezeModule(
+                path, module.getEnvironment(), module.getImportMeta(importMetaFactory)));
+    realm.hasMutableModules = mutableData != null;
     realm.hasInterpreted = false;
     return data;
   }
 
-  /** Returns the reasons to refuse modules that have loaded, and whose shared data is {@code data}. */
+  /**
+   * Returns the reasons to refuse modules that have loaded, and whose shared data is {@code data}.
+   */
   public List<ReleaseError> checkModules(SharedData data) {
     List<ReleaseError> errors = new ArrayList<>();
     for (String path : modules.keySet().stream().filter(ModulePaths::isModule).toList()) {
       SyntaxChecker.checkModule(realm, path, requireNonNull(sources.get(path)))
-          .forEach(error -> errors.add(createError(path, error.line(), error.message()).getError()));
+          .forEach(
+              error -> errors.add(createError(path, error.line(), error.message()).getError()));
     }
     if (data.unfreezableValue != null) {
       errors.add(describeUnfreezable(data.unfreezableValue));
@@ -153,12 +167,26 @@ realm.hasMutableModules = mutableData != null;
 
   private ReleaseError describeUnfreezable(SharedData.UnfreezableValue found) {
     // A global's value is found from a built-in module.
-    String assignment = "\\b" + Pattern.quote(found.variable().replace(SharedData.GLOBAL_PREFIX, "")) + "\\b[\\w.]*\\s*[?|]*=";
-    String path = sources.containsKey(found.path()) ? found.path()
-        : modules.keySet().stream().filter(other -> findLine(other, assignment) > 0).findFirst().orElse(ModulePaths.SCRIPT_DIRECTORY);
-    return createError(path, findLine(path, assignment),
-        "The module-level variable %s holds %s, which cannot be frozen; create it inside a function, %s"
-            .formatted(found.variable(), Values.describe(found.value()), realm.sources.describeRemedy(path))).getError();
+    String assignment =
+        "\\b"
+            + Pattern.quote(found.variable().replace(SharedData.GLOBAL_PREFIX, ""))
+            + "\\b[\\w.]*\\s*[?|]*=";
+    String path =
+        sources.containsKey(found.path())
+            ? found.path()
+            : modules.keySet().stream()
+                .filter(other -> findLine(other, assignment) > 0)
+                .findFirst()
+                .orElse(ModulePaths.SCRIPT_DIRECTORY);
+    return createError(
+            path,
+            findLine(path, assignment),
+            "The module-level variable %s holds %s, which cannot be frozen; create it inside a function, %s"
+                .formatted(
+                    found.variable(),
+                    Values.describe(found.value()),
+                    realm.sources.describeRemedy(path)))
+        .getError();
   }
 
   private Map<String, MaterializedFrame> listScopes() {
@@ -181,8 +209,8 @@ realm.hasMutableModules = mutableData != null;
       return module;
     }
     realm.sources.loadLineMap(path);
-String text = readCode(path);
-Source source =
+    String text = readCode(path);
+    Source source =
         Source.newBuilder("js", text, path).mimeType(JavaScriptLanguage.MODULE_MIME_TYPE).build();
     try {
       module =
@@ -218,10 +246,15 @@ Source source =
         return compileModule(path);
       }
     }
-    throw createError(referrer, findLine(referrer, "[\"']" + Pattern.quote(specifier) + "[\"']"),
-        "Cannot import \"" + specifier + "\": " + (specifier.startsWith(".")
-            ? "the world has no such module or JSON file"
-            : "a package must be installed in the world, together with esbuild, and Node.js's own modules are not available"));
+    throw createError(
+        referrer,
+        findLine(referrer, "[\"']" + Pattern.quote(specifier) + "[\"']"),
+        "Cannot import \""
+            + specifier
+            + "\": "
+            + (specifier.startsWith(".")
+                ? "the world has no such module or JSON file"
+                : "a package must be installed in the world, together with esbuild, and Node.js's own modules are not available"));
   }
 
   /** Finds imports of missing names, for which the linker would give no location. */

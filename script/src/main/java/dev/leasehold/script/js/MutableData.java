@@ -1,11 +1,12 @@
 package dev.leasehold.script.js;
 
-import java.util.ArrayList;
+import com.oracle.truffle.api.frame.MaterializedFrame;
 import com.oracle.truffle.js.runtime.objects.JSNonProxyObject;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import com.oracle.truffle.api.frame.MaterializedFrame;
 import java.util.Set;
+
 /**
  * Finds the shared values that belong to the modules under {@code mutableModules}: their scopes and
  * functions, the instances of their classes wherever those are held, and what these refer to. The
@@ -25,21 +26,28 @@ final class MutableData {
   Set<Object> findValues(Map<String, MaterializedFrame> scopesByPath) {
     Set<Object> allValues = findAllValues(scopesByPath);
     List<Object> roots = new ArrayList<>();
-    scopesByPath.forEach((path, scope) -> (realm.sources.isMutable(path) ? roots : constants).add(scope));
+    scopesByPath.forEach(
+        (path, scope) -> (realm.sources.isMutable(path) ? roots : constants).add(scope));
     for (Object value : allValues) {
       String path = References.findDefiningPath(value);
       if (path != null) {
         (realm.sources.isMutable(path) ? roots : constants).add(value);
       }
     }
-    for (List<Object> added = roots; !added.isEmpty(); added = allValues.stream().filter(this::isNewInstance).toList()) {
-      added.forEach(root -> References.addReachable(root, value -> !constants.contains(value), values));
+    for (List<Object> added = roots;
+        !added.isEmpty();
+        added = allValues.stream().filter(this::isNewInstance).toList()) {
+      added.forEach(
+          root -> References.addReachable(root, value -> !constants.contains(value), values));
     }
     return values;
   }
 
   private boolean isNewInstance(Object value) {
-    return value instanceof JSNonProxyObject object && values.contains(object.getPrototypeOf()) && !values.contains(value) && !constants.contains(value);
+    return value instanceof JSNonProxyObject object
+        && values.contains(object.getPrototypeOf())
+        && !values.contains(value)
+        && !constants.contains(value);
   }
 
   private Set<Object> findAllValues(Map<String, MaterializedFrame> scopes) {

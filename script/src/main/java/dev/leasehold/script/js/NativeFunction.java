@@ -1,9 +1,5 @@
 package dev.leasehold.script.js;
 
-import com.oracle.truffle.api.CallTarget;
-import com.oracle.truffle.api.frame.VirtualFrame;
-import com.oracle.truffle.js.runtime.JSContext;
-import com.oracle.truffle.js.runtime.JavaScriptRootNode;
 import com.oracle.truffle.js.runtime.objects.Undefined;
 import org.jspecify.annotations.Nullable;
 
@@ -37,11 +33,11 @@ public final class NativeFunction extends FunctionCode {
     }
 
     /** Calls {@code function} with these arguments and the same {@code this}. */
- Object passTo(Object function) {
-   return INTERPRETED.call(function, thisValue, first, second, third, others);
- }
+    Object passTo(Object function) {
+      return INTERPRETED.call(function, thisValue, first, second, third, others);
+    }
 
- public Object[] toArray() {
+    public Object[] toArray() {
       return collectArguments(0, first, second, third, others);
     }
   }
@@ -62,6 +58,4 @@ public final class NativeFunction extends FunctionCode {
       Object @Nullable [] others) {
     return body.call(new Arguments(thisValue, first, second, third, others));
   }
-
-  
 }

@@ -1,32 +1,33 @@
 package dev.leasehold.script.js;
 
 import com.oracle.truffle.api.object.DynamicObjectLibrary;
-import dev.leasehold.script.state.InvalidValueException;
-import com.oracle.truffle.js.runtime.builtins.JSDictionary;
-import com.oracle.truffle.js.runtime.objects.JSObjectUtil;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import dev.leasehold.script.state.ObjectNode;
 import com.oracle.truffle.api.object.Property;
 import com.oracle.truffle.api.object.Shape;
 import com.oracle.truffle.js.runtime.builtins.JSArrayObject;
+import com.oracle.truffle.js.runtime.builtins.JSDictionary;
 import com.oracle.truffle.js.runtime.builtins.JSProxyObject;
 import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
 import com.oracle.truffle.js.runtime.objects.JSNonProxyObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
+import com.oracle.truffle.js.runtime.objects.JSObjectUtil;
+import dev.leasehold.script.state.InvalidValueException;
 import dev.leasehold.script.state.Node;
+import dev.leasehold.script.state.ObjectNode;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The script object that stands for a state node in one handler. For an array, a dictionary and an {@link AdoptedObject}, the
- * script sees another object, {@link #scriptObject}, which delegates to this one.
+ * The script object that stands for a state node in one handler. For an array, a dictionary and an
+ * {@link AdoptedObject}, the script sees another object, {@link #scriptObject}, which delegates to
+ * this one.
  */
 @SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
 class NodeView extends JSNonProxyObject {
   final Node node;
   final ViewTable views;
   JSObject scriptObject = this;
- private boolean isLocal;
+  private boolean isLocal;
 
   NodeView(Shape shape, JSDynamicObject prototype, Node node, ViewTable views) {
     super(shape, prototype);
@@ -70,7 +71,10 @@ class NodeView extends JSNonProxyObject {
     ((ObjectNode) node).put(views.getTransaction(node), key, views.adoptValue(value));
   }
 
-  /** Discards the properties of the script's object, except hidden ones such as its {@code WeakMap} entries. */
+  /**
+   * Discards the properties of the script's object, except hidden ones such as its {@code WeakMap}
+   * entries.
+   */
   final void resetShape(Shape emptyShape) {
     Shape shape = scriptObject.getShape();
     Map<Object, Object> hiddenValues = Map.of();
@@ -78,7 +82,8 @@ class NodeView extends JSNonProxyObject {
       hiddenValues = new LinkedHashMap<>();
       for (Property property : shape.getPropertyListInternal(true)) {
         if (property.isHidden() && property.getKey() != JSObject.HIDDEN_PROTO) {
-          hiddenValues.put(property.getKey(), JSDynamicObject.getOrNull(scriptObject, property.getKey()));
+          hiddenValues.put(
+              property.getKey(), JSDynamicObject.getOrNull(scriptObject, property.getKey()));
         }
       }
     }
@@ -87,11 +92,13 @@ class NodeView extends JSNonProxyObject {
   }
 
   static InvalidValueException createIntegrityError() {
-    return new InvalidValueException("was frozen, sealed or given another prototype, which cannot be saved");
+    return new InvalidValueException(
+        "was frozen, sealed or given another prototype, which cannot be saved");
   }
 
   static RuntimeException createAttributeError() {
-    return Values.createTypeError("A property in state must be a writable, enumerable and configurable value");
+    return Values.createTypeError(
+        "A property in state must be a writable, enumerable and configurable value");
   }
 
   static RuntimeException createUnsupportedError() {

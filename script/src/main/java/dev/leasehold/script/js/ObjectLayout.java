@@ -40,7 +40,7 @@ public final class ObjectLayout {
 
   private final Realm realm;
   final List<String> keys;
-final String lastKey;
+  final String lastKey;
 
   /** The last key as JSON, with the colon. */
   final byte[] jsonKey;
@@ -61,7 +61,7 @@ final String lastKey;
     this.realm = realm;
     this.keys = keys;
     lastKey = keys.isEmpty() ? "" : keys.getLast();
-jsonKey = JsonWriter.encodeKey(lastKey);
+    jsonKey = JsonWriter.encodeKey(lastKey);
     extensionLength = Math.max(0, keys.size() - FIELD_COUNT);
   }
 

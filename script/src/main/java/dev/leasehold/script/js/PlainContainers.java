@@ -1,21 +1,22 @@
 package dev.leasehold.script.js;
 
-import dev.leasehold.script.state.ArrayNode;
-import dev.leasehold.script.state.InvalidValueException;
+import com.oracle.truffle.api.strings.TruffleString;
+import com.oracle.truffle.js.runtime.JSRuntime;
+import com.oracle.truffle.js.runtime.Strings;
 import com.oracle.truffle.js.runtime.builtins.JSArray;
 import com.oracle.truffle.js.runtime.builtins.JSArrayObject;
-import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.builtins.JSProxyObject;
-import com.oracle.truffle.js.runtime.JSRuntime;
-import java.util.List;
-import dev.leasehold.script.state.Node;
+import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.Null;
-import org.jspecify.annotations.Nullable;
-import dev.leasehold.script.state.ObjectNode;
 import com.oracle.truffle.js.runtime.objects.PropertyDescriptor;
-import com.oracle.truffle.js.runtime.Strings;
-import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.runtime.objects.Undefined;
+import dev.leasehold.script.state.ArrayNode;
+import dev.leasehold.script.state.InvalidValueException;
+import dev.leasehold.script.state.Node;
+import dev.leasehold.script.state.ObjectNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Converts plain objects and arrays to state nodes. Runs no script code. */
 @SuppressWarnings("ReferenceEquality") // Script values have identity.
 final class PlainContainers {
@@ -33,13 +34,15 @@ final class PlainContainers {
         "is an array with a property that is not an ordinary element, which cannot be saved");
   }
 
-
   /** Returns whether the state gets a copy of {@code object}, because no handler may change it. */
   static boolean isConstant(Realm realm, JSObject object) {
     return (!object.isExtensible() && object.testIntegrityLevel(true)) || realm.isShared(object);
   }
 
-  /** Returns a node with the entries of {@code object}, which are not converted, or throws {@link InvalidValueException}. */
+  /**
+   * Returns a node with the entries of {@code object}, which are not converted, or throws {@link
+   * InvalidValueException}.
+   */
   static Node createNode(Realm realm, JSObject object) {
     PlainObjects.Field[] fields = realm.plainObjects.findFields(object);
     if (fields == null) {
@@ -104,7 +107,8 @@ final class PlainContainers {
         throw createArrayPropertyError();
       }
       Object element = realm.getElement(array, index);
- elements[index] = element != Undefined.instance || array.hasOwnProperty(index) ? element : null;
+      elements[index] =
+          element != Undefined.instance || array.hasOwnProperty(index) ? element : null;
     }
     return ArrayNode.createWithHoles(elements);
   }

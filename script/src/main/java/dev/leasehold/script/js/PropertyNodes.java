@@ -1,27 +1,27 @@
 package dev.leasehold.script.js;
 
-import com.oracle.truffle.js.nodes.access.OptionalChainNode;
-import com.oracle.truffle.js.nodes.control.ResumableNode;
-import com.oracle.truffle.js.nodes.control.YieldException;
-import com.oracle.truffle.js.nodes.control.DeletePropertyNode;
-import com.oracle.truffle.js.runtime.objects.JSAttributes;
-import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
-import com.oracle.truffle.js.runtime.JSException;
-import com.oracle.truffle.js.runtime.objects.JSObject;
-import com.oracle.truffle.js.runtime.JSRuntime;
+import com.oracle.truffle.api.frame.VirtualFrame;
+import com.oracle.truffle.api.nodes.UnexpectedResultException;
+import com.oracle.truffle.api.strings.TruffleString;
+import com.oracle.truffle.js.nodes.JSTypesGen;
+import com.oracle.truffle.js.nodes.JavaScriptNode;
 import com.oracle.truffle.js.nodes.access.JSTargetableNode;
 import com.oracle.truffle.js.nodes.access.JSWriteFrameSlotNode;
-import com.oracle.truffle.js.nodes.JavaScriptNode;
-import com.oracle.truffle.js.runtime.objects.Null;
-import org.jspecify.annotations.Nullable;
+import com.oracle.truffle.js.nodes.access.OptionalChainNode;
 import com.oracle.truffle.js.nodes.access.PropertySetNode;
 import com.oracle.truffle.js.nodes.access.SuperPropertyReferenceNode;
-import com.oracle.truffle.api.strings.TruffleString;
-import com.oracle.truffle.api.frame.VirtualFrame;
 import com.oracle.truffle.js.nodes.access.WriteElementNode;
 import com.oracle.truffle.js.nodes.access.WritePropertyNode;
-import com.oracle.truffle.api.nodes.UnexpectedResultException;
-import com.oracle.truffle.js.nodes.JSTypesGen;
+import com.oracle.truffle.js.nodes.control.DeletePropertyNode;
+import com.oracle.truffle.js.nodes.control.ResumableNode;
+import com.oracle.truffle.js.nodes.control.YieldException;
+import com.oracle.truffle.js.runtime.JSException;
+import com.oracle.truffle.js.runtime.JSRuntime;
+import com.oracle.truffle.js.runtime.objects.JSAttributes;
+import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
+import com.oracle.truffle.js.runtime.objects.JSObject;
+import com.oracle.truffle.js.runtime.objects.Null;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes with which the interpreter, and compiled code outside its fast paths, access
@@ -43,24 +43,39 @@ public final class PropertyNodes {
     private final Realm realm;
     private final boolean isPrototypeKey;
 
-    /** Saves the cost of an exception at a site that has overridden an inherited property before. */
+    /**
+     * Saves the cost of an exception at a site that has overridden an inherited property before.
+     */
     private boolean hasOverridden;
 
     public NamedSetter(Realm realm, TruffleString name, boolean isSuperProperty) {
-      super(name, realm.context, false, true, false, JSAttributes.getDefault(), false, isSuperProperty);
+      super(
+          name,
+          realm.context,
+          false,
+          true,
+          false,
+          JSAttributes.getDefault(),
+          false,
+          isSuperProperty);
       this.realm = realm;
       isPrototypeKey = name.equals(JSObject.PROTO);
     }
 
     @Override
     protected void setValue(Object target, Object value, Object receiver) {
-      if (isPrototypeKey && receiver instanceof JSObject object && PropertyWrites.inheritsPrototypeAccessor(realm, target)) {
-        if ((value instanceof JSObject || value.equals(Null.instance)) && !object.setPrototypeOf((JSDynamicObject) value)) {
-          throw Values.createTypeError("Cannot set __proto__: the object is not extensible, or would inherit from itself");
+      if (isPrototypeKey
+          && receiver instanceof JSObject object
+          && PropertyWrites.inheritsPrototypeAccessor(realm, target)) {
+        if ((value instanceof JSObject || value.equals(Null.instance))
+            && !object.setPrototypeOf((JSDynamicObject) value)) {
+          throw Values.createTypeError(
+              "Cannot set __proto__: the object is not extensible, or would inherit from itself");
         }
         return;
       }
-      if (!hasOverridden || !PropertyWrites.overrideInherited(realm, target, key, value, receiver)) {
+      if (!hasOverridden
+          || !PropertyWrites.overrideInherited(realm, target, key, value, receiver)) {
         try {
           super.setValue(target, value, receiver);
         } catch (JSException error) {
@@ -93,17 +108,18 @@ public final class PropertyNodes {
   public static final class ElementWrite extends WriteElementNode {
     private final Realm realm;
 
-    
-
     /** Creates a node for {@link #writeElement} only. */
     public ElementWrite(Realm realm) {
       this(realm, null, null, null);
     }
 
-    ElementWrite(Realm realm, @Nullable JavaScriptNode target, @Nullable JavaScriptNode key, @Nullable JavaScriptNode value) {
+    ElementWrite(
+        Realm realm,
+        @Nullable JavaScriptNode target,
+        @Nullable JavaScriptNode key,
+        @Nullable JavaScriptNode value) {
       super(target, key, value, realm.context, true, false);
       this.realm = realm;
-      
     }
 
     public void writeElement(Object target, Object key, Object value, Object receiver) {
@@ -123,14 +139,16 @@ public final class PropertyNodes {
     }
 
     @Override
-    protected Object executeWithTargetAndIndex(VirtualFrame frame, Object target, Object key, Object receiver) {
+    protected Object executeWithTargetAndIndex(
+        VirtualFrame frame, Object target, Object key, Object receiver) {
       Object value = getValue().execute(frame);
-writeElement(target, key, value, receiver);
+      writeElement(target, key, value, receiver);
       return value;
     }
 
     @Override
-    protected Object executeWithTargetAndIndex(VirtualFrame frame, Object target, int index, Object receiver) {
+    protected Object executeWithTargetAndIndex(
+        VirtualFrame frame, Object target, int index, Object receiver) {
       return executeWithTargetAndIndex(frame, target, (Object) index, receiver);
     }
 
@@ -169,12 +187,13 @@ writeElement(target, key, value, receiver);
   }
 
   /** {@code delete target[key]}. */
-  public static final class Deletion extends JSTargetableNode implements ResumableNode.WithObjectState {
+  public static final class Deletion extends JSTargetableNode
+      implements ResumableNode.WithObjectState {
     @Child private JavaScriptNode targetNode;
     @Child private JavaScriptNode keyNode;
     @Child private DeletePropertyNode deletion = DeletePropertyNode.create(true);
 
-        public Deletion(JavaScriptNode targetNode, JavaScriptNode keyNode) {
+    public Deletion(JavaScriptNode targetNode, JavaScriptNode keyNode) {
       this.targetNode = targetNode;
       this.keyNode = keyNode;
     }
@@ -187,25 +206,33 @@ writeElement(target, key, value, receiver);
     @Override
     public Object execute(VirtualFrame frame) {
       Object target = evaluateOptionalTarget(frame);
-return target == null ? true : executeWithTarget(frame, target);
+      return target == null ? true : executeWithTarget(frame, target);
     }
 
     @Override
     public Object executeWithTarget(VirtualFrame frame, Object target) {
-      return ArrayFunctions.deleteProperty(target, keyNode.execute(frame), deletion::executeEvaluated);
+      return ArrayFunctions.deleteProperty(
+          target, keyNode.execute(frame), deletion::executeEvaluated);
     }
 
     /** Returns null if an optional chain ends early. */
- private @Nullable Object evaluateOptionalTarget(VirtualFrame frame) {
-   try { return targetNode.execute(frame); } catch (OptionalChainNode.ShortCircuitException _) { return null; }
- }
+    private @Nullable Object evaluateOptionalTarget(VirtualFrame frame) {
+      try {
+        return targetNode.execute(frame);
+      } catch (OptionalChainNode.ShortCircuitException _) {
+        return null;
+      }
+    }
 
- /** Keeps the target across an {@code await} in the key. */
+    /** Keeps the target across an {@code await} in the key. */
     @Override
     public Object resume(VirtualFrame frame, int stateSlot) {
-      Object target = getStateAndReset(frame, stateSlot) instanceof Object[] saved ? saved[0] : evaluateOptionalTarget(frame);
-try {
-return target == null ? true : executeWithTarget(frame, target);
+      Object target =
+          getStateAndReset(frame, stateSlot) instanceof Object[] saved
+              ? saved[0]
+              : evaluateOptionalTarget(frame);
+      try {
+        return target == null ? true : executeWithTarget(frame, target);
       } catch (YieldException suspension) {
         setState(frame, stateSlot, new Object[] {target});
         throw suspension;
@@ -236,7 +263,9 @@ return target == null ? true : executeWithTarget(frame, target);
     @Override
     public Object executeWithTarget(VirtualFrame frame, Object target) {
       JSObject object = (JSObject) JSRuntime.toObject(evaluateReceiver(targetNode, frame, target));
-      return PropertyWrites.inheritsPrototypeAccessor(realm, object) ? object.getPrototypeOf() : JSObject.get(object, JSObject.PROTO);
+      return PropertyWrites.inheritsPrototypeAccessor(realm, object)
+          ? object.getPrototypeOf()
+          : JSObject.get(object, JSObject.PROTO);
     }
   }
 }

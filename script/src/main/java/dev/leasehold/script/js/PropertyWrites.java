@@ -1,14 +1,18 @@
 package dev.leasehold.script.js;
 
+import com.oracle.truffle.js.runtime.JSRuntime;
 import com.oracle.truffle.js.runtime.builtins.JSArrayObject;
+import com.oracle.truffle.js.runtime.builtins.JSProxy;
+import com.oracle.truffle.js.runtime.builtins.JSProxyObject;
 import com.oracle.truffle.js.runtime.objects.JSNonProxyObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.JSOrdinaryObject;
-import com.oracle.truffle.js.runtime.builtins.JSProxy;
-import com.oracle.truffle.js.runtime.builtins.JSProxyObject;
-import com.oracle.truffle.js.runtime.JSRuntime;
 import com.oracle.truffle.js.runtime.objects.PropertyDescriptor;
-/** What each kind of property write, in compiled code, the interpreter or a built-in, adds to GraalJS's own. */
+
+/**
+ * What each kind of property write, in compiled code, the interpreter or a built-in, adds to
+ * GraalJS's own.
+ */
 @SuppressWarnings("ReferenceEquality") // Script values have identity.
 final class PropertyWrites {
   private PropertyWrites() {}
@@ -16,24 +20,39 @@ final class PropertyWrites {
   /** Replaces the writing functions of {@code Object} and {@code Reflect}. */
   static void define(Realm realm) {
     Object object = realm.jsRealm.getObjectConstructor();
-    Object reflect = Values.getProperty(realm.jsRealm.getGlobalObject(), new PropertyKey("Reflect"));
+    Object reflect =
+        Values.getProperty(realm.jsRealm.getGlobalObject(), new PropertyKey("Reflect"));
     realm.wrapFunction(object, "assign", (_, arguments) -> assignSources(realm, arguments));
     realm.wrapFunction(object, "defineProperty", PropertyWrites::callDefiner);
     realm.wrapFunction(object, "defineProperties", PropertyWrites::callDefiner);
     realm.wrapFunction(reflect, "defineProperty", PropertyWrites::callDefiner);
-    realm.wrapFunction(reflect, "set", (builtIn, arguments) -> {
-      Object receiver = arguments.others() == null ? arguments.get(0) : arguments.get(3);
-      boolean isWritten = (Boolean) arguments.passTo(builtIn)
-          || overrideInherited(realm, arguments.get(0), arguments.get(1), arguments.get(2), receiver);
-      finishWrite(receiver, arguments.get(2));
-      return isWritten;
-    });
-    realm.wrapFunction(reflect, "deleteProperty", (builtIn, arguments) ->
-        ArrayFunctions.deleteProperty(arguments.get(0), arguments.get(1),
-            (target, key) -> (Boolean) FunctionCode.INTERPRETED.call(builtIn, reflect, target, key, null, null)));
+    realm.wrapFunction(
+        reflect,
+        "set",
+        (builtIn, arguments) -> {
+          Object receiver = arguments.others() == null ? arguments.get(0) : arguments.get(3);
+          boolean isWritten =
+              (Boolean) arguments.passTo(builtIn)
+                  || overrideInherited(
+                      realm, arguments.get(0), arguments.get(1), arguments.get(2), receiver);
+          finishWrite(receiver, arguments.get(2));
+          return isWritten;
+        });
+    realm.wrapFunction(
+        reflect,
+        "deleteProperty",
+        (builtIn, arguments) ->
+            ArrayFunctions.deleteProperty(
+                arguments.get(0),
+                arguments.get(1),
+                (target, key) ->
+                    (Boolean)
+                        FunctionCode.INTERPRETED.call(builtIn, reflect, target, key, null, null)));
   }
 
-  /** Must follow a write by GraalJS, which reports neither a view's new key nor an emptied array. */
+  /**
+   * Must follow a write by GraalJS, which reports neither a view's new key nor an emptied array.
+   */
   static void finishWrite(Object receiver, Object value) {
     Object target = Values.unwrapProxies(receiver);
     if (target instanceof RecordView view) {
@@ -49,7 +68,8 @@ final class PropertyWrites {
    * Defines {@code key} on {@code receiver} if the assignment fails only because {@link SharedData}
    * has frozen a prototype of {@code target}. Otherwise returns false, and has no effect.
    */
-  static boolean overrideInherited(Realm realm, Object target, Object key, Object value, Object receiver) {
+  static boolean overrideInherited(
+      Realm realm, Object target, Object key, Object value, Object receiver) {
     Object first = target;
     while (first instanceof JSProxyObject proxy
         && proxy.getProxyHandler() instanceof JSOrdinaryObject traps
@@ -60,9 +80,13 @@ final class PropertyWrites {
       return false;
     }
     Object name = JSRuntime.toPropertyKey(key);
-    for (Object next = first; next instanceof JSNonProxyObject owner; next = owner.getPrototypeOf()) {
+    for (Object next = first;
+        next instanceof JSNonProxyObject owner;
+        next = owner.getPrototypeOf()) {
       if (owner.hasOwnProperty(name)) {
-        return owner != receiver && realm.wasWritable(owner, name) && JSRuntime.createDataProperty(object, name, value);
+        return owner != receiver
+            && realm.wasWritable(owner, name)
+            && JSRuntime.createDataProperty(object, name, value);
       }
     }
     return false;

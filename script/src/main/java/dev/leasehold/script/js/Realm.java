@@ -1,18 +1,14 @@
 package dev.leasehold.script.js;
 
-import java.util.function.BiFunction;
-import com.oracle.truffle.js.runtime.Errors;
-import com.oracle.truffle.js.runtime.objects.JSProperty;
-import com.oracle.truffle.js.runtime.builtins.JSRegExpGroupsObject;
-import com.oracle.truffle.api.object.Property;
 import static java.util.Objects.requireNonNull;
 
 import com.oracle.truffle.api.TruffleContext;
 import com.oracle.truffle.api.TruffleSafepoint;
 import com.oracle.truffle.api.frame.VirtualFrame;
+import com.oracle.truffle.api.object.Property;
 import com.oracle.truffle.api.object.Shape;
-import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.lang.JavaScriptLanguage;
+import com.oracle.truffle.js.runtime.Errors;
 import com.oracle.truffle.js.runtime.JSContext;
 import com.oracle.truffle.js.runtime.JSRealm;
 import com.oracle.truffle.js.runtime.JavaScriptRootNode;
@@ -21,24 +17,24 @@ import com.oracle.truffle.js.runtime.array.ScriptArray;
 import com.oracle.truffle.js.runtime.array.dyn.ZeroBasedObjectArray;
 import com.oracle.truffle.js.runtime.builtins.JSArray;
 import com.oracle.truffle.js.runtime.builtins.JSArrayObject;
-import com.oracle.truffle.js.runtime.builtins.JSFunction;
-import com.oracle.truffle.js.runtime.builtins.JSFunctionData;
 import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
 import com.oracle.truffle.js.runtime.builtins.JSOrdinary;
+import com.oracle.truffle.js.runtime.builtins.JSRegExpGroupsObject;
 import com.oracle.truffle.js.runtime.objects.JSAttributes;
 import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.JSObjectUtil;
 import com.oracle.truffle.js.runtime.objects.JSOrdinaryObject;
+import com.oracle.truffle.js.runtime.objects.JSProperty;
 import com.oracle.truffle.js.runtime.objects.JSShape;
 import com.oracle.truffle.js.runtime.objects.PropertyProxy;
 import com.oracle.truffle.js.runtime.objects.Undefined;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.graalvm.polyglot.Context;
@@ -76,7 +72,6 @@ public final class Realm implements AutoCloseable {
           "java-package-globals",
           "global-arguments",
           "performance",
-          
           "temporal",
           "shared-array-buffer",
           "atomics",
@@ -158,7 +153,9 @@ public final class Realm implements AutoCloseable {
             .allowExperimentalOptions(true)
             .option("engine.WarnInterpreterOnly", "false")
             .option("js.timezone", "UTC")
-            .option("js.locale", "en-US").option("js.intl-402", Boolean.toString(!isLegacy)).option("js.text-encoding", Boolean.toString(!isLegacy))
+            .option("js.locale", "en-US")
+            .option("js.intl-402", Boolean.toString(!isLegacy))
+            .option("js.text-encoding", Boolean.toString(!isLegacy))
             .option("js.string-length-limit", MAX_LENGTH)
             .option("js.max-typed-array-length", MAX_LENGTH);
     DISABLED_FEATURES.forEach(feature -> builder.option("js." + feature, "false"));
@@ -280,8 +277,7 @@ public final class Realm implements AutoCloseable {
 
   /** Returns whether all handlers share {@code value}, so that a cache may refer to it. */
   public boolean isShared(Object value) {
-    return value instanceof JSObject object
-        && mayBeShared(object) && sharedValues.contains(value);
+    return value instanceof JSObject object && mayBeShared(object) && sharedValues.contains(value);
   }
 
   private boolean mayBeShared(JSObject object) {
@@ -303,7 +299,8 @@ public final class Realm implements AutoCloseable {
 
   /** Returns whether the properties of {@code object} are all that it contains. */
   boolean isOrdinaryObject(JSObject object) {
-    return object instanceof JSOrdinaryObject || (object instanceof JSRegExpGroupsObject && !isLegacy);
+    return object instanceof JSOrdinaryObject
+        || (object instanceof JSRegExpGroupsObject && !isLegacy);
   }
 
   /** Marks an object of the runtime, which is not extensible, as shared. */
@@ -321,8 +318,7 @@ public final class Realm implements AutoCloseable {
     if (!(function instanceof JSFunctionObject object)) {
       return FunctionCode.INTERPRETED;
     }
-    FunctionCode code =
-        mayBeShared(object) ? codeByFunction.get(function) : null;
+    FunctionCode code = mayBeShared(object) ? codeByFunction.get(function) : null;
     return code != null
         ? code
         : Objects.requireNonNullElse(Closure.findCode(object), FunctionCode.INTERPRETED);
@@ -345,10 +341,17 @@ public final class Realm implements AutoCloseable {
   }
 
   /** Replaces a function with {@code wrapper}, which receives the original and the arguments. */
-  void wrapFunction(Object owner, String name, BiFunction<Object, NativeFunction.Arguments, Object> wrapper) {
+  void wrapFunction(
+      Object owner, String name, BiFunction<Object, NativeFunction.Arguments, Object> wrapper) {
     PropertyKey key = new PropertyKey(name);
     JSFunctionObject builtIn = (JSFunctionObject) Values.getProperty(owner, key);
-    Values.setProperty(owner, key, createFunction(name, builtIn.getFunctionData().getLength(), arguments -> wrapper.apply(builtIn, arguments)));
+    Values.setProperty(
+        owner,
+        key,
+        createFunction(
+            name,
+            builtIn.getFunctionData().getLength(),
+            arguments -> wrapper.apply(builtIn, arguments)));
   }
 
   Object createFunction(String name, int length, NativeFunction.Body body) {

@@ -1,6 +1,5 @@
 package dev.leasehold.script.js;
 
-import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.api.object.DynamicObjectLibrary;
 import com.oracle.truffle.api.object.Property;
 import com.oracle.truffle.api.object.Shape;
@@ -8,9 +7,9 @@ import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.runtime.Strings;
 import com.oracle.truffle.js.runtime.objects.JSAttributes;
 import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
+import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.JSProperty;
 import com.oracle.truffle.js.runtime.objects.PropertyProxy;
-import dev.leasehold.script.state.InvalidValueException;
 import dev.leasehold.script.state.KeyTable;
 import dev.leasehold.script.state.ObjectNode;
 import java.util.HashSet;
@@ -95,7 +94,8 @@ public final class RecordView extends NodeView {
   }
 
   private void adoptProperty(Object key) {
-    if (key instanceof TruffleString && JSDynamicObject.getOrNull(this, key) instanceof JSObject value) {
+    if (key instanceof TruffleString
+        && JSDynamicObject.getOrNull(this, key) instanceof JSObject value) {
       Object stored = views.toScriptValue(views.adoptValue(value));
       if (stored != value) {
         DynamicObjectLibrary.getUncached().putIfPresent(this, key, stored);
@@ -121,7 +121,9 @@ public final class RecordView extends NodeView {
       expectedShape = views.factory.getRecordShape(object);
     }
     if (getShape() != expectedShape) {
-      resetShape(expectedShape); } }
+      resetShape(expectedShape);
+    }
+  }
 
   @Override
   void revoke() {

@@ -1,38 +1,38 @@
 package dev.leasehold.script.js;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
 import com.oracle.truffle.api.frame.FrameDescriptor;
 import com.oracle.truffle.api.frame.FrameSlotKind;
-import com.oracle.truffle.js.nodes.function.FunctionRootNode;
+import com.oracle.truffle.api.frame.MaterializedFrame;
 import com.oracle.truffle.api.object.HiddenKey;
-import java.util.IdentityHashMap;
-import com.oracle.truffle.js.runtime.builtins.JSArrayBufferViewBase;
-import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
+import com.oracle.truffle.api.object.Property;
+import com.oracle.truffle.api.source.SourceSection;
+import com.oracle.truffle.js.nodes.function.FunctionRootNode;
 import com.oracle.truffle.js.runtime.JSFrameUtil;
+import com.oracle.truffle.js.runtime.builtins.JSArrayBufferViewBase;
 import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
-import com.oracle.truffle.js.runtime.util.JSHashMap;
 import com.oracle.truffle.js.runtime.builtins.JSMapObject;
 import com.oracle.truffle.js.runtime.builtins.JSModuleNamespaceObject;
-import com.oracle.truffle.js.runtime.objects.JSObject;
-import com.oracle.truffle.js.runtime.objects.JSOrdinaryObject;
 import com.oracle.truffle.js.runtime.builtins.JSPromise;
 import com.oracle.truffle.js.runtime.builtins.JSPromiseObject;
 import com.oracle.truffle.js.runtime.builtins.JSProxyObject;
 import com.oracle.truffle.js.runtime.builtins.JSSetObject;
 import com.oracle.truffle.js.runtime.builtins.JSTypedArrayObject;
+import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
+import com.oracle.truffle.js.runtime.objects.JSObject;
+import com.oracle.truffle.js.runtime.objects.JSOrdinaryObject;
+import com.oracle.truffle.js.runtime.objects.PropertyDescriptor;
+import com.oracle.truffle.js.runtime.util.JSHashMap;
+import com.oracle.truffle.js.runtime.util.WeakMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import com.oracle.truffle.api.frame.MaterializedFrame;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.util.function.Predicate;
-import com.oracle.truffle.api.object.Property;
-import com.oracle.truffle.js.runtime.objects.PropertyDescriptor;
 import java.util.Set;
-import com.oracle.truffle.api.source.SourceSection;
-import com.oracle.truffle.js.runtime.util.WeakMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Lists the objects and scopes to which an object or scope refers. */
 final class References {
@@ -81,7 +81,8 @@ final class References {
             || value instanceof JSOrdinaryObject
             || value instanceof JSFunctionObject
             || String.valueOf(descriptor.getSlotName(slot)).equals("*default*"))
-        ? value : null;
+        ? value
+        : null;
   }
 
   static List<HiddenKey> listPrivateFields(JSObject object) {
@@ -94,13 +95,20 @@ final class References {
     return keys;
   }
 
-  /** Returns the file that defines {@code value}, or null unless it is a function of the release. */
+  /**
+   * Returns the file that defines {@code value}, or null unless it is a function of the release.
+   */
   static @Nullable String findDefiningPath(Object value) {
     SourceSection section =
-        (value instanceof JSFunctionObject function && !function.getFunctionData().isBuiltin() && !(function instanceof JSFunctionObject.Bound)
+        (value instanceof JSFunctionObject function
+                && !function.getFunctionData().isBuiltin()
+                && !(function instanceof JSFunctionObject.Bound)
                 && function.getFunctionData().getRootNode() instanceof FunctionRootNode root)
-            ? root.getSourceSection() : null;
-    return section != null && ReleaseSources.isReleaseFile(section.getSource().getName()) ? section.getSource().getName() : null;
+            ? root.getSourceSection()
+            : null;
+    return section != null && ReleaseSources.isReleaseFile(section.getSource().getName())
+        ? section.getSource().getName()
+        : null;
   }
 
   private static void addInternalValues(JSObject object, List<@Nullable Object> values) {
@@ -109,11 +117,13 @@ final class References {
         Collections.addAll(values, bound.getBoundTargetFunction(), bound.getBoundThis());
         Collections.addAll(values, bound.getBoundArguments());
       }
-      case JSFunctionObject function -> Collections.addAll(values, function.getEnclosingFrame(), function.getLexicalThis());
+      case JSFunctionObject function ->
+          Collections.addAll(values, function.getEnclosingFrame(), function.getLexicalThis());
       case JSMapObject map -> addEntries(map.getMap(), values);
       case JSSetObject set -> addEntries(set.getMap(), values);
       case JSArrayBufferViewBase view -> values.add(view.getArrayBuffer());
-      case JSPromiseObject promise when !JSPromise.isPending(promise) -> values.add(promise.getPromiseResult());
+      case JSPromiseObject promise when !JSPromise.isPending(promise) ->
+          values.add(promise.getPromiseResult());
       default -> {}
     }
   }
@@ -125,14 +135,18 @@ final class References {
   }
 
   private static void addProperties(JSObject object, List<@Nullable Object> values) {
-    for (Object key : object instanceof JSTypedArrayObject ? object.getShape().getKeyList() : object.ownPropertyKeys()) {
+    for (Object key :
+        object instanceof JSTypedArrayObject
+            ? object.getShape().getKeyList()
+            : object.ownPropertyKeys()) {
       PropertyDescriptor descriptor = object.getOwnProperty(key);
       Collections.addAll(values, descriptor.getValue(), descriptor.getGet(), descriptor.getSet());
     }
     values.add(object.getPrototypeOf());
     listPrivateFields(object).forEach(key -> values.add(JSDynamicObject.getOrNull(object, key)));
     // GraalJS keeps the values of a WeakMap in their keys.
-    if (JSDynamicObject.getOrNull(object, WeakMap.INVERTED_WEAK_MAP_KEY) instanceof Map<?, ?> entries) {
+    if (JSDynamicObject.getOrNull(object, WeakMap.INVERTED_WEAK_MAP_KEY)
+        instanceof Map<?, ?> entries) {
       values.addAll(entries.values());
     }
   }

@@ -1,22 +1,23 @@
 package dev.leasehold.script.js;
 
-import java.util.ArrayList;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.release.ModulePaths;
+import dev.leasehold.protocol.release.ReleaseError;
 import dev.leasehold.script.state.ArrayNode;
+import dev.leasehold.script.state.ObjectNode;
+import dev.leasehold.script.state.StateJsonReader;
+import java.net.URLDecoder;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import dev.leasehold.protocol.release.ModulePaths;
 import java.util.NavigableMap;
-import dev.leasehold.script.state.ObjectNode;
-import java.util.regex.Pattern;
-import dev.leasehold.protocol.release.ReleaseError;
-import dev.leasehold.script.state.StateJsonReader;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.net.URLDecoder;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The files of a release, with its settings and what the bundler has noted about their origin. */
 public final class ReleaseSources {
@@ -25,7 +26,9 @@ public final class ReleaseSources {
   /** Precedes the packages that a bundled file contains, separated by spaces. */
   private static final String PACKAGES_COMMENT = "\n//# leaseholdPackages=";
 
-  /** Precedes {@code generatedLine:originalLine:file} for each run of lines. An empty file repeats. */
+  /**
+   * Precedes {@code generatedLine:originalLine:file} for each run of lines. An empty file repeats.
+   */
   private static final String LINES_COMMENT = "\n//# leaseholdLines=";
 
   final Map<String, String> texts;
@@ -50,7 +53,8 @@ public final class ReleaseSources {
         readSettings(StateJsonReader.parse(getJsonText(ModulePaths.SETTINGS_FILE).getBytes(UTF_8)));
       }
     } catch (IllegalArgumentException error) {
-      throw new ModuleLoader.ModuleException(new ReleaseError(ModulePaths.SETTINGS_FILE, 0, "", String.valueOf(error.getMessage())));
+      throw new ModuleLoader.ModuleException(
+          new ReleaseError(ModulePaths.SETTINGS_FILE, 0, "", String.valueOf(error.getMessage())));
     }
   }
 
@@ -83,14 +87,19 @@ public final class ReleaseSources {
 
   boolean isMutable(String path) {
     return !mutableModules.isEmpty()
-        && (mutableModules.contains(path) || listPackages(path).stream().anyMatch(mutableModules::contains));
+        && (mutableModules.contains(path)
+            || listPackages(path).stream().anyMatch(mutableModules::contains));
   }
 
   /** Returns advice for a refused write to shared data by the code in {@code path}. */
   public String describeRemedy(String path) {
     List<String> packages = listPackages(path);
     return "keep data that changes in ctx.state or, if it is only a cache, list \""
-        + (packages.isEmpty() ? path : packages.getFirst()) + "\" under " + MUTABLE_MODULES + " in " + ModulePaths.SETTINGS_FILE;
+        + (packages.isEmpty() ? path : packages.getFirst())
+        + "\" under "
+        + MUTABLE_MODULES
+        + " in "
+        + ModulePaths.SETTINGS_FILE;
   }
 
   private List<String> listPackages(String path) {
@@ -101,7 +110,9 @@ public final class ReleaseSources {
   Position findOrigin(String path, int line) {
     NavigableMap<Integer, Position> lineMap = lineMaps.get(path);
     Map.Entry<Integer, Position> run = lineMap == null ? null : lineMap.floorEntry(line);
-    return run == null ? new Position(path, line) : new Position(run.getValue().file, run.getValue().line + line - run.getKey());
+    return run == null
+        ? new Position(path, line)
+        : new Position(run.getValue().file, run.getValue().line + line - run.getKey());
   }
 
   void loadLineMap(String path) {
@@ -112,7 +123,9 @@ public final class ReleaseSources {
       Matcher fields = runPattern.matcher(run);
       if (fields.matches()) {
         file = fields.group(3).isEmpty() ? file : URLDecoder.decode(fields.group(3), UTF_8);
-        lineMap.put(Integer.parseInt(fields.group(1)), new Position(file, Integer.parseInt(fields.group(2))));
+        lineMap.put(
+            Integer.parseInt(fields.group(1)),
+            new Position(file, Integer.parseInt(fields.group(2))));
       }
     }
     lineMaps.put(path, lineMap);
@@ -121,6 +134,12 @@ public final class ReleaseSources {
   private List<String> readComment(String path, String prefix) {
     String text = texts.getOrDefault(path, "");
     int start = text.lastIndexOf(prefix);
-    return start < 0 ? List.of() : text.substring(start + prefix.length()).lines().limit(1).flatMap(line -> Stream.of(line.split(" "))).toList();
+    return start < 0
+        ? List.of()
+        : text.substring(start + prefix.length())
+            .lines()
+            .limit(1)
+            .flatMap(line -> Stream.of(line.split(" ")))
+            .toList();
   }
 }

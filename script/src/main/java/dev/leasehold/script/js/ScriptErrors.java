@@ -1,6 +1,5 @@
 package dev.leasehold.script.js;
 
-import java.util.regex.Pattern;
 import com.oracle.truffle.api.RootCallTarget;
 import com.oracle.truffle.api.source.SourceSection;
 import com.oracle.truffle.js.runtime.GraalJSException;
@@ -14,6 +13,7 @@ import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a script threw, and where. */
@@ -21,17 +21,26 @@ public final class ScriptErrors {
   private static final int MAX_COMPILED_FRAME_COUNT = 10;
 
   /** The messages of GraalJS and of {@link SharedData} for a write to a frozen object. */
-  private static final Pattern REFUSED_WRITE = Pattern.compile("not a (writable|configurable) property|read.only property|not extensible|non-extensible|frozen|sealed|Cannot (re)?define property|Cannot add property|module-level value");
+  private static final Pattern REFUSED_WRITE =
+      Pattern.compile(
+          "not a (writable|configurable) property|read.only property|not extensible|non-extensible|frozen|sealed|Cannot (re)?define property|Cannot add property|module-level value");
 
   private ScriptErrors() {}
 
-  /** Returns a line of advice if {@code thrown} may be a refused write to module-level data, else an empty string. */
+  /**
+   * Returns a line of advice if {@code thrown} may be a refused write to module-level data, else an
+   * empty string.
+   */
   public static String adviseOnRefusedWrite(Realm realm, Object thrown, Object stackSource) {
-    if (!(thrown instanceof JSErrorObject error && REFUSED_WRITE.matcher(String.valueOf(error.getException().getMessage())).find())) {
+    if (!(thrown instanceof JSErrorObject error
+        && REFUSED_WRITE.matcher(String.valueOf(error.getException().getMessage())).find())) {
       return "";
     }
     List<Frame> frames = listFrames(stackSource);
-    return frames.isEmpty() ? "" : "\nModule-level data is constant; " + realm.sources.describeRemedy(frames.getFirst().file);
+    return frames.isEmpty()
+        ? ""
+        : "\nModule-level data is constant; "
+            + realm.sources.describeRemedy(frames.getFirst().file);
   }
 
   /** Returns the thrown script value, or null if {@code exception} did not come from a script. */
@@ -64,14 +73,14 @@ public final class ScriptErrors {
   public static @Nullable String findLocation(Object function) {
     return (function instanceof JSFunctionObject object
             && JSFunction.getCallTarget(object) instanceof RootCallTarget target)
-        ? formatLocation((Realm) object.getRealm().getEmbedderData(), target.getRootNode().getSourceSection())
+        ? formatLocation(
+            (Realm) object.getRealm().getEmbedderData(), target.getRootNode().getSourceSection())
         : null;
   }
 
   /** Returns {@code file:line}, or null if {@code section} is not in the world's scripts. */
   public static @Nullable String formatLocation(Realm realm, @Nullable SourceSection section) {
-    return (section != null
-            && ReleaseSources.isReleaseFile(section.getSource().getName()))
+    return (section != null && ReleaseSources.isReleaseFile(section.getSource().getName()))
         ? realm.sources.findOrigin(section.getSource().getName(), section.getStartLine()).toString()
         : null;
   }
@@ -168,8 +177,7 @@ public final class ScriptErrors {
     List<Frame> frames = new ArrayList<>();
     for (GraalJSException.JSStackTraceElement element : elements) {
       String file = String.valueOf(element.getFileName());
-      if (ReleaseSources.isReleaseFile(file)
-          && !Realm.isCompiled(element.getFunction())) {
+      if (ReleaseSources.isReleaseFile(file) && !Realm.isCompiled(element.getFunction())) {
         frames.add(
             new Frame(String.valueOf(element.getFunctionName()), file, element.getLineNumber()));
       }

@@ -36,7 +36,10 @@ public final class ScriptJson {
     this.realm = realm;
   }
 
-  /** Parses {@code json}; an empty array gives {@code {}}. An integer that would be rounded throws {@link InvalidValueException}. */
+  /**
+   * Parses {@code json}; an empty array gives {@code {}}. An integer that would be rounded throws
+   * {@link InvalidValueException}.
+   */
   public Object parse(byte[] json) {
     try {
       return json.length == 0 ? realm.createObject() : new ValueReader(json).readDocument();
@@ -84,7 +87,7 @@ public final class ScriptJson {
           builder.appendProperty(predicted, readEntry(predicted.lastKey, 0));
         } else {
           String key = readKey();
-builder.putProperty(key, readEntry(key, 0));
+          builder.putProperty(key, readEntry(key, 0));
         }
       } while (skipToken(','));
       requireToken('}');
@@ -92,11 +95,13 @@ builder.putProperty(key, readEntry(key, 0));
     }
 
     @Override
- protected void checkLargeInteger(String digits, double number) {
-  if (!realm.isLegacy) { super.checkLargeInteger(digits, number); }
- }
+    protected void checkLargeInteger(String digits, double number) {
+      if (!realm.isLegacy) {
+        super.checkLargeInteger(digits, number);
+      }
+    }
 
- @Override
+    @Override
     protected Object createArray(Object[] elements) {
       return realm.createArray(elements);
     }
@@ -130,7 +135,7 @@ builder.putProperty(key, readEntry(key, 0));
 
     @Override
     protected void writeObject(ObjectNode object) {
-views.applyPendingWrite();
+      views.applyPendingWrite();
       if (views.findView(object) instanceof RecordView view && view.hasKeyChanges()) {
         writeOwnProperties(view);
       } else {

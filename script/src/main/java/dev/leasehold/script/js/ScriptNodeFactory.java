@@ -1,44 +1,41 @@
 package dev.leasehold.script.js;
 
-import org.jspecify.annotations.Nullable;
-import com.oracle.truffle.js.runtime.objects.JSObject;
-import com.oracle.truffle.js.nodes.access.JSReadFrameSlotNode;
-import com.oracle.truffle.js.runtime.objects.ScriptOrModule;
-import com.oracle.truffle.api.source.SourceSection;
 import com.oracle.truffle.api.frame.VirtualFrame;
 import com.oracle.truffle.api.instrumentation.Tag;
+import com.oracle.truffle.api.source.SourceSection;
 import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.nodes.JavaScriptNode;
 import com.oracle.truffle.js.nodes.NodeFactory;
-import com.oracle.truffle.js.nodes.NodeFactory.BinaryOperation;
-import com.oracle.truffle.js.nodes.NodeFactory.UnaryOperation;
-import com.oracle.truffle.js.nodes.access.JSConstantNode;
+import com.oracle.truffle.js.nodes.access.JSReadFrameSlotNode;
 import com.oracle.truffle.js.nodes.access.JSTargetableNode;
 import com.oracle.truffle.js.nodes.access.JSWriteFrameSlotNode;
 import com.oracle.truffle.js.nodes.access.WriteElementNode;
 import com.oracle.truffle.js.nodes.access.WritePropertyNode;
-import com.oracle.truffle.js.nodes.binary.JSEqualNode;
-import com.oracle.truffle.js.nodes.binary.JSIdenticalNode;
 import com.oracle.truffle.js.nodes.function.BlockScopeNode;
 import com.oracle.truffle.js.nodes.function.FunctionBodyNode;
 import com.oracle.truffle.js.runtime.JSContext;
 import com.oracle.truffle.js.runtime.JSFrameUtil;
-import com.oracle.truffle.js.runtime.Strings;
+import com.oracle.truffle.js.runtime.objects.JSObject;
+import com.oracle.truffle.js.runtime.objects.ScriptOrModule;
 import com.oracle.truffle.js.runtime.objects.Undefined;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Builds the syntax tree of scripts. It makes each function run its compiled code if it has any, counts nested calls, and adds a check for a stop request to each {@code catch} and {@code finally} block: GraalJS
- * checks only in loops and when a function returns normally, and {@code function f() { try { f(); }
- * finally { f(); } }} does neither.
+ * Builds the syntax tree of scripts. It makes each function run its compiled code if it has any,
+ * counts nested calls, and adds a check for a stop request to each {@code catch} and {@code
+ * finally} block: GraalJS checks only in loops and when a function returns normally, and {@code
+ * function f() { try { f(); } finally { f(); } }} does neither.
  */
 class ScriptNodeFactory extends NodeFactory {
   private final Realm realm;
-private final Object argumentCollector;
+  private final Object argumentCollector;
 
   ScriptNodeFactory(Realm realm) {
     this.realm = realm;
-argumentCollector = realm.createFunction("collectArguments", 0, arguments -> realm.createArray(arguments.toArray()));
+    argumentCollector =
+        realm.createFunction(
+            "collectArguments", 0, arguments -> realm.createArray(arguments.toArray()));
   }
 
   @Override
@@ -56,7 +53,9 @@ argumentCollector = realm.createFunction("collectArguments", 0, arguments -> rea
       JavaScriptNode destructuring,
       JavaScriptNode condition) {
     return super.createTryCatch(
-        context, realm.cleanups.new ProtectedBlock(tryBlock, false), createExprBlock(new StopCheck(), catchBlock),
+        context,
+        realm.cleanups.new ProtectedBlock(tryBlock, false),
+        createExprBlock(new StopCheck(), catchBlock),
         writeErrorVariable,
         blockScope,
         destructuring,
@@ -67,58 +66,96 @@ argumentCollector = realm.createFunction("collectArguments", 0, arguments -> rea
   public JavaScriptNode createTryFinally(JavaScriptNode tryBlock, JavaScriptNode finallyBlock) {
     // Loops and patterns have finally blocks of their own, which are not in the source.
     return super.createTryFinally(
-        finallyBlock.hasSourceSection() ? realm.cleanups.new ProtectedBlock(tryBlock, true) : tryBlock,
+        finallyBlock.hasSourceSection()
+            ? realm.cleanups.new ProtectedBlock(tryBlock, true)
+            : tryBlock,
         createExprBlock(new StopCheck(), finallyBlock));
   }
 
   @Override
-  public JavaScriptNode createGeneratorBody(JSContext context, JavaScriptNode body, JSWriteFrameSlotNode writeYieldValue, JSReadFrameSlotNode readYieldResult, SourceSection section, TruffleString name, ScriptOrModule module) {
-    return super.createGeneratorBody(context, new CountedCall(body), writeYieldValue, readYieldResult, section, name, module);
+  public JavaScriptNode createGeneratorBody(
+      JSContext context,
+      JavaScriptNode body,
+      JSWriteFrameSlotNode writeYieldValue,
+      JSReadFrameSlotNode readYieldResult,
+      SourceSection section,
+      TruffleString name,
+      ScriptOrModule module) {
+    return super.createGeneratorBody(
+        context, new CountedCall(body), writeYieldValue, readYieldResult, section, name, module);
   }
 
   @Override
-  public JSTargetableNode createReadProperty(JSContext context, JavaScriptNode target, TruffleString name) {
+  public JSTargetableNode createReadProperty(
+      JSContext context, JavaScriptNode target, TruffleString name) {
     return createReadProperty(context, target, name, false);
   }
 
   @Override
-  public JSTargetableNode createReadProperty(JSContext context, JavaScriptNode target, TruffleString name, boolean isMethod) {
-    return name.equals(JSObject.PROTO) ? new PropertyNodes.PrototypeRead(realm, target) : super.createReadProperty(context, target, name, isMethod);
+  public JSTargetableNode createReadProperty(
+      JSContext context, JavaScriptNode target, TruffleString name, boolean isMethod) {
+    return name.equals(JSObject.PROTO)
+        ? new PropertyNodes.PrototypeRead(realm, target)
+        : super.createReadProperty(context, target, name, isMethod);
   }
 
   @Override
-  public WritePropertyNode createWriteProperty(JavaScriptNode target, TruffleString name, JavaScriptNode value, JSContext context, boolean isStrict) {
+  public WritePropertyNode createWriteProperty(
+      JavaScriptNode target,
+      TruffleString name,
+      JavaScriptNode value,
+      JSContext context,
+      boolean isStrict) {
     return new PropertyNodes.NamedWrite(realm, target, name, value);
   }
 
   @Override
-  public WriteElementNode createWriteElementNode(JavaScriptNode target, JavaScriptNode key, JavaScriptNode value, JSContext context, boolean isStrict) {
+  public WriteElementNode createWriteElementNode(
+      JavaScriptNode target,
+      JavaScriptNode key,
+      JavaScriptNode value,
+      JSContext context,
+      boolean isStrict) {
     return new PropertyNodes.ElementWrite(realm, target, key, value);
   }
 
   @Override
-  public WriteElementNode createCompoundWriteElementNode(JavaScriptNode target, JavaScriptNode key, JavaScriptNode value, @Nullable JSWriteFrameSlotNode keyWriter, JSContext context, boolean isStrict) {
-    return new PropertyNodes.ElementWrite(realm, target, keyWriter == null ? key : new PropertyNodes.CompoundKey(key, keyWriter), value);
+  public WriteElementNode createCompoundWriteElementNode(
+      JavaScriptNode target,
+      JavaScriptNode key,
+      JavaScriptNode value,
+      @Nullable JSWriteFrameSlotNode keyWriter,
+      JSContext context,
+      boolean isStrict) {
+    return new PropertyNodes.ElementWrite(
+        realm,
+        target,
+        keyWriter == null ? key : new PropertyNodes.CompoundKey(key, keyWriter),
+        value);
   }
 
   @Override
-  public JSTargetableNode createDeleteProperty(JavaScriptNode target, JavaScriptNode key, boolean isStrict) {
+  public JSTargetableNode createDeleteProperty(
+      JavaScriptNode target, JavaScriptNode key, boolean isStrict) {
     return new PropertyNodes.Deletion(target, key);
   }
 
   @Override
- public JavaScriptNode createFunctionCall(JSContext context, JavaScriptNode function, JavaScriptNode[] arguments) {
-   return SuspendingMethodCall.isNeededFor(function, arguments)
-      ? new SuspendingMethodCall((JSTargetableNode) function, super.createFunctionCall(context, createConstant(argumentCollector), arguments))
-      : super.createFunctionCall(context, function, arguments);
- }
+  public JavaScriptNode createFunctionCall(
+      JSContext context, JavaScriptNode function, JavaScriptNode[] arguments) {
+    return SuspendingMethodCall.isNeededFor(function, arguments)
+        ? new SuspendingMethodCall(
+            (JSTargetableNode) function,
+            super.createFunctionCall(context, createConstant(argumentCollector), arguments))
+        : super.createFunctionCall(context, function, arguments);
+  }
 
- @Override
- public JavaScriptNode createOptionalChain(JavaScriptNode chain) {
-   return chain instanceof PropertyNodes.Deletion ? chain : super.createOptionalChain(chain);
- }
+  @Override
+  public JavaScriptNode createOptionalChain(JavaScriptNode chain) {
+    return chain instanceof PropertyNodes.Deletion ? chain : super.createOptionalChain(chain);
+  }
 
- /** The body of a function or generator, which counts toward {@link Realm#MAX_CALL_DEPTH}. */
+  /** The body of a function or generator, which counts toward {@link Realm#MAX_CALL_DEPTH}. */
   private final class CountedCall extends JavaScriptNode {
     @Child private JavaScriptNode body;
 

@@ -1,10 +1,11 @@
 package dev.leasehold.script.js;
 
-import dev.leasehold.script.state.InvalidValueException;
 import com.oracle.truffle.js.runtime.objects.JSObject;
+import dev.leasehold.script.state.InvalidValueException;
 import dev.leasehold.script.state.Node;
-import org.jspecify.annotations.Nullable;
 import dev.leasehold.script.state.StateTree;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Takes one value into the state, at the moment when a script stores it
  * (journal/script-semantics.md). Each plain object or array in it becomes the view of a new node,

@@ -2,25 +2,16 @@ package dev.leasehold.script.js;
 
 import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.runtime.BigInt;
-import com.oracle.truffle.js.runtime.JSRuntime;
 import com.oracle.truffle.js.runtime.Strings;
 import com.oracle.truffle.js.runtime.Symbol;
-import com.oracle.truffle.js.runtime.builtins.JSArray;
-import com.oracle.truffle.js.runtime.builtins.JSArrayObject;
-import com.oracle.truffle.js.runtime.builtins.JSProxyObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.JSOrdinaryObject;
 import com.oracle.truffle.js.runtime.objects.Null;
-import com.oracle.truffle.js.runtime.objects.PropertyDescriptor;
 import com.oracle.truffle.js.runtime.objects.Undefined;
-import dev.leasehold.script.state.ArrayNode;
 import dev.leasehold.script.state.Constant;
 import dev.leasehold.script.state.InvalidValueException;
 import dev.leasehold.script.state.Node;
 import dev.leasehold.script.state.Numbers;
-import dev.leasehold.script.state.ObjectNode;
-import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +67,9 @@ public final class StateImporter implements UnaryOperator<Object> {
 
   /** Returns whether {@code value} is a plain object that was never stored in the state. */
   public static boolean isUnsavedObject(Object value) {
-    return value instanceof JSOrdinaryObject object && object.isExtensible() && NodeView.findView(object) == null;
+    return value instanceof JSOrdinaryObject object
+        && object.isExtensible()
+        && NodeView.findView(object) == null;
   }
 
   /** Converts a container that {@link StateAdopter} has left, or reports why that is impossible. */

@@ -1,19 +1,19 @@
 package dev.leasehold.script.js;
 
-import com.oracle.truffle.js.runtime.builtins.JSArrayObject;
-import com.oracle.truffle.js.runtime.JSRuntime;
-import com.oracle.truffle.js.nodes.access.JSTargetableNode;
+import com.oracle.truffle.api.frame.VirtualFrame;
+import com.oracle.truffle.api.nodes.NodeUtil;
 import com.oracle.truffle.js.nodes.JavaScriptNode;
-import org.jspecify.annotations.Nullable;
+import com.oracle.truffle.js.nodes.access.JSTargetableNode;
 import com.oracle.truffle.js.nodes.access.OptionalChainNode;
 import com.oracle.truffle.js.nodes.access.PropertyNode;
 import com.oracle.truffle.js.nodes.access.ReadElementNode;
 import com.oracle.truffle.js.nodes.control.ResumableNode;
-import java.util.stream.Stream;
 import com.oracle.truffle.js.nodes.control.SuspendNode;
-import com.oracle.truffle.api.frame.VirtualFrame;
 import com.oracle.truffle.js.nodes.control.YieldException;
-import com.oracle.truffle.api.nodes.NodeUtil;
+import com.oracle.truffle.js.runtime.JSRuntime;
+import com.oracle.truffle.js.runtime.builtins.JSArrayObject;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A method call in the interpreter that contains {@code await} or {@code yield}. GraalJS would
@@ -38,10 +38,14 @@ final class SuspendingMethodCall extends JavaScriptNode implements ResumableNode
   }
 
   static boolean isNeededFor(JavaScriptNode function, JavaScriptNode[] arguments) {
-    JavaScriptNode access = function instanceof OptionalChainNode.ShortCircuitTargetableNode optional ? optional.getExpressionNode() : function;
+    JavaScriptNode access =
+        function instanceof OptionalChainNode.ShortCircuitTargetableNode optional
+            ? optional.getExpressionNode()
+            : function;
     return (access instanceof PropertyNode || access instanceof ReadElementNode)
         && Stream.concat(Stream.of(function), Stream.of(arguments))
-            .anyMatch(operand -> NodeUtil.findFirstNodeInstance(operand, SuspendNode.class) != null);
+            .anyMatch(
+                operand -> NodeUtil.findFirstNodeInstance(operand, SuspendNode.class) != null);
   }
 
   @Override
@@ -51,7 +55,8 @@ final class SuspendingMethodCall extends JavaScriptNode implements ResumableNode
 
   @Override
   public Object resume(VirtualFrame frame, int stateSlot) {
-    Operands operands = getStateAndReset(frame, stateSlot) instanceof Operands saved ? saved : new Operands();
+    Operands operands =
+        getStateAndReset(frame, stateSlot) instanceof Operands saved ? saved : new Operands();
     try {
       return callMethod(frame, operands);
     } catch (YieldException suspension) {
@@ -68,6 +73,10 @@ final class SuspendingMethodCall extends JavaScriptNode implements ResumableNode
       operands.function = method.executeWithTarget(frame, operands.target);
     }
     Object[] values = (Object[]) ((JSArrayObject) arguments.execute(frame)).getArray();
-    return JSRuntime.call(operands.function, JSTargetableNode.evaluateReceiver(method.getTarget(), frame, operands.target), values, this);
+    return JSRuntime.call(
+        operands.function,
+        JSTargetableNode.evaluateReceiver(method.getTarget(), frame, operands.target),
+        values,
+        this);
   }
 }

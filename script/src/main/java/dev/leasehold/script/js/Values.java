@@ -1,6 +1,5 @@
 package dev.leasehold.script.js;
 
-import com.oracle.truffle.js.runtime.builtins.JSProxyObject;
 import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.runtime.BigInt;
 import com.oracle.truffle.js.runtime.Errors;
@@ -10,6 +9,7 @@ import com.oracle.truffle.js.runtime.builtins.JSArray;
 import com.oracle.truffle.js.runtime.builtins.JSArrayObject;
 import com.oracle.truffle.js.runtime.builtins.JSFunction;
 import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
+import com.oracle.truffle.js.runtime.builtins.JSProxyObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.JSOrdinaryObject;
 import com.oracle.truffle.js.runtime.objects.Null;
@@ -204,8 +204,9 @@ public final class Values {
     return JSRuntime.safeToString(value).toString();
   }
 
-
-  /** Converts the key of {@code receiver[key]} if that has side effects, which must not be repeated. */
+  /**
+   * Converts the key of {@code receiver[key]} if that has side effects, which must not be repeated.
+   */
   public static Object toReusableKey(Object receiver, Object key) {
     return (key instanceof JSObject && !isAbsent(receiver)) ? JSRuntime.toPropertyKey(key) : key;
   }

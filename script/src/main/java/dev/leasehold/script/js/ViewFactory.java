@@ -1,9 +1,8 @@
 package dev.leasehold.script.js;
 
+import com.oracle.truffle.api.object.Shape;
 import com.oracle.truffle.js.runtime.builtins.JSArrayObject;
 import com.oracle.truffle.js.runtime.builtins.JSDictionary;
-import java.util.List;
-import com.oracle.truffle.api.object.Shape;
 import com.oracle.truffle.js.runtime.builtins.JSOrdinary;
 import com.oracle.truffle.js.runtime.builtins.JSProxy;
 import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
@@ -17,6 +16,7 @@ import dev.leasehold.script.state.Node;
 import dev.leasehold.script.state.ObjectNode;
 import dev.leasehold.script.state.SortedMapNode;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +30,12 @@ public final class ViewFactory {
 
   private static final Object[] NO_ELEMENTS = {};
 
-final Realm realm;
+  final Realm realm;
   final JSObject sortedMapPrototype;
   final JSObject bytesPrototype;
   final Shape adoptedShape;
-final Shape adoptedNullPrototypeShape;
-private final JSDynamicObject objectPrototype;
+  final Shape adoptedNullPrototypeShape;
+  private final JSDynamicObject objectPrototype;
   private final JSObject dictionaryHandler;
   private final Shape emptyShape;
   private final Shape nullPrototypeShape;
@@ -43,7 +43,7 @@ private final JSDynamicObject objectPrototype;
   private final Shape bytesShape;
   private final Map<KeyTable, Shape> recordShapes = new HashMap<>();
   private int cachedKeyCount;
-private @Nullable Shape revokedShape;
+  private @Nullable Shape revokedShape;
 
   public ViewFactory(Realm realm) {
     this.realm = realm;
@@ -61,7 +61,10 @@ private @Nullable Shape revokedShape;
 
   /** Unlike GraalJS's own, this shape uses no field of its object, so it fits any class. */
   private static Shape createHashTableShape(Shape base) {
-    return Shape.newBuilder(base).dynamicType(JSDictionary.INSTANCE).shapeFlags(JSShape.getDefaultShapeFlags(JSDictionary.INSTANCE)).build();
+    return Shape.newBuilder(base)
+        .dynamicType(JSDictionary.INSTANCE)
+        .shapeFlags(JSShape.getDefaultShapeFlags(JSDictionary.INSTANCE))
+        .build();
   }
 
   /** Returns a shape without properties, whose prototype throws on every access. */
@@ -69,9 +72,17 @@ private @Nullable Shape revokedShape;
     if (revokedShape == null) {
       JSObject traps = realm.createObject();
       for (String trap : List.of("get", "set", "has")) {
-        realm.defineFunction(traps, trap, _ -> { throw ViewTable.createForeignAccessError(); });
+        realm.defineFunction(
+            traps,
+            trap,
+            _ -> {
+              throw ViewTable.createForeignAccessError();
+            });
       }
-      revokedShape = createEmptyShape(JSProxy.create(realm.context, realm.jsRealm, realm.createObject(), traps), JSShape.NOT_EXTENSIBLE_FLAG);
+      revokedShape =
+          createEmptyShape(
+              JSProxy.create(realm.context, realm.jsRealm, realm.createObject(), traps),
+              JSShape.NOT_EXTENSIBLE_FLAG);
     }
     return revokedShape;
   }

@@ -1,14 +1,14 @@
 package dev.leasehold.script.js;
 
-import com.oracle.truffle.js.runtime.objects.JSObject;
-import dev.leasehold.script.state.SortedMapNode;
 import static java.util.Objects.requireNonNull;
 
+import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.Null;
 import com.oracle.truffle.js.runtime.objects.Undefined;
 import dev.leasehold.script.state.Constant;
 import dev.leasehold.script.state.InvalidValueException;
 import dev.leasehold.script.state.Node;
+import dev.leasehold.script.state.SortedMapNode;
 import dev.leasehold.script.state.Transaction;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ public final class ViewTable {
   private int viewCount;
   private @Nullable Transaction transaction;
   private @Nullable String readOnlyScope;
-private AdoptedObject.@Nullable Lookup latestLookup;
+  private AdoptedObject.@Nullable Lookup latestLookup;
 
   public ViewTable(ViewFactory factory) {
     this.factory = factory;
@@ -46,7 +46,7 @@ private AdoptedObject.@Nullable Lookup latestLookup;
 
   /** Completes the step's changes to nodes. Called once, before the transaction is prepared. */
   public void flush() {
-applyPendingWrite();
+    applyPendingWrite();
     for (int index = 0; index < viewCount; index++) {
       try {
         views[index].flush();
@@ -76,7 +76,8 @@ applyPendingWrite();
   }
 
   static RuntimeException createForeignAccessError() {
-    return Values.createTypeError("A module has kept this value from the state of another handler; cache or store a structuredClone of it");
+    return Values.createTypeError(
+        "A module has kept this value from the state of another handler; cache or store a structuredClone of it");
   }
 
   void setLatestLookup(AdoptedObject.Lookup lookup) {
@@ -94,7 +95,9 @@ applyPendingWrite();
 
   /** Returns the entry for a script value that is being stored. See {@link StateAdopter}. */
   public Object adoptValue(Object value) {
-    return value instanceof JSObject object && !factory.realm.isLegacy ? new StateAdopter(this).adoptContainer(object) : value;
+    return value instanceof JSObject object && !factory.realm.isLegacy
+        ? new StateAdopter(this).adoptContainer(object)
+        : value;
   }
 
   void bindOriginal(JSObject original, Node node) {

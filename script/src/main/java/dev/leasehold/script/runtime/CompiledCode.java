@@ -36,13 +36,21 @@ public abstract class CompiledCode extends FunctionCode {
     realm.pollSafepoint();
   }
 
-  public final void enterCall() { realm.enterCall(); }
+  public final void enterCall() {
+    realm.enterCall();
+  }
 
-  public final void leaveCall() { realm.leaveCall(); }
+  public final void leaveCall() {
+    realm.leaveCall();
+  }
 
-  public final Object getStepToken() { return realm.cleanups.getStepToken(); }
+  public final Object getStepToken() {
+    return realm.cleanups.getStepToken();
+  }
 
-  public final void enterCleanup(Object setupToken) { realm.cleanups.enterCleanup(setupToken); }
+  public final void enterCleanup(Object setupToken) {
+    realm.cleanups.enterCleanup(setupToken);
+  }
 
   public final Object beginAsyncCall(Object function) {
     return operators.promises.beginAsyncCall(this, function);

@@ -1,13 +1,11 @@
 package dev.leasehold.script.runtime;
 
-import dev.leasehold.script.js.PropertyNodes;
 import com.oracle.truffle.js.nodes.access.ReadElementNode;
-import com.oracle.truffle.js.nodes.access.WriteElementNode;
 import com.oracle.truffle.js.runtime.Errors;
 import com.oracle.truffle.js.runtime.JSRuntime;
 import com.oracle.truffle.js.runtime.builtins.JSArrayObject;
-
 import dev.leasehold.script.js.DictionaryTraps;
+import dev.leasehold.script.js.PropertyNodes;
 import dev.leasehold.script.js.Realm;
 import dev.leasehold.script.js.Values;
 import org.jspecify.annotations.Nullable;

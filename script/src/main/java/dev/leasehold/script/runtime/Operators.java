@@ -14,7 +14,6 @@ import com.oracle.truffle.js.runtime.Strings;
 import com.oracle.truffle.js.runtime.builtins.JSNumber;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import dev.leasehold.script.js.ArrayBuilder;
-
 import dev.leasehold.script.js.ObjectBuilder;
 import dev.leasehold.script.js.Promises;
 import dev.leasehold.script.js.Realm;
@@ -195,8 +194,7 @@ public final class Operators {
     }
     return left == right
         || ((left instanceof TruffleString || left instanceof Boolean || left instanceof BigInt)
-            && left.equals(right))
-        ;
+            && left.equals(right));
   }
 
   public boolean isLooselyEqual(Object left, Object right) {
@@ -257,8 +255,6 @@ public final class Operators {
   public static Object toPropertyKey(Object value) {
     return JSRuntime.toPropertyKey(value);
   }
-
-  
 
   public static void requireDestructurable(Object value) {
     if (Values.isAbsent(value)) {

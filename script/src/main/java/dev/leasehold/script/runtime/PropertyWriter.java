@@ -1,6 +1,5 @@
 package dev.leasehold.script.runtime;
 
-import dev.leasehold.script.js.PropertyNodes;
 import com.oracle.truffle.api.object.Property;
 import com.oracle.truffle.api.object.Shape;
 import com.oracle.truffle.api.strings.TruffleString;
@@ -8,9 +7,9 @@ import com.oracle.truffle.js.nodes.access.PropertySetNode;
 import com.oracle.truffle.js.runtime.Strings;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.JSProperty;
-
 import dev.leasehold.script.js.DictionaryTraps;
 import dev.leasehold.script.js.ObjectLayout;
+import dev.leasehold.script.js.PropertyNodes;
 import dev.leasehold.script.js.Realm;
 import dev.leasehold.script.js.RecordView;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +87,5 @@ public final class PropertyWriter {
       genericNode = realm.adoptNode(new PropertyNodes.NamedSetter(realm, key, false));
     }
     genericNode.setValue(receiver, value);
-    
   }
 }

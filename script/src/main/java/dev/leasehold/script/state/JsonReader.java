@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A strict parser of UTF-8 JSON that builds its subclass's values directly. Jackson is not used
  * here because it refuses keys that scripts can create, and costs more per message
- * (journal/script-turn-cost.md). Malformed input throws {@link IllegalArgumentException}, and an integer that a double cannot hold throws {@link InvalidValueException}.
+ * (journal/script-turn-cost.md). Malformed input throws {@link IllegalArgumentException}, and an
+ * integer that a double cannot hold throws {@link InvalidValueException}.
  */
 public abstract class JsonReader {
   /** A sorted map takes three JSON levels. */
@@ -67,7 +68,9 @@ public abstract class JsonReader {
     };
   }
 
-  /** Reads the value of {@code key} or, if that is null, of {@code index}, and names it in an error. */
+  /**
+   * Reads the value of {@code key} or, if that is null, of {@code index}, and names it in an error.
+   */
   protected final Object readEntry(@Nullable String key, int index) {
     try {
       return readValue();
@@ -79,8 +82,12 @@ public abstract class JsonReader {
   /** Throws unless {@code digits} are the exact value of {@code number}, or its shortest form. */
   protected void checkLargeInteger(String digits, double number) {
     BigDecimal integer = new BigDecimal(digits);
-    if (integer.compareTo(new BigDecimal(number)) != 0 && integer.compareTo(BigDecimal.valueOf(number)) != 0) {
-      throw new InvalidValueException("is " + digits + ", an integer that a JavaScript number cannot hold; write it as a string");
+    if (integer.compareTo(new BigDecimal(number)) != 0
+        && integer.compareTo(BigDecimal.valueOf(number)) != 0) {
+      throw new InvalidValueException(
+          "is "
+              + digits
+              + ", an integer that a JavaScript number cannot hold; write it as a string");
     }
   }
 

@@ -15,7 +15,9 @@ public final class StateJsonReader extends JsonReader {
 
   /** Parses one JSON value, or throws {@link IllegalArgumentException}. */
   public static Object parse(byte[] json) {
-    try { return new StateJsonReader(json).readDocument(); } catch (InvalidValueException error) {
+    try {
+      return new StateJsonReader(json).readDocument();
+    } catch (InvalidValueException error) {
       throw new IllegalArgumentException(error.prependPath("state").getMessage(), error);
     }
   }
@@ -57,8 +59,12 @@ public final class StateJsonReader extends JsonReader {
     ObjectNode object = readProperties(readFirstKey());
     String nextKey = readNextKey();
     object.hasPrototype = nextKey == null;
-    if (nextKey != null && !(nextKey.equals(StateJsonWriter.PROTOTYPE_KEY) && readValue().equals(Constant.NULL) && readNextKey() == null)) {
-      throw new IllegalArgumentException("Only \"prototype\": null may follow $object in its object");
+    if (nextKey != null
+        && !(nextKey.equals(StateJsonWriter.PROTOTYPE_KEY)
+            && readValue().equals(Constant.NULL)
+            && readNextKey() == null)) {
+      throw new IllegalArgumentException(
+          "Only \"prototype\": null may follow $object in its object");
     }
     return object;
   }

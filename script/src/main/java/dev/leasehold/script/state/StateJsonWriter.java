@@ -76,15 +76,21 @@ public class StateJsonWriter extends JsonWriter {
   }
 
   protected void writeObject(ObjectNode object) {
-    if (object.hasPrototype && !hasValue(object, SORTED_MAP_KEY)
+    if (object.hasPrototype
+        && !hasValue(object, SORTED_MAP_KEY)
         && !hasValue(object, BYTES_KEY)
         && !hasValue(object, OBJECT_KEY)) {
       writeProperties(object);
     } else {
-      writeWrapped(OBJECT_KEY, () -> {
- writeProperties(object);
- if (!object.hasPrototype) { writeKey(PROTOTYPE_KEY); writeBytes(NULL); }
- });
+      writeWrapped(
+          OBJECT_KEY,
+          () -> {
+            writeProperties(object);
+            if (!object.hasPrototype) {
+              writeKey(PROTOTYPE_KEY);
+              writeBytes(NULL);
+            }
+          });
     }
   }
 

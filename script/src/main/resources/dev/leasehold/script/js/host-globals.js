@@ -9,7 +9,9 @@ function defineBuiltIns(owner, members) {
 }
 
 // The latest match of the realm may be that of another object.
-for (const name of [..."123456789_&+`'"].map((sign) => `$${sign}`).concat("input", "lastMatch", "lastParen", "leftContext", "rightContext")) {
+for (const name of [..."123456789_&+`'"]
+  .map((sign) => `$${sign}`)
+  .concat("input", "lastMatch", "lastParen", "leftContext", "rightContext")) {
   Object.defineProperty(RegExp, name, {
     get() {
       throw new TypeError(`RegExp.${name} is not available; use the result of exec or match`);
@@ -69,17 +71,26 @@ function regroupBits(values, inputWidth, outputWidth) {
 /** @param {unknown} data */
 function btoa(data) {
   const bytes = Array.from(`${data}`, (character) => character.charCodeAt(0));
-  if (bytes.some((byte) => byte > 255)) throw createNamedError("InvalidCharacterError", "The argument of btoa has a character above U+00FF");
+  if (bytes.some((byte) => byte > 255))
+    throw createNamedError("InvalidCharacterError", "The argument of btoa has a character above U+00FF");
   const digits = regroupBits([...bytes, 0], 8, 6).slice(0, Math.ceil((bytes.length * 4) / 3));
-  return digits.map((digit) => BASE64_DIGITS[digit]).join("").padEnd(Math.ceil(bytes.length / 3) * 4, "=");
+  return digits
+    .map((digit) => BASE64_DIGITS[digit])
+    .join("")
+    .padEnd(Math.ceil(bytes.length / 3) * 4, "=");
 }
 
 /** @param {unknown} data */
 function atob(data) {
   const text = `${data}`.replace(/[\t\n\f\r ]/g, "");
-  const digits = Array.from(text.length % 4 === 0 ? text.replace(/==?$/, "") : text, (digit) => BASE64_DIGITS.indexOf(digit));
-  if (digits.length % 4 === 1 || digits.includes(-1)) throw createNamedError("InvalidCharacterError", "The argument of atob is not base64");
-  return regroupBits(digits, 6, 8).map((byte) => String.fromCharCode(byte)).join("");
+  const digits = Array.from(text.length % 4 === 0 ? text.replace(/==?$/, "") : text, (digit) =>
+    BASE64_DIGITS.indexOf(digit),
+  );
+  if (digits.length % 4 === 1 || digits.includes(-1))
+    throw createNamedError("InvalidCharacterError", "The argument of atob is not base64");
+  return regroupBits(digits, 6, 8)
+    .map((byte) => String.fromCharCode(byte))
+    .join("");
 }
 
 /** @template {ArrayBufferView} T @param {T} array */
@@ -87,7 +98,8 @@ function getRandomValues(array) {
   if (!ArrayBuffer.isView(array) || !array[Symbol.toStringTag].includes("nt")) {
     throw createNamedError("TypeMismatchError", "The argument of getRandomValues must be a typed array of integers");
   }
-  if (array.byteLength > 65536) throw createNamedError("QuotaExceededError", `byteLength is ${array.byteLength}; the limit is 65536`);
+  if (array.byteLength > 65536)
+    throw createNamedError("QuotaExceededError", `byteLength is ${array.byteLength}; the limit is 65536`);
   const bytes = new Uint8Array(array.buffer, array.byteOffset, array.byteLength);
   for (let index = 0, bits = 0; index < bytes.length; index++) {
     bits = index % 6 === 0 ? natives.getSixRandomBytes() : Math.floor(bits / 256);

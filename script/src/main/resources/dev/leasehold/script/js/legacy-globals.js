@@ -15,4 +15,3 @@ for (const { prototype } of [Object, ...ERROR_TYPES]) {
     });
   }
 }
-

@@ -91,7 +91,8 @@ function createClone(value) {
   if (value instanceof Set) return new Set();
   if (value instanceof ArrayBuffer) return value.slice();
   if (value instanceof Error) return cloneError(value);
-  if (!natives.isLegacy && [Boolean, Number, String, BigInt].some((type) => value instanceof type)) return Object(value.valueOf());
+  if (!natives.isLegacy && [Boolean, Number, String, BigInt].some((type) => value instanceof type))
+    return Object(value.valueOf());
   if (value instanceof DataView) return new DataView(value.buffer.slice(), value.byteOffset, value.byteLength);
   if (value instanceof Date || value instanceof RegExp || ArrayBuffer.isView(value)) {
     return new value.constructor(value);
@@ -117,7 +118,8 @@ function cloneError(error) {
 }
 
 defineBuiltIn(globalThis, "structuredClone", (value, options = undefined) => {
-  if (options?.transfer?.length > 0 && !natives.isLegacy) throw new TypeError("structuredClone does not support options.transfer");
+  if (options?.transfer?.length > 0 && !natives.isLegacy)
+    throw new TypeError("structuredClone does not support options.transfer");
   return cloneValue(value, new Map());
 });
 

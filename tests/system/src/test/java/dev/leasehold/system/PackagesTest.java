@@ -1,32 +1,33 @@
 package dev.leasehold.system;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import dev.leasehold.protocol.codec.ByteWriter;
-import java.nio.file.Files;
-import dev.leasehold.script.HandlerKind;
-import java.io.IOException;
-import dev.leasehold.script.Invocation;
-import com.oracle.truffle.js.builtins.json.JSON;
-import java.util.List;
-import dev.leasehold.script.LoadedRelease;
-import java.util.Map;
-import java.nio.file.Path;
-import dev.leasehold.protocol.release.Release;
-import dev.leasehold.protocol.release.ReleaseManifest;
-import dev.leasehold.script.ScriptEngine;
-import dev.leasehold.script.ScriptHost;
-import dev.leasehold.script.ScriptInstance;
-import java.util.SplittableRandom;
-import dev.leasehold.script.StepResult;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.oracle.truffle.js.builtins.json.JSON;
 import dev.leasehold.admin.client.WorldFiles;
+import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.script.HandlerKind;
+import dev.leasehold.script.Invocation;
+import dev.leasehold.script.LoadedRelease;
+import dev.leasehold.script.ScriptEngine;
+import dev.leasehold.script.ScriptHost;
+import dev.leasehold.script.ScriptInstance;
+import dev.leasehold.script.StepResult;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Worlds with TypeScript, JSON and npm packages, from their directory to the script engine. */
@@ -40,7 +41,8 @@ class PackagesTest {
   @BeforeAll
   static void loadWorld() throws IOException {
     Map<String, String> sources = WorldFiles.readScripts(WORLD);
-    release = ENGINE.loadRelease(new Release(1, sources, ScriptEngine.validate(sources, 1_000_000)));
+    release =
+        ENGINE.loadRelease(new Release(1, sources, ScriptEngine.validate(sources, 1_000_000)));
   }
 
   @AfterAll
@@ -50,9 +52,15 @@ class PackagesTest {
 
   @Test
   void givesResultsOfNodeJsBeforeAndAfterFailover() throws IOException {
-    Process node = new ProcessBuilder("node", "--input-type=module", "--eval",
-        "import { computeSamples } from './scripts/lib/samples.js'; console.log(JSON.stringify(computeSamples()))")
-        .directory(WORLD.toFile()).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    Process node =
+        new ProcessBuilder(
+                "node",
+                "--input-type=module",
+                "--eval",
+                "import { computeSamples } from './scripts/lib/samples.js'; console.log(JSON.stringify(computeSamples()))")
+            .directory(WORLD.toFile())
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
     JsonNode expected = JSON.readTree(node.getInputStream());
     assertThat(expected).hasSize(10);
     // The first realm's caches are warm when the handler runs, and the second one's are cold.
@@ -63,28 +71,43 @@ class PackagesTest {
     ByteWriter log = new ByteWriter();
     instance.writeDelta(log);
 
-    LoadedRelease reloaded = ENGINE.loadRelease(new Release(1, release.getRelease().sources(), release.getRelease().manifest()));
-    StepResult reply = ScriptInstance.load("sampler/1", List.of(log.toByteArray())).resolve(first.handlerId(), 0, new byte[0], createHost(reloaded));
+    LoadedRelease reloaded =
+        ENGINE.loadRelease(
+            new Release(1, release.getRelease().sources(), release.getRelease().manifest()));
+    StepResult reply =
+        ScriptInstance.load("sampler/1", List.of(log.toByteArray()))
+            .resolve(first.handlerId(), 0, new byte[0], createHost(reloaded));
 
     assertThat(reply.failure()).isNull();
-    assertThat(JSON.readTree(reply.result())).containsExactly(JSON.valueToTree(true), expected, expected);
+    assertThat(JSON.readTree(reply.result()))
+        .containsExactly(JSON.valueToTree(true), expected, expected);
   }
 
   @Test
   void namesLineOfTypeScriptFile() {
-    assertThat(startMethod(release, ScriptInstance.createEmpty("sampler/1"), "getPrice").failure().message()).contains("'price'", "(scripts/sampler.ts:20)");
+    assertThat(
+            startMethod(release, ScriptInstance.createEmpty("sampler/1"), "getPrice")
+                .failure()
+                .message())
+        .contains("'price'", "(scripts/sampler.ts:20)");
   }
 
   @Test
   void hidesStateThatMutableModuleHasKept() {
     startMethod(release, ScriptInstance.createEmpty("sampler/1"), "cacheState");
-    assertThat(startMethod(release, ScriptInstance.createEmpty("sampler/2"), "readCache").result()).asString(UTF_8).isEqualTo("[\"TypeError\",\"TypeError\",\"TypeError\"]");
+    assertThat(startMethod(release, ScriptInstance.createEmpty("sampler/2"), "readCache").result())
+        .asString(UTF_8)
+        .isEqualTo("[\"TypeError\",\"TypeError\",\"TypeError\"]");
   }
 
   @Test
   void namesPackageAndSettingForRefusedWrite(@TempDir Path world) throws IOException {
     Files.createSymbolicLink(world.resolve("node_modules"), HOME.resolve("node_modules"));
-    Map<String, String> sources = writeScript(world, "sampler.js", """
+    Map<String, String> sources =
+        writeScript(
+            world,
+            "sampler.js",
+            """
         import { defineObject } from "leasehold";
         import { uniqueId } from "lodash-es";
         import * as pathfinding from "pathfinding";
@@ -92,39 +115,61 @@ class PackagesTest {
         const GRID = new pathfinding.Grid(1, 1);
         export default defineObject({ methods: { createId: () => uniqueId(), roll: () => RNG.getUniform() } });
         """);
-    LoadedRelease constant = ENGINE.loadRelease(new Release(1, sources, new ReleaseManifest(List.of())));
-    Map.of("createId", "lodash-es", "roll", "rot-js").forEach((method, name) ->
-        assertThat(startMethod(constant, ScriptInstance.createEmpty("sampler/1"), method).failure().message()).contains("\"" + name + "\" under mutableModules in leasehold.json"));
+    LoadedRelease constant =
+        ENGINE.loadRelease(new Release(1, sources, new ReleaseManifest(List.of())));
+    Map.of("createId", "lodash-es", "roll", "rot-js")
+        .forEach(
+            (method, name) ->
+                assertThat(
+                        startMethod(constant, ScriptInstance.createEmpty("sampler/1"), method)
+                            .failure()
+                            .message())
+                    .contains("\"" + name + "\" under mutableModules in leasehold.json"));
   }
 
   @Test
   void reportsBuildErrorsWithTheirLine(@TempDir Path world) throws IOException {
-    assertThatThrownBy(() -> writeScript(world, "orc.ts", "")).hasMessageContaining("scripts/orc.ts needs esbuild");
+    assertThatThrownBy(() -> writeScript(world, "orc.ts", ""))
+        .hasMessageContaining("scripts/orc.ts needs esbuild");
     Files.createSymbolicLink(world.resolve("node_modules"), HOME.resolve("node_modules"));
-    assertThatThrownBy(() -> writeScript(world, "orc.ts", "\uFEFF\r\nconst size: = 1;")).hasMessageStartingWith("scripts/orc.ts:2: ");
-    assertThatThrownBy(() -> writeScript(world, "orc.ts", "\nimport 'node:fs';")).hasMessageStartingWith("scripts/orc.ts:2: Could not resolve");
+    assertThatThrownBy(() -> writeScript(world, "orc.ts", "\uFEFF\r\nconst size: = 1;"))
+        .hasMessageStartingWith("scripts/orc.ts:2: ");
+    assertThatThrownBy(() -> writeScript(world, "orc.ts", "\nimport 'node:fs';"))
+        .hasMessageStartingWith("scripts/orc.ts:2: Could not resolve");
   }
 
-  private static Map<String, String> writeScript(Path world, String name, String text) throws IOException {
+  private static Map<String, String> writeScript(Path world, String name, String text)
+      throws IOException {
     Files.writeString(Files.createDirectories(world.resolve("scripts")).resolve(name), text);
     return WorldFiles.readScripts(world);
   }
 
-  private static StepResult startMethod(LoadedRelease loaded, ScriptInstance instance, String method) {
-    instance.start(loaded, new Invocation(HandlerKind.INIT, "init", new byte[0], null, null), createHost(loaded));
-    return instance.start(loaded, new Invocation(HandlerKind.METHOD, method, new byte[0], null, null), createHost(loaded));
+  private static StepResult startMethod(
+      LoadedRelease loaded, ScriptInstance instance, String method) {
+    instance.start(
+        loaded,
+        new Invocation(HandlerKind.INIT, "init", new byte[0], null, null),
+        createHost(loaded));
+    return instance.start(
+        loaded,
+        new Invocation(HandlerKind.METHOD, method, new byte[0], null, null),
+        createHost(loaded));
   }
 
   /** Returns a host that ignores all effects. */
   private static ScriptHost createHost(LoadedRelease loaded) {
     SplittableRandom random = new SplittableRandom(loaded.equals(release) ? 1 : 2);
-    return (ScriptHost) Proxy.newProxyInstance(PackagesTest.class.getClassLoader(), new Class<?>[] {ScriptHost.class},
-        (_, method, _) -> switch (method.getName()) {
-          case "getRelease" -> loaded;
-          case "getWallTimeMillis" -> 2_000_000L;
-          case "nextRandomSeed" -> random.nextLong();
-          case "createAttachment" -> new byte[0];
-          default -> null;
-        });
+    return (ScriptHost)
+        Proxy.newProxyInstance(
+            PackagesTest.class.getClassLoader(),
+            new Class<?>[] {ScriptHost.class},
+            (_, method, _) ->
+                switch (method.getName()) {
+                  case "getRelease" -> loaded;
+                  case "getWallTimeMillis" -> 2_000_000L;
+                  case "nextRandomSeed" -> random.nextLong();
+                  case "createAttachment" -> new byte[0];
+                  default -> null;
+                });
   }
 }

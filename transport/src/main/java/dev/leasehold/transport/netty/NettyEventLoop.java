@@ -53,16 +53,20 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   /** A {@code stackBytes} of 0 selects the JVM's default. */
-  public NettyEventLoop(String threadName, Duration wakeUpInterval, long stackBytes, Consumer<Throwable> errorHandler) {
+  public NettyEventLoop(
+      String threadName,
+      Duration wakeUpInterval,
+      long stackBytes,
+      Consumer<Throwable> errorHandler) {
     this.errorHandler = errorHandler;
     this.loop =
         new PacedIoLoop(
             new DefaultThreadFactory(threadName, true) {
- @Override
- protected Thread newThread(Runnable task, String name) {
-   return new FastThreadLocalThread(threadGroup, task, name, stackBytes);
- }
-},
+              @Override
+              protected Thread newThread(Runnable task, String name) {
+                return new FastThreadLocalThread(threadGroup, task, name, stackBytes);
+              }
+            },
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
             wakeUpInterval.toNanos());
   }
