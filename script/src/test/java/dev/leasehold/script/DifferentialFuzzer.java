@@ -42,6 +42,7 @@ public final class DifferentialFuzzer implements AutoCloseable {
   static final class Totals {
     final Collection<String> differences = new ConcurrentLinkedQueue<>();
     final AtomicInteger programCount = new AtomicInteger();
+    final AtomicInteger skippedCount = new AtomicInteger();
     final AtomicInteger failedMethodCount = new AtomicInteger();
     final AtomicInteger uncompiledMethodCount = new AtomicInteger();
   }
@@ -83,9 +84,10 @@ public final class DifferentialFuzzer implements AutoCloseable {
       thread.join();
     }
     System.out.printf(
-        "%s of %d programs ran, and %d differ. Of their methods, %s fail in Node.js too, and %s were not compiled.%n",
+        "%s of %d programs ran, %s were skipped, and %d differ. Of their methods, %s fail in Node.js too, and %s were not compiled.%n",
         totals.programCount,
         programCount,
+        totals.skippedCount,
         totals.differences.size(),
         totals.failedMethodCount,
         totals.uncompiledMethodCount);
@@ -149,7 +151,10 @@ public final class DifferentialFuzzer implements AutoCloseable {
       String actual =
           replies.stream().map(DifferentialFuzzer::formatReply).collect(Collectors.joining(" "));
       int index = Arrays.mismatch(expected.toCharArray(), actual.toCharArray());
-      if (index >= 0) {
+      if (index >= 0 && replies.stream().anyMatch(DifferentialFuzzer::concernsRemovedContainer)) {
+        totals.skippedCount.incrementAndGet();
+        return;
+      } else if (index >= 0) {
         String difference =
             "seed %d, %s:%n  expected %s%n  actual   %s"
                 .formatted(
@@ -164,6 +169,15 @@ public final class DifferentialFuzzer implements AutoCloseable {
         return;
       }
     }
+  }
+
+  /** The reference lacks the rule that a removed container may hold only what can be saved. */
+  private static boolean concernsRemovedContainer(StepResult reply) {
+    return reply.failure() != null
+        && reply
+            .failure()
+            .message()
+            .matches("(?s)\\S*(\\[moved]|\\(removed from state\\)).*cannot be saved.*");
   }
 
   private static String getExcerpt(String text, int index) {
