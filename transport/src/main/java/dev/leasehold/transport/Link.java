@@ -19,6 +19,11 @@ public interface Link {
     send(message);
   }
 
+  /** Runs {@code task} on the link's thread, once that has read what is waiting in its sockets. */
+  default void executeAfterReads(Runnable task) {
+    task.run();
+  }
+
   /** Returns the link {@code linkId} to or from group {@code groupId} over {@code connection}. */
   static Link create(Connection connection, int groupId, long linkId) {
     return message -> connection.send(Frame.CODEC.encode(new Frame(groupId, linkId, message)));

@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
  * input that it has consumed.
  */
 public sealed interface WorkerMessage extends Message {
-  /** How long a confirmed renewal or attachment is valid, from its send time. */
-  long LEASE_DURATION_NANOS = 1_000_000_000L;
+  /** A lease is shorter only if no quorum has confirmed its leader recently. */
+  long MIN_LEASE_NANOS = 400_000_000L;
 
-  long RENEWAL_INTERVAL_NANOS = 250_000_000L;
+  int RENEWALS_PER_LEASE = 4;
 
   record Lease(String objectId, long epoch) {}
 
@@ -53,24 +53,25 @@ public sealed interface WorkerMessage extends Message {
    * as the registration is known.
    *
    * @param sendTimeNanos returned in {@link Renewed}
+   * @param requestedNanos the duration that the link's recent round trips require
    * @param loadPermille the share of recent time in which the executor was busy, plus that of a hot
    *     object
    */
   @Tag(13)
-  record Renew(long registrationId, long sendTimeNanos, int loadPermille)
+  record Renew(long registrationId, long sendTimeNanos, long requestedNanos, int loadPermille)
       implements WorkerMessage {}
 
   /**
-   * Leader to lease loop: a quorum confirmed the renewal. {@code storeTimeMillis} is a wall-clock
-   * time that a majority of the replicas has reached, or 0.
+   * Leader to lease loop: the lease is valid for {@code durationNanos} from the send time. {@code
+   * storeTimeMillis} is a wall-clock time that a majority of the replicas has reached, or 0.
    */
   @Tag(14)
-  record Renewed(long registrationId, long sendTimeNanos, long storeTimeMillis)
+  record Renewed(long registrationId, long sendTimeNanos, long durationNanos, long storeTimeMillis)
       implements WorkerMessage {}
 
   /**
-   * Executor to leader: adds to the credit for grants. Return what each {@link Grant} used (1
-   * object, and its log's length) once it is loaded.
+   * Executor to leader: adds to the credit for grants. Return what each {@link Grant} or {@link
+   * Preload} used (1 object, and its log's length) once it is loaded.
    */
   @Tag(15)
   record Credit(int objectCount, long byteCount) implements WorkerMessage {}
@@ -90,11 +91,26 @@ public sealed interface WorkerMessage extends Message {
   record Grant(List<ObjectImage> objects) implements WorkerMessage {}
 
   /**
-   * Leader to executor: leading elements of the log of the first object in the next {@link Grant}.
-   * Keeps frames small.
+   * Leader to executor: leading elements of the log of the first object in the next {@link Grant}
+   * or {@link Preload}. Keeps frames small.
    */
   @Tag(18)
   record GrantPrefix(List<byte[]> log) implements WorkerMessage {}
+
+  /**
+   * Leader to executor: decode and keep these logs, whose registration {@code suspectId} is likely
+   * to expire. Discard them when the link closes.
+   */
+  @Tag(50)
+  record Preload(long suspectId, List<ObjectImage> objects) implements WorkerMessage {}
+
+  /** Leader to executor: a {@link Grant} whose logs are those of the latest {@link Preload}. */
+  @Tag(51)
+  record PreloadedGrant(List<ObjectHeader> headers) implements WorkerMessage {}
+
+  /** Leader to executor: no grant will use the remaining logs of {@code suspectId}. */
+  @Tag(52)
+  record DiscardPreloads(long suspectId) implements WorkerMessage {}
 
   /** Leader to executor: discard the activation if it has this epoch. */
   @Tag(19)
@@ -133,6 +149,10 @@ public sealed interface WorkerMessage extends Message {
   /** Executor to leader. A call is answered this way only to reject it; no reply is saved. */
   @Tag(22)
   record ReadResponses(List<ReadResponse> answers) implements WorkerMessage {}
+
+  /** Executor to leader: acknowledge the batches sent so far as soon as they are committed. */
+  @Tag(53)
+  record RequestAcknowledgement() implements WorkerMessage {}
 
   /** Leader to executor: applies to every later delivery. */
   @Tag(23)

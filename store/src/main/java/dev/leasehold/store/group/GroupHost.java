@@ -166,6 +166,11 @@ public final class GroupHost implements AutoCloseable {
           public void sendLater(Message message) {
             connectionLoop.execute(() -> direct.send(message));
           }
+
+          @Override
+          public void executeAfterReads(Runnable task) {
+            connectionLoop.schedule(0, task);
+          }
         };
     links.put(connection, new AcceptedLink(linkId, leader.acceptLink(link)));
   }

@@ -17,8 +17,8 @@ public interface Leader {
     void onMessage(Message message);
 
     /**
-     * Runs on the connection's thread, so it must read no mutable state. Returns the task that
-     * stands for {@link #onMessage} on the group's loop.
+     * Runs on the connection's thread, so it must be thread-safe. Returns the task that stands for
+     * {@link #onMessage} on the group's loop.
      */
     default Runnable prepareMessage(Message message) {
       return () -> onMessage(message);

@@ -27,6 +27,7 @@ final class SimulatedNetwork implements Network {
   private final List<Endpoint> endpoints = new ArrayList<>();
   private final List<Direction> blockedDirections = new ArrayList<>();
   private long traceHash;
+  private long sentBytes;
 
   record Direction(String from, String to) {}
 
@@ -48,6 +49,10 @@ final class SimulatedNetwork implements Network {
   /** Returns a hash of the time and content of every frame sent so far. */
   long getTraceHash() {
     return traceHash;
+  }
+
+  long getSentBytes() {
+    return sentBytes;
   }
 
   /** Returns a one-way latency; about one in a thousand is far above the usual maximum. */
@@ -139,6 +144,7 @@ final class SimulatedNetwork implements Network {
     public void send(byte[] frame) {
       if (!isClosed) {
         traceHash = (traceHash * 31 + scheduler.getNanoTime()) * 31 + Arrays.hashCode(frame);
+        sentBytes += frame.length;
         peer.addArrival(
             () -> {
               if (!peer.isClosed) {

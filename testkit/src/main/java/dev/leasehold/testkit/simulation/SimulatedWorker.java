@@ -18,6 +18,7 @@ import java.util.random.RandomGenerator;
 final class SimulatedWorker {
   private static final long HEAP_BYTES = 128 << 20;
   final SimulatedProcess process;
+  final LeaseRenewer renewer;
   final ObjectExecutor executor;
   final Forwarder forwarder;
 
@@ -33,7 +34,7 @@ final class SimulatedWorker {
       WorkerMetrics metrics,
       Consumer<ScriptLogEntry> scriptLog) {
     this.process = process;
-    LeaseRenewer renewer = new LeaseRenewer(routerFactory.get());
+    renewer = new LeaseRenewer(routerFactory.get());
     executor =
         new ObjectExecutor(
             new ExecutorContext(
@@ -42,8 +43,12 @@ final class SimulatedWorker {
                 renewer,
                 random,
                 world.getEngine(),
-                number -> releaseFetchDelay.thenApply(_ -> world.getRelease(number)),
-                task -> process.schedule(random.nextLong(200 * Scheduler.MILLISECOND), task),
+                number ->
+                    releaseFetchDelay.thenApplyAsync(
+                        _ -> world.getRelease(number),
+                        task ->
+                            process.schedule(random.nextLong(200 * Scheduler.MILLISECOND), task)),
+                task -> process.schedule(random.nextLong(10 * Scheduler.MILLISECOND), task),
                 metrics,
                 scriptLog,
                 new WorkerMemory(HEAP_BYTES, () -> HEAP_BYTES),

@@ -1,6 +1,5 @@
 package dev.leasehold.worker.executor;
 
-import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.ObjectMap;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.object.ObjectRequest;
@@ -8,7 +7,6 @@ import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.Delivery;
 import dev.leasehold.protocol.shard.ObjectHeader;
-import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import java.util.ArrayList;
@@ -32,10 +30,10 @@ final class ActivationTable {
   private final MemoryBudget memory;
   private final CrashLoopDetector crashLoops;
   private final WorkerMetrics metrics;
-  private final GrantCredit credit;
+  private final LogLoader logs;
   private final ObjectMap<Activation> activations =
       new ObjectMap<>(activation -> activation.epoch + (activation.mailbox.hasHeldInput() ? 1 : 0));
-  private final List<byte[]> grantPrefix = new ArrayList<>();
+
   private int tickingCount;
 
   ActivationTable(
@@ -47,7 +45,7 @@ final class ActivationTable {
       MemoryBudget memory,
       CrashLoopDetector crashLoops,
       WorkerMetrics metrics,
-      GrantCredit credit) {
+      LogLoader logs) {
     this.registration = registration;
     this.clock = clock;
     this.scheduler = scheduler;
@@ -56,7 +54,7 @@ final class ActivationTable {
     this.memory = memory;
     this.crashLoops = crashLoops;
     this.metrics = metrics;
-    this.credit = credit;
+    this.logs = logs;
   }
 
   int size() {
@@ -83,7 +81,7 @@ final class ActivationTable {
 
   /** Drops what a closed link has delivered, because the next link delivers it again. */
   void discardDeliveries() {
-    grantPrefix.clear();
+    logs.discardUngranted();
     forEach(activation -> activation.mailbox.clear(admission::countRemoved));
   }
 
@@ -96,34 +94,21 @@ final class ActivationTable {
     tickingCount += difference;
   }
 
-  void acceptGrantPrefix(List<byte[]> log) {
-    grantPrefix.addAll(log);
-  }
-
-  void acceptGrant(ObjectImage image) {
-    List<byte[]> log = image.log();
-    if (!grantPrefix.isEmpty()) {
-      grantPrefix.addAll(log);
-      log = List.copyOf(grantPrefix);
-      grantPrefix.clear();
-    }
-    ObjectHeader header = image.header();
+  /** Adds an activation for a granted lease. */
+  Activation addActivation(ObjectHeader header) {
     Activation previous = activations.get(header.objectId());
     if (previous != null) {
       discardActivation(previous);
     }
-    Activation activation = new Activation(registration, header, log, clock.getNanoTime());
+    Activation activation = new Activation(registration, header, List.of(), clock.getNanoTime());
     activations.put(activation.objectId, activation);
     releases.activateRelease(header.release());
-    scheduler.wakeNow(activation);
+    return activation;
   }
 
-  /** Decodes the granted log, and returns the credit that the grant used. */
   void loadActivation(Activation activation) {
-    List<byte[]> encodedLog = activation.takeEncodedLog();
-    credit.returnBytes(encodedLog);
-    activation.completeLoad(ObjectLog.load(activation.objectId, encodedLog));
-    credit.returnObject();
+    activation.completeLoad(logs.takeLog(activation));
+    activation.markRunnable(clock.getNanoTime());
     tickingCount += activation.isTicking() ? 1 : 0;
     metrics.activations.increment();
   }
@@ -138,8 +123,7 @@ final class ActivationTable {
     crashLoops.abandonProbe(activation);
     memory.setSize(activation, 0);
     if (!activation.isLoaded()) {
-      credit.returnBytes(activation.takeEncodedLog());
-      credit.returnObject();
+      logs.discardLog(activation);
     } else if (activation.isTicking()) {
       tickingCount--;
     }

@@ -13,7 +13,8 @@ import java.util.random.RandomGenerator;
  * Everything that an {@link ObjectExecutor} uses from outside.
  *
  * @param router not started; its loop becomes the executor's thread
- * @param releaseLoader compiles releases, so that turns continue meanwhile
+ * @param backgroundExecutor compiles releases and decodes object logs, so that turns continue
+ *     meanwhile
  * @param scriptLog receives console output and script errors on the executor's thread
  */
 public record ExecutorContext(
@@ -23,7 +24,7 @@ public record ExecutorContext(
     RandomGenerator random,
     ScriptEngine engine,
     ReleaseSource releaseSource,
-    Executor releaseLoader,
+    Executor backgroundExecutor,
     WorkerMetrics metrics,
     Consumer<ScriptLogEntry> scriptLog,
     WorkerMemory memory,

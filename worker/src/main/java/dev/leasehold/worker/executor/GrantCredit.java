@@ -1,15 +1,14 @@
 package dev.leasehold.worker.executor;
 
 import dev.leasehold.protocol.shard.WorkerMessage;
-import java.util.List;
 
 /**
  * Flow control for one shard's grants: limits those that are in flight or waiting to be loaded.
  * This paces a failover.
  */
 final class GrantCredit {
-  private static final int WINDOW_OBJECT_COUNT = 512;
-  private static final long WINDOW_BYTES = 8 << 20;
+  private static final int WINDOW_OBJECT_COUNT = 1_024;
+  private static final long WINDOW_BYTES = 16 << 20;
   private static final int UPDATES_PER_WINDOW = 8;
 
   /** The first credit after each attachment. */
@@ -19,14 +18,9 @@ final class GrantCredit {
   private int returnedObjectCount;
   private long returnedBytes;
 
-  void returnObject() {
+  void returnObject(long byteCount) {
     returnedObjectCount++;
-  }
-
-  void returnBytes(List<byte[]> encodedLog) {
-    for (byte[] element : encodedLog) {
-      returnedBytes += element.length;
-    }
+    returnedBytes += byteCount;
   }
 
   boolean isUpdateDue() {

@@ -34,7 +34,11 @@ final class MemoryBudget {
 
   /** Sets the size of {@code activation}, which is 0 once it is discarded. */
   void setSize(Activation activation, long heapBytes) {
-    unpublishedBytes += activation.updateHeapBytes(heapBytes);
+    addBytes(activation.updateHeapBytes(heapBytes));
+  }
+
+  void addBytes(long difference) {
+    unpublishedBytes += difference;
     publishIfDue();
   }
 

@@ -43,6 +43,9 @@ public final class ObjectExecutor implements AutoCloseable {
 
   private static final int DRAIN_EMPTY_ROUND_COUNT = 8;
 
+  /** A shorter lapse of a lease delays turns, but does not count as an outage. */
+  private static final long TOLERATED_LAPSE_NANOS = 600_000_000L;
+
   /** The load is an exponential average with this time constant. */
   private static final double LOAD_AVERAGE_NANOS = 2e9;
 
@@ -121,7 +124,11 @@ public final class ObjectExecutor implements AutoCloseable {
   }
 
   private boolean hasAllLeases() {
-    return IntStream.range(0, registrations.size()).allMatch(this::hasValidLease);
+    return registrations.stream()
+        .map(ShardRegistration::getLease)
+        .allMatch(
+            lease ->
+                lease != null && lease.wasValidWithin(TOLERATED_LAPSE_NANOS, loop.getNanoTime()));
   }
 
   public ExecutorStatus getStatus() {

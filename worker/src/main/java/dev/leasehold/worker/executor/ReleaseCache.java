@@ -109,7 +109,7 @@ final class ReleaseCache {
             context
                 .releaseSource()
                 .fetchRelease(number)
-                .thenApplyAsync(context.engine()::loadRelease, context.releaseLoader())
+                .thenApplyAsync(context.engine()::loadRelease, context.backgroundExecutor())
                 .whenCompleteAsync(
                     (scripts, failure) -> {
                       if (failure == null) {

@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shares the executor's thread among activations.
  *
- * <p>Activations wait in three round-robin queues. Those that are loading come first. Those with
- * inputs come before those with a due tick or timer, because a tick begins more work and can catch
- * up later. Once ticks have waited too long, the last two queues get equal time. See
- * journal/executor-scheduling.md.
+ * <p>Activations wait in three round-robin queues. Those that are loading get as much time as those
+ * with inputs. Those with inputs come before those with a due tick or timer, because a tick begins
+ * more work and can catch up later. Once ticks have waited too long, the last two queues get equal
+ * time. See journal/executor-scheduling.md.
  *
  * <p>Work runs in slices. Between them, the executor sends what has accumulated and the loop reads
  * its connections.
@@ -22,7 +22,6 @@ final class Scheduler {
   /** Ends a slice under a simulated clock, which stands still while turns run. */
   private static final int MAX_VISITS_PER_SLICE = 256;
 
-  private static final int RECOVERY_VISITS_PER_ROUND = 4;
   private static final int INPUT_TO_WAKE_TIME_RATIO = 6;
   private static final long MAX_WAKE_DELAY_NANOS = 1_000_000_000L;
 
@@ -52,6 +51,7 @@ final class Scheduler {
   private long sliceEndNanos;
   private long alarmTimeMillis = TimerWheel.NEVER;
   private long wakeCreditNanos;
+  private long recoveryCreditNanos;
 
   private long busySinceNanos;
   private long busyNanos;
@@ -69,6 +69,16 @@ final class Scheduler {
 
   void stop() {
     tasks = null;
+  }
+
+  /** Begins to schedule {@code activation}, whose log is ready. Earlier requests had no effect. */
+  void addActivation(Activation activation) {
+    activation.leaveInputQueue();
+    activation.leaveWakeQueue();
+    wakeNow(activation);
+    if (activation.mailbox.hasRunnableInput()) {
+      scheduleInputs(activation);
+    }
   }
 
   void scheduleInputs(Activation activation) {
@@ -135,20 +145,26 @@ final class Scheduler {
   }
 
   private void runRound(Tasks current) {
-    for (int count = 0; count < RECOVERY_VISITS_PER_ROUND && !recoveryQueue.isEmpty(); count++) {
-      visitWoken(recoveryQueue.removeFirst(), current);
-    }
     if (inputQueue.isEmpty()) {
-      if (!wakeQueue.isEmpty()) {
-        visitWoken(wakeQueue.removeFirst(), current);
-      }
+      runWithoutInputs(current);
       return;
     }
     Activation withInput = inputQueue.removeFirst();
     long startNanos = clock.getNanoTime();
     withInput.leaveInputQueue();
     current.runInputs(withInput);
-    runWakeShare(getCostNanos(startNanos), current);
+    long inputNanos = getCostNanos(startNanos);
+    recoveryCreditNanos = runQueueFor(recoveryQueue, recoveryCreditNanos + inputNanos, current);
+    runWakeShare(inputNanos, current);
+  }
+
+  private void runWithoutInputs(Tasks current) {
+    if (!recoveryQueue.isEmpty()) {
+      visitWoken(recoveryQueue.removeFirst(), current);
+    }
+    if (!wakeQueue.isEmpty()) {
+      visitWoken(wakeQueue.removeFirst(), current);
+    }
   }
 
   /** Shares time, not visits: one visit to a hot object lasts as long as dozens of ticks. */
@@ -160,11 +176,17 @@ final class Scheduler {
     boolean isLate =
         clock.getNanoTime() - wakeQueue.getFirst().getWokenAtNanos() > MAX_WAKE_DELAY_NANOS;
     wakeCreditNanos += isLate ? inputNanos : inputNanos / INPUT_TO_WAKE_TIME_RATIO;
-    while (wakeCreditNanos > 0 && !wakeQueue.isEmpty()) {
+    wakeCreditNanos = runQueueFor(wakeQueue, wakeCreditNanos, current);
+  }
+
+  /** Returns the remaining credit, which is never positive. */
+  private long runQueueFor(RunQueue queue, long creditNanos, Tasks current) {
+    while (creditNanos > 0 && !queue.isEmpty()) {
       long startNanos = clock.getNanoTime();
-      visitWoken(wakeQueue.removeFirst(), current);
-      wakeCreditNanos -= getCostNanos(startNanos);
+      visitWoken(queue.removeFirst(), current);
+      creditNanos -= getCostNanos(startNanos);
     }
+    return Math.min(creditNanos, 0);
   }
 
   private long getCostNanos(long startNanos) {

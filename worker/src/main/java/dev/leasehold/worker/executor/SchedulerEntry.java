@@ -5,8 +5,10 @@ package dev.leasehold.worker.executor;
  * superclass and not a field of {@link Activation}, so that scheduling costs no further cache miss.
  */
 abstract sealed class SchedulerEntry permits Activation {
-  private boolean isInInputQueue;
-  private boolean isInWakeQueue;
+  // Both begin as true, which keeps the entry out of the queues until its log is ready.
+  private boolean isInInputQueue = true;
+  private boolean isInWakeQueue = true;
+
   private long wokenAtNanos;
   private long wakeUptimeMillis = TimerWheel.NEVER;
 

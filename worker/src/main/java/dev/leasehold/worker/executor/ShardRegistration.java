@@ -33,6 +33,7 @@ final class ShardRegistration {
   private final ReleaseCache releases;
   private final MemoryBudget memory;
   private final GrantCredit credit = new GrantCredit();
+  private final LogLoader logs;
   private final ActivationTable activations;
   private final List<WorkerMessage.ReadResponse> answers = new ArrayList<>();
   private final ArrayDeque<CommitWaiter> commitWaiters = new ArrayDeque<>();
@@ -47,6 +48,7 @@ final class ShardRegistration {
   private int linkNumber;
   private boolean isAttached;
   private boolean isDraining;
+  private boolean hasNewCommitWaiter;
   private long channelOutageEndNanos;
   private WorldSettings settings = WorldSettings.INITIAL;
 
@@ -66,6 +68,7 @@ final class ShardRegistration {
     this.releases = releases;
     this.memory = memory;
     channelOutageEndNanos = clock.getNanoTime();
+    logs = new LogLoader(context, clock, scheduler, memory, credit);
     activations =
         new ActivationTable(
             this,
@@ -76,7 +79,7 @@ final class ShardRegistration {
             memory,
             crashLoops,
             context.metrics(),
-            credit);
+            logs);
     batches = new BatchStream(context.metrics());
   }
 
@@ -136,6 +139,7 @@ final class ShardRegistration {
   /** Runs {@code callback} when the latest record is committed, or the registration has expired. */
   void awaitCommit(Runnable callback) {
     commitWaiters.addLast(new CommitWaiter(batches.getLatestNumber(), callback));
+    hasNewCommitWaiter = true;
   }
 
   /** Sends the records, answers and credit that have accumulated. */
@@ -144,6 +148,10 @@ final class ShardRegistration {
       return;
     }
     batches.seal(link);
+    if (hasNewCommitWaiter) {
+      hasNewCommitWaiter = false;
+      link.send(new WorkerMessage.RequestAcknowledgement());
+    }
     if (!answers.isEmpty()) {
       link.send(new WorkerMessage.ReadResponses(answers));
       answers.clear();
@@ -186,8 +194,12 @@ final class ShardRegistration {
       }
       case WorkerMessage.Attached attached -> completeAttachment(attached);
       case WorkerMessage.Expired _ -> restartRegistration();
-      case WorkerMessage.GrantPrefix prefix -> activations.acceptGrantPrefix(prefix.log());
-      case WorkerMessage.Grant grant -> grant.objects().forEach(activations::acceptGrant);
+      case WorkerMessage.GrantPrefix prefix -> logs.acceptPrefix(prefix.log());
+      case WorkerMessage.Grant grant -> logs.acceptGrant(grant, activations::addActivation);
+      case WorkerMessage.Preload preload -> logs.acceptPreload(preload);
+      case WorkerMessage.PreloadedGrant grant ->
+          logs.acceptPreloadedGrant(grant, activations::addActivation);
+      case WorkerMessage.DiscardPreloads discard -> logs.discardPreloads(discard.suspectId());
       case WorkerMessage.Revoked revoked -> activations.revokeLease(revoked.lease());
       case WorkerMessage.SettingsChanged changed -> applySettings(changed.settings());
       case WorkerMessage.ChannelOutage outage ->
@@ -290,6 +302,9 @@ final class ShardRegistration {
       for (Activation activation : blockedActivations) {
         activation.markRunnable(clock.getNanoTime());
         scheduler.wakeNow(activation);
+        if (activation.mailbox.hasRunnableInput()) {
+          scheduler.scheduleInputs(activation);
+        }
       }
       blockedActivations.clear();
       hasBlockedActivations = false;

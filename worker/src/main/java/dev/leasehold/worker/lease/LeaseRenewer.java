@@ -18,7 +18,7 @@ import java.util.TreeMap;
  */
 public final class LeaseRenewer implements AutoCloseable {
   /** Allows for a difference in clock rate between this worker and the shard leader. */
-  private static final long MARGIN_NANOS = 50_000_000L;
+  private static final int MARGIN_DIVISOR = 20;
 
   /**
    * A worker that hears nothing runs nothing, so it must not keep its registration alive. A link
@@ -31,6 +31,11 @@ public final class LeaseRenewer implements AutoCloseable {
   private final Map<Integer, Link> links = new HashMap<>();
   private final Map<Integer, List<RegistrationLease>> leasesByShard = new TreeMap<>();
   private final ClusterClock clock = new ClusterClock();
+  private long durationNanos = WorkerMessage.MIN_LEASE_NANOS;
+
+  /** A maximum of recent round trips, which decays by a sixteenth with each renewal. */
+  private long roundTripNanos;
+
   private volatile boolean isClosed;
 
   /** Takes over {@code router}, which must not have been started. */
@@ -79,7 +84,7 @@ public final class LeaseRenewer implements AutoCloseable {
   private void renewLeases() {
     if (!isClosed) {
       leasesByShard.values().forEach(leases -> leases.forEach(this::sendRenewal));
-      loop.schedule(WorkerMessage.RENEWAL_INTERVAL_NANOS, this::renewLeases);
+      loop.schedule(durationNanos / WorkerMessage.RENEWALS_PER_LEASE, this::renewLeases);
     }
   }
 
@@ -89,7 +94,10 @@ public final class LeaseRenewer implements AutoCloseable {
       lease.unansweredRenewalCount++;
       link.send(
           new WorkerMessage.Renew(
-              lease.getRegistrationId(), loop.getNanoTime(), lease.getLoadPermille()));
+              lease.getRegistrationId(),
+              loop.getNanoTime(),
+              WorkerMessage.RENEWALS_PER_LEASE * roundTripNanos,
+              lease.getLoadPermille()));
     }
   }
 
@@ -109,9 +117,15 @@ public final class LeaseRenewer implements AutoCloseable {
         if (message instanceof WorkerMessage.Renewed renewed
             && renewed.registrationId() == lease.getRegistrationId()) {
           clock.addSample(renewed.storeTimeMillis(), loop.getNanoTime());
+          durationNanos = renewed.durationNanos();
+          roundTripNanos =
+              Math.clamp(
+                  loop.getNanoTime() - renewed.sendTimeNanos(),
+                  roundTripNanos * 15 / 16,
+                  WorkerMessage.MIN_LEASE_NANOS);
           // Counted from the send time, so a late reply cannot extend the lease.
           lease.extendDeadline(
-              renewed.sendTimeNanos() + WorkerMessage.LEASE_DURATION_NANOS - MARGIN_NANOS);
+              renewed.sendTimeNanos() + durationNanos - durationNanos / MARGIN_DIVISOR);
           boolean wasWithheld = lease.unansweredRenewalCount == MAX_UNANSWERED_RENEWALS;
           lease.unansweredRenewalCount = 0;
           if (wasWithheld) {

@@ -7,6 +7,7 @@ public final class RegistrationLease {
   private final Runnable onRenewed;
   private volatile long deadlineNanos;
   private volatile int loadPermille;
+  private volatile boolean isConfirmed;
 
   /** The renewals sent on the current link since the last reply. Only the lease loop uses it. */
   int unansweredRenewalCount;
@@ -24,6 +25,11 @@ public final class RegistrationLease {
 
   public boolean isValid(long nowNanos) {
     return nowNanos - deadlineNanos < 0;
+  }
+
+  /** Returns whether the lease is valid, or has lapsed for less than {@code toleranceNanos}. */
+  public boolean wasValidWithin(long toleranceNanos, long nowNanos) {
+    return isConfirmed && isValid(nowNanos - toleranceNanos);
   }
 
   public long getRegistrationId() {
@@ -46,11 +52,13 @@ public final class RegistrationLease {
   void extendDeadline(long newDeadlineNanos) {
     if (newDeadlineNanos - deadlineNanos > 0) {
       deadlineNanos = newDeadlineNanos;
+      isConfirmed = true;
       onRenewed.run();
     }
   }
 
   void expireAt(long nowNanos) {
+    isConfirmed = false;
     deadlineNanos = nowNanos;
   }
 }

@@ -43,6 +43,16 @@ final class ClientLink extends FramePacer.Output implements Link {
     link.sendLater(message);
   }
 
+  /** Callable from any thread. {@code message} may overtake earlier ones. */
+  void sendUnordered(Message message) {
+    link.send(message);
+  }
+
+  @Override
+  public void executeAfterReads(Runnable task) {
+    link.executeAfterReads(task);
+  }
+
   void sendResponse(long requestId, GatewayMessage.Verdict verdict, byte[] reply) {
     responses.add(new GatewayMessage.CallResponse(requestId, verdict, reply));
     addBufferedBytes(reply.length);

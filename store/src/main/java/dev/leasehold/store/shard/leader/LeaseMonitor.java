@@ -5,30 +5,33 @@ import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.Registration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.LongConsumer;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Confirms renewals and proposes the expiry of registrations that stopped renewing.
+ * Answers renewals, and proposes the expiry of registrations that stopped renewing.
  *
- * <p>Timers start with the term, and count only the time in which this leader was running, so a
- * leader that was paused expires no healthy worker.
+ * <p>A renewal is answered on its socket thread, so it waits for neither the sequencer nor a
+ * quorum. That is safe because of two rules. No lease outlasts the start of the leader's latest
+ * successful quorum round by more than {@link #HANDOVER_NANOS}. The next leader, which is elected
+ * after that start, expires no lease in the first {@link #HANDOVER_NANOS} of its term.
  */
 final class LeaseMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaseMonitor.class);
-  private static final long CHECK_INTERVAL_MILLIS = 50;
+  private static final long HANDOVER_NANOS = 1_000_000_000L;
+  private static final long CONFIRMATION_INTERVAL_MILLIS = 100;
+  private static final long CHECK_INTERVAL_MILLIS = 20;
 
   /** An interval between checks that is longer than this is a stall of the leader. */
-  private static final long MAX_CHECK_INTERVAL_NANOS = 250_000_000L;
+  private static final long MAX_CHECK_INTERVAL_NANOS = 60_000_000L;
 
-  private static final long SILENCE_TIMEOUT_NANOS = 2_000_000_000L;
-  private static final long UNRESPONSIVE_NANOS = 3 * WorkerMessage.RENEWAL_INTERVAL_NANOS;
+  /** Above 500 registrations, leases grow so that renewals stay at 5,000 a second. */
+  private static final long LEASE_NANOS_PER_REGISTRATION = 800_000;
 
   /**
    * A registration that renews while its executor has no session would keep its objects from
@@ -38,41 +41,75 @@ final class LeaseMonitor {
 
   private final LeaderTerm term;
   private final WorkerSessions sessions;
-  private final Map<Long, LeaseTimer> timers = new HashMap<>();
-  private List<LongConsumer> renewalReplies = new ArrayList<>();
+  private final Preloader preloader;
+  private final long handoverEndNanos;
+
+  // Socket threads read these two.
+  private final Map<Long, LeaseTimer> timers = new ConcurrentHashMap<>();
+  private volatile @Nullable Confirmation confirmation;
+
+  private int openRoundCount;
   private long lastCheckNanos;
+
+  /** Until then, the leader's own network is the likelier cause of a worker's silence. */
+  private long isolationEndNanos;
+
   private boolean hasSuspectedItself;
 
-  private static final class LeaseTimer {
-    /** The link of the latest renewal in this term. */
-    @Nullable ClientLink link;
+  /** Permits leases of {@code leaseNanos} that end by {@code endNanos}. */
+  private record Confirmation(long endNanos, long leaseNanos, long storeTimeMillis) {}
 
-    long silenceNanos;
-    long detachedNanos;
-
-    /** Whether a renewal arrived in the current interval, which then does not count as silence. */
-    boolean wasRenewed = true;
-
-    boolean isExpiring;
-
-    boolean isOverdue() {
-      return silenceNanos
-          >= (isDisconnected() ? WorkerMessage.LEASE_DURATION_NANOS : SILENCE_TIMEOUT_NANOS);
-    }
-
-    boolean isDisconnected() {
-      return link != null && link.isClosed();
-    }
-  }
-
-  LeaseMonitor(LeaderTerm term, WorkerSessions sessions) {
+  LeaseMonitor(LeaderTerm term, WorkerSessions sessions, Preloader preloader) {
     this.term = term;
     this.sessions = sessions;
+    this.preloader = preloader;
     lastCheckNanos = term.loop.getNanoTime();
+    isolationEndNanos = lastCheckNanos;
+    handoverEndNanos = lastCheckNanos + HANDOVER_NANOS;
     term.scheduleRepeating(CHECK_INTERVAL_MILLIS, this::checkLeases);
+    term.scheduleRepeating(
+        CONFIRMATION_INTERVAL_MILLIS,
+        () -> {
+          if (openRoundCount == 0 && !timers.isEmpty()) {
+            confirmLeadership(() -> {});
+          }
+        });
   }
 
-  void renewLease(ClientLink link, WorkerMessage.Renew renewal) {
+  /** Answers {@code renewal} on any thread if possible, and returns the sequencer's part. */
+  Runnable prepareRenewal(ClientLink link, WorkerMessage.Renew renewal) {
+    boolean isAnswered = tryAnswer(link, renewal);
+    return () -> completeRenewal(link, renewal, isAnswered);
+  }
+
+  void removeTimer(Registration registration) {
+    timers.remove(registration.id);
+  }
+
+  private boolean tryAnswer(ClientLink link, WorkerMessage.Renew renewal) {
+    LeaseTimer timer = timers.get(renewal.registrationId());
+    Confirmation latest = confirmation;
+    if (timer == null || latest == null) {
+      return false;
+    }
+    long now = term.loop.getNanoTime();
+    long durationNanos =
+        Math.min(Math.max(latest.leaseNanos(), renewal.requestedNanos()), latest.endNanos() - now);
+    if (durationNanos < WorkerMessage.MIN_LEASE_NANOS / 2) {
+      return false;
+    }
+    if (timer.tryRenew(now, durationNanos)) {
+      link.sendUnordered(
+          new WorkerMessage.Renewed(
+              renewal.registrationId(),
+              renewal.sendTimeNanos(),
+              durationNanos,
+              latest.storeTimeMillis()));
+    }
+    return true;
+  }
+
+  private void completeRenewal(ClientLink link, WorkerMessage.Renew renewal, boolean isAnswered) {
     Registration registration = term.state.registrations.get(renewal.registrationId());
     if (registration == null) {
       // A higher ID comes from a later leader, of which this one does not know yet.
@@ -82,109 +119,125 @@ final class LeaseMonitor {
       return;
     }
     LeaseTimer timer = getTimer(registration);
-    if (timer.isExpiring || timer.detachedNanos > DETACHED_TIMEOUT_NANOS) {
-      return;
-    }
-    boolean isUrgent =
-        timer.link == null || timer.silenceNanos > 2 * WorkerMessage.RENEWAL_INTERVAL_NANOS;
     timer.link = link;
-    timer.wasRenewed = true;
     WorkerSession session = sessions.getSession(registration);
     if (session != null) {
       session.loadPermille = renewal.loadPermille();
     }
-    renewalReplies.add(
-        timeMillis ->
-            link.send(
-                new WorkerMessage.Renewed(
-                    renewal.registrationId(), renewal.sendTimeNanos(), timeMillis)));
-    if (isUrgent) {
-      confirmRenewals();
+    if (!isAnswered && !link.isClosed() && !tryAnswer(link, renewal)) {
+      timer.unconfirmedCount++;
+      confirmLeadership(
+          () -> {
+            timer.unconfirmedCount--;
+            if (link.equals(timer.link)) {
+              completeRenewal(link, renewal, /* isAnswered= */ false);
+            }
+          });
     }
-  }
-
-  void removeTimer(Registration registration) {
-    timers.remove(registration.id);
   }
 
   private LeaseTimer getTimer(Registration registration) {
-    return timers.computeIfAbsent(registration.id, _ -> new LeaseTimer());
+    return timers.computeIfAbsent(
+        registration.id, _ -> new LeaseTimer(term.loop.getNanoTime(), handoverEndNanos));
   }
 
-  /** Uses its own quorum round, so that renewals never wait behind log entries. */
-  private void confirmRenewals() {
-    if (renewalReplies.isEmpty()) {
-      return;
-    }
-    List<LongConsumer> replies = renewalReplies;
-    renewalReplies = new ArrayList<>();
+  /** Uses its own quorum round, which never waits behind log entries. */
+  private void confirmLeadership(Runnable callback) {
+    long startNanos = term.loop.getNanoTime();
+    openRoundCount++;
     term.log.confirmLeadership(
         term.bindToTerm(
             () -> {
-              long timeMillis = term.log.getMajorityTimeMillis();
-              replies.forEach(reply -> reply.accept(timeMillis));
+              openRoundCount--;
+              confirmation =
+                  new Confirmation(
+                      startNanos + HANDOVER_NANOS,
+                      Math.max(
+                          WorkerMessage.MIN_LEASE_NANOS,
+                          timers.size() * LEASE_NANOS_PER_REGISTRATION),
+                      term.log.getMajorityTimeMillis());
+              callback.run();
             }));
   }
 
   private void checkLeases() {
-    confirmRenewals();
     long now = term.loop.getNanoTime();
+    List<Registration> suspects = advanceTimers(now);
+    if (!suspects.isEmpty()
+        && areMostWorkers(timer -> timer.isDisconnected() || timer.isLate(), 1)) {
+      isolationEndNanos = now + LeaseTimer.MIN_TIMEOUT_NANOS;
+    }
+    if (now - isolationEndNanos < 0) {
+      // Leadership leaves a node that workers cannot reach within this time.
+      suspects.removeIf(
+          suspect -> getTimer(suspect).getSilenceNanos() < LeaseTimer.MAX_TIMEOUT_NANOS);
+      if (!suspects.isEmpty() && !hasSuspectedItself && tryTransferLeadership()) {
+        return;
+      }
+    }
+    preloader.setSuspects(suspects);
+    for (Registration registration : suspects) {
+      LeaseTimer timer = getTimer(registration);
+      if (timer.isOverdue() && timer.tryExpire(now)) {
+        LOGGER.info(
+            "Shard {} expires registration {} of {} worker {} with {} objects",
+            term.context.shardId(),
+            registration.id,
+            timer.isDisconnected() ? "disconnected" : "silent",
+            registration.workerName,
+            registration.objects.size());
+        term.proposer.propose(new Command.Expire(registration.id));
+      }
+    }
+  }
+
+  /** Returns the registrations that are expiring or likely to. */
+  private List<Registration> advanceTimers(long now) {
     long elapsedNanos = Math.min(now - lastCheckNanos, MAX_CHECK_INTERVAL_NANOS);
     lastCheckNanos = now;
-    List<Registration> overdue = new ArrayList<>();
+    List<Registration> suspects = new ArrayList<>();
     for (Registration registration : term.state.registrations.values()) {
       LeaseTimer timer = getTimer(registration);
-      timer.silenceNanos = timer.wasRenewed ? 0 : timer.silenceNanos + elapsedNanos;
-      timer.wasRenewed = false;
       WorkerSession session = sessions.getSession(registration);
+      timer.advanceTime(now, elapsedNanos, session != null && session.isAttached());
       if (session != null) {
-        session.isResponsive = timer.silenceNanos < UNRESPONSIVE_NANOS;
+        session.isResponsive = !timer.hasLapsed() && !timer.isSuspect();
       }
-      timer.detachedNanos =
-          session != null && session.isAttached() ? 0 : timer.detachedNanos + elapsedNanos;
-      if (!timer.isExpiring && timer.isOverdue()) {
-        overdue.add(registration);
+      if (timer.getDetachedNanos() > DETACHED_TIMEOUT_NANOS) {
+        timer.refuseRenewals();
+      }
+      if (timer.isSuspect() || timer.isExpiring()) {
+        suspects.add(registration);
       }
     }
-    if (!overdue.isEmpty() && !hasSuspectedItself && areMostWorkersSilent()) {
-      LOGGER.warn(
-          "Shard {} hears from few of its workers and transfers leadership",
-          term.context.shardId());
-      hasSuspectedItself = true;
-      timers.values().forEach(timer -> timer.silenceNanos = 0);
-      term.log.transferLeadership();
-      return;
-    }
-    for (Registration registration : overdue) {
-      LeaseTimer timer = getTimer(registration);
-      timer.isExpiring = true;
-      LOGGER.info(
-          "Shard {} expires registration {} of {} worker {} with {} objects",
-          term.context.shardId(),
-          registration.id,
-          timer.isDisconnected() ? "disconnected" : "silent",
-          registration.workerName,
-          registration.objects.size());
-      term.proposer.propose(new Command.Expire(registration.id));
-    }
+    return suspects;
   }
 
   /**
    * Counts only workers that renewed in this term, so the next leader does not transfer leadership
    * again.
    */
-  private boolean areMostWorkersSilent() {
-    Set<String> workers = new HashSet<>();
-    Set<String> silentWorkers = new HashSet<>();
-    for (Registration registration : term.state.registrations.values()) {
-      LeaseTimer timer = getTimer(registration);
-      workers.add(registration.workerName);
-      if (timer.link != null
-          && !timer.isDisconnected()
-          && timer.silenceNanos >= WorkerMessage.LEASE_DURATION_NANOS) {
-        silentWorkers.add(registration.workerName);
-      }
+  private boolean tryTransferLeadership() {
+    if (!areMostWorkers(
+        timer -> timer.link != null && !timer.link.isClosed() && timer.hasLapsed(), 2)) {
+      return false;
     }
-    return silentWorkers.size() > Math.max(1, workers.size() / 2);
+    LOGGER.warn(
+        "Shard {} hears from few of its workers and transfers leadership", term.context.shardId());
+    hasSuspectedItself = true;
+    timers.values().forEach(LeaseTimer::resetSilence);
+    term.log.transferLeadership();
+    return true;
+  }
+
+  /** A worker counts if all its registrations match {@code filter}. */
+  private boolean areMostWorkers(Predicate<LeaseTimer> filter, int minWorkerCount) {
+    Map<String, Boolean> matches = new HashMap<>();
+    for (Registration registration : term.state.registrations.values()) {
+      matches.merge(
+          registration.workerName, filter.test(getTimer(registration)), Boolean::logicalAnd);
+    }
+    long matchCount = matches.values().stream().filter(Boolean::booleanValue).count();
+    return matchCount >= minWorkerCount && 2 * matchCount > matches.size();
   }
 }

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * arrived.
  */
 final class PendingCalls {
+  /** A gateway no longer waits for the reply to an attempt that is overdue by this much. */
+  private static final long LATE_REPLY_NANOS = 1_000_000_000L;
+
   private final LeaderTerm term;
   private final Placement placement;
 
@@ -161,8 +164,7 @@ final class PendingCalls {
           && call.attempts.stream().allMatch(attempt -> now - attempt.deadlineNanos() >= 0)) {
         finishCall(call, Verdict.UNAVAILABLE, PendingCall.NO_REPLY);
       } else {
-        call.attempts.removeIf(
-            attempt -> now - attempt.deadlineNanos() >= WorkerMessage.LEASE_DURATION_NANOS);
+        call.attempts.removeIf(attempt -> now - attempt.deadlineNanos() >= LATE_REPLY_NANOS);
       }
     }
   }

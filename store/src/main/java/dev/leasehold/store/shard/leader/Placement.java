@@ -1,9 +1,9 @@
 package dev.leasehold.store.shard.leader;
 
 import dev.leasehold.protocol.shard.ObjectImage;
+import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.store.shard.leader.ObjectQueue.PlacementState;
 import dev.leasehold.store.shard.state.Command;
-import dev.leasehold.store.shard.state.ObjectLogs;
 import dev.leasehold.store.shard.state.StoredObject;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,26 +15,36 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Queues inputs, and spends the executors' credit on objects that have work and no owner: those
- * with waiting inputs first, each on an executor with few objects. Placement is a policy; no
- * promise depends on it.
+ * with waiting inputs first.
  */
 final class Placement extends LeaderTerm.BufferedOutput {
-  /** The number of executors with credit that one decision compares. */
-  private static final int CANDIDATE_COUNT = 32;
 
   private final LeaderTerm term;
   private final ImportGate importGate;
-  private final List<WorkerSession> sessions;
+  private final ExecutorSelector selector;
+  private final Preloader preloader;
   // An object that moves to the first queue stays in the second, where its state marks it as stale.
   private final ArrayDeque<ObjectQueue> waitingWithInput = new ArrayDeque<>();
   private final ArrayDeque<ObjectQueue> waiting = new ArrayDeque<>();
   private final Map<String, String> requestedWorkers = new HashMap<>();
-  private int sessionCursor;
   private long unownedCount;
 
-  Placement(LeaderTerm term) {
+  /** The objects between their assignment and their grant. */
+  private int inFlightCount;
+
+  private boolean isPausing;
+
+  /** The objects of one acquisition. Preloaded ones need no credit. */
+  private static final class Assignment {
+    final List<StoredObject> objects = new ArrayList<>();
+    int creditedCount;
+    long creditedBytes;
+  }
+
+  Placement(LeaderTerm term, ExecutorSelector selector, Preloader preloader) {
     this.term = term;
-    sessions = term.queues.getSessions();
+    this.selector = selector;
+    this.preloader = preloader;
     importGate = new ImportGate(term, this::updateUnowned);
   }
 
@@ -94,112 +104,156 @@ final class Placement extends LeaderTerm.BufferedOutput {
     }
     queue.placementState =
         queue.size > 0 ? PlacementState.WAITING_WITH_INPUT : PlacementState.WAITING;
-    (queue.size > 0 ? waitingWithInput : waiting).add(queue);
+    if (queue.size > 0 && selector.isHeavy(object)) {
+      waitingWithInput.addFirst(queue);
+    } else {
+      (queue.size > 0 ? waitingWithInput : waiting).addLast(queue);
+    }
     term.requestFlush(this);
   }
 
   @Override
   void flush() {
-    Map<WorkerSession, List<StoredObject>> assignments = new LinkedHashMap<>();
-    assignObjects(waitingWithInput, PlacementState.WAITING_WITH_INPUT, assignments);
-    assignObjects(waiting, PlacementState.WAITING, assignments);
+    if (isPausing || (waitingWithInput.isEmpty() && waiting.isEmpty())) {
+      return;
+    }
+    Map<WorkerSession, Assignment> assignments = new LinkedHashMap<>();
+    int stepLimit = inFlightCount + ImageReader.OBJECTS_PER_STEP;
+    assignObjects(
+        waitingWithInput,
+        PlacementState.WAITING_WITH_INPUT,
+        Math.min(stepLimit, 2 * ImageReader.MAX_OBJECTS_IN_FLIGHT),
+        assignments);
+    assignObjects(
+        waiting,
+        PlacementState.WAITING,
+        Math.min(stepLimit, ImageReader.MAX_OBJECTS_IN_FLIGHT),
+        assignments);
     assignments.forEach(
-        (session, objects) -> {
-          long reservedBytes = objects.stream().mapToLong(object -> object.getLogLength()).sum();
-          term.proposer.propose(
-              new Command.Acquire(
-                  session.registration.id, objects.stream().map(object -> object.id).toList()),
-              _ -> loadObjects(session, objects, reservedBytes));
-        });
+        (session, assignment) ->
+            term.proposer.propose(
+                new Command.Acquire(
+                    session.registration.id,
+                    assignment.objects.stream().map(object -> object.id).toList()),
+                _ -> loadObjects(session, assignment)));
+    if (inFlightCount == stepLimit) {
+      // Lets the tasks that have arrived meanwhile run.
+      isPausing = true;
+      term.schedule(
+          0,
+          () -> {
+            isPausing = false;
+            term.requestFlush(this);
+          });
+    }
   }
 
   private void assignObjects(
       ArrayDeque<ObjectQueue> queues,
       PlacementState expectedState,
-      Map<WorkerSession, List<StoredObject>> assignments) {
-    while (!queues.isEmpty()) {
+      int maxInFlightCount,
+      Map<WorkerSession, Assignment> assignments) {
+    ExecutorSelector.Selection selection = selector.beginSelection(unownedCount);
+    while (!queues.isEmpty() && inFlightCount < maxInFlightCount) {
       ObjectQueue queue = queues.getFirst();
       if (queue.placementState == expectedState
           && importGate.delayObject(queue.object, queue.size > 0)) {
         queue.placementState = PlacementState.NONE;
         unownedCount--;
       } else if (queue.placementState == expectedState) {
-        WorkerSession session = selectSession(queue.object.id);
-        if (session == null) {
+        if (!tryAssign(queue.object, selection, assignments)) {
           return;
         }
         queue.placementState = PlacementState.ACQUIRING;
-        session.acquiringCount++;
-        session.objectCredit--;
-        session.byteCredit -= queue.object.getLogLength();
-        assignments.computeIfAbsent(session, _ -> new ArrayList<>()).add(queue.object);
       }
       queues.removeFirst();
     }
   }
 
-  private @Nullable WorkerSession selectSession(String objectId) {
-    String requestedWorker = requestedWorkers.get(objectId);
-    WorkerSession best = requestedWorker == null ? null : findAvailableSession(requestedWorker);
-    if (best != null) {
-      return best;
+  private boolean tryAssign(
+      StoredObject object,
+      ExecutorSelector.Selection selection,
+      Map<WorkerSession, Assignment> assignments) {
+    WorkerSession holder = preloader.findHolder(object);
+    WorkerSession session = holder != null ? holder : reserveSession(object, selection);
+    if (session == null) {
+      return false;
     }
-    int candidateCount = 0;
-    for (int visited = 0;
-        visited < sessions.size() && candidateCount < CANDIDATE_COUNT;
-        visited++) {
-      sessionCursor = (sessionCursor + 1) % sessions.size();
-      WorkerSession session =
-          sessions.get((sessionCursor + term.context.shardId()) % sessions.size());
-      if (session.isAvailable()
-          && !session.isBusy
-          && session.objectCredit > 0
-          && session.byteCredit > 0) {
-        candidateCount++;
-        if (best == null || session.getObjectCount() < best.getObjectCount()) {
-          best = session;
-        }
-      }
+    Assignment assignment = assignments.computeIfAbsent(session, _ -> new Assignment());
+    assignment.objects.add(object);
+    if (holder == null) {
+      assignment.creditedCount++;
+      assignment.creditedBytes += object.getLogLength();
     }
-    return best;
+    session.acquiringCount++;
+    inFlightCount++;
+    return true;
+  }
+
+  private @Nullable WorkerSession reserveSession(
+      StoredObject object, ExecutorSelector.Selection selection) {
+    String requestedWorker = requestedWorkers.get(object.id);
+    WorkerSession requested =
+        requestedWorker == null ? null : findAvailableSession(requestedWorker);
+    if (requested == null) {
+      return selection.reserveSession(object);
+    }
+    requested.spendCredit(object);
+    return requested;
   }
 
   @Nullable WorkerSession findAvailableSession(String workerName) {
-    return sessions.stream()
+    return term.queues.getSessions().stream()
         .filter(
             session -> session.isAvailable() && session.registration.workerName.equals(workerName))
         .findFirst()
         .orElse(null);
   }
 
-  /** Reads the state of {@code objects}, after the entry that raised their epochs. */
-  private void loadObjects(WorkerSession session, List<StoredObject> objects, long reservedBytes) {
-    session.acquiringCount -= objects.size();
-    unownedCount -= objects.size();
-    List<ObjectLogs.PartialImage> partialImages = new ArrayList<>();
-    for (StoredObject object : objects) {
+  /** Runs after the entry that raised the objects' epochs. */
+  private void loadObjects(WorkerSession session, Assignment assignment) {
+    session.acquiringCount -= assignment.objects.size();
+    session.addCredit(assignment.creditedCount, assignment.creditedBytes);
+    unownedCount -= assignment.objects.size();
+    List<StoredObject> preloaded = new ArrayList<>();
+    List<StoredObject> unread = new ArrayList<>();
+    for (StoredObject object : assignment.objects) {
       term.queues.getQueue(object).placementState =
           object.getOwner() == null ? PlacementState.NONE : PlacementState.GRANTING;
       if (object.getOwner() == null) {
         requestOwner(object);
       } else if (session.isAttached()) {
-        partialImages.add(term.state.objects.readPartialImage(object));
+        (session.equals(preloader.findHolder(object)) ? preloaded : unread).add(object);
       } else {
         // The session that replaced this one may have compared its leases already.
         term.proposer.propose(new Command.Revoke(object.id, object.getEpoch()));
       }
+      preloader.removeCopy(object);
     }
-    term.readInBackground(
-        term.state.objects.getView(),
-        view -> partialImages.stream().map(image -> image.readImage(view)).toList(),
-        images -> {
-          // The grant replaces the reservation with the credit that it really uses.
-          session.objectCredit += objects.size();
-          session.byteCredit += reservedBytes;
-          if (session.isAttached()) {
-            grantLeases(session, images);
-          }
-        });
+    if (!preloaded.isEmpty()) {
+      session.send(
+          new WorkerMessage.PreloadedGrant(
+              preloaded.stream().map(StoredObject::toHeader).toList()));
+      startDelivery(session, preloaded);
+    }
+    endFlight(assignment.objects.size() - unread.size());
+    if (!unread.isEmpty()) {
+      unread.forEach(session::spendCredit);
+      ImageReader.readImages(
+          term,
+          unread,
+          images -> {
+            endFlight(images.size());
+            if (session.isAttached()) {
+              grantLeases(session, images);
+            }
+          });
+    }
+  }
+
+  private void endFlight(int objectCount) {
+    inFlightCount -= objectCount;
+    term.requestFlush(this);
   }
 
   private void grantLeases(WorkerSession session, List<ObjectImage> images) {
@@ -210,9 +264,15 @@ final class Placement extends LeaderTerm.BufferedOutput {
       if (object != null && object.isLeasedTo(session.registration, image.header().epoch())) {
         currentImages.add(image);
         granted.add(object);
+      } else {
+        session.addCredit(1, image.countLogBytes());
       }
     }
-    session.sendGrant(currentImages);
+    session.sendImages(currentImages, WorkerMessage.Grant::new);
+    startDelivery(session, granted);
+  }
+
+  private void startDelivery(WorkerSession session, List<StoredObject> granted) {
     granted.forEach(
         object -> term.queues.startDelivery(object, session, term.state.messages.stored));
   }

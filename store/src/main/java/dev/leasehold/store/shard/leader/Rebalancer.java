@@ -9,13 +9,9 @@ import java.util.List;
  */
 final class Rebalancer {
   private static final long INTERVAL_MILLIS = 500;
-  private static final int MAX_OBJECTS_PER_ROUND = 250;
+  private static final int MAX_OBJECTS_PER_ROUND = 1_000;
   private static final double COUNT_TOLERANCE = 0.15;
 
-  /** A new executor gets its share over 50 s, because a cold JVM runs turns many times slower. */
-  private static final double SHARE_PER_ROUND = 0.01;
-
-  private static final int MIN_OBJECTS_PER_RECEIVER = 20;
   // A busy executor gets no objects and an overloaded one sheds them. The gap prevents oscillation.
   private static final int BUSY_EXCESS_PERMILLE = 100;
   private static final int OVERLOADED_EXCESS_PERMILLE = 180;
@@ -25,8 +21,10 @@ final class Rebalancer {
 
   private final LeaderTerm term;
   private final Placement placement;
+  private final ExecutorSelector selector;
 
-  Rebalancer(LeaderTerm term, Placement placement) {
+  Rebalancer(LeaderTerm term, Placement placement, ExecutorSelector selector) {
+    this.selector = selector;
     this.term = term;
     this.placement = placement;
   }
@@ -39,6 +37,7 @@ final class Rebalancer {
     List<WorkerSession> available =
         term.queues.getSessions().stream().filter(WorkerSession::isAvailable).toList();
     balanceLoads(available);
+    selector.startRound(available, placement.getUnownedCount());
     term.requestFlush(placement);
     if (placement.getUnownedCount() < MAX_OBJECTS_PER_ROUND) {
       balanceCounts(available.stream().filter(session -> !session.isBusy).toList());
@@ -57,22 +56,19 @@ final class Rebalancer {
     }
   }
 
-  private static void balanceCounts(List<WorkerSession> sessions) {
+  private void balanceCounts(List<WorkerSession> sessions) {
     double mean = sessions.stream().mapToInt(WorkerSession::getObjectCount).average().orElse(0);
     double tolerance = mean * COUNT_TOLERANCE + 2;
     // An executor without credit cannot take objects, so shedding for its benefit would never end.
     int minimum =
         sessions.stream()
-            .filter(session -> session.objectCredit > 0)
+            .filter(WorkerSession::hasCredit)
             .mapToInt(WorkerSession::getObjectCount)
             .min()
             .orElse(Integer.MAX_VALUE);
     long receiverCount =
         sessions.stream().filter(session -> session.getObjectCount() < mean - tolerance).count();
-    int remainingCount =
-        (int)
-            (Math.max(1, receiverCount)
-                * Math.max(MIN_OBJECTS_PER_RECEIVER, mean * SHARE_PER_ROUND));
+    int remainingCount = (int) Math.max(1, receiverCount) * selector.getQuota();
     for (WorkerSession session :
         sessions.stream()
             .sorted(Comparator.comparingInt(WorkerSession::getObjectCount).reversed())

@@ -35,6 +35,7 @@ public final class ShardLeader implements Leader, ShardObserver {
   private static final int OUTAGE_REPORT_INTERVAL_MILLIS = 1_000;
 
   private final LeaderTerm term;
+  private final Preloader preloader;
   private final Placement placement;
   private final WorkerSessions sessions;
   private final LeaseMonitor leases;
@@ -57,13 +58,15 @@ public final class ShardLeader implements Leader, ShardObserver {
       ShardContext context, ShardState state, ReplicatedLog log, Runnable stopCallback) {
     this.stopCallback = stopCallback;
     term = new LeaderTerm(context, state, log);
-    placement = new Placement(term);
+    ExecutorSelector selector = new ExecutorSelector(term);
+    preloader = new Preloader(term, selector);
+    placement = new Placement(term, selector, preloader);
     sender = new ChannelSender(term);
     backpressure = new Backpressure(term, sender::sendMessage);
     messages = new MessageRouter(term, placement, backpressure);
     term.proposer.start(new EarlyDelivery(term, messages));
     sessions = new WorkerSessions(term);
-    leases = new LeaseMonitor(term, sessions);
+    leases = new LeaseMonitor(term, sessions, preloader);
     timers = new TimerScanner(term, placement);
     pendingCalls = new PendingCalls(term, placement);
     calls = new CallDispatcher(term, placement, backpressure, pendingCalls);
@@ -73,7 +76,7 @@ public final class ShardLeader implements Leader, ShardObserver {
     cuts = new CutService(term, receiver);
     requests = new RequestHandler(term, placement, sessions, calls, cuts, backpressure);
     metrics = new LeaderMetrics(term, placement, calls);
-    new Rebalancer(term, placement).start();
+    new Rebalancer(term, placement, selector).start();
     router = context.routerFactory().get();
     router.start(_ -> sender);
     term.scheduleRepeating(OUTAGE_REPORT_INTERVAL_MILLIS, this::reportChannelOutage);
@@ -131,6 +134,7 @@ public final class ShardLeader implements Leader, ShardObserver {
   public void onExpired(Registration registration) {
     sessions.notifyExpiry(registration);
     leases.removeTimer(registration);
+    preloader.onExpired(registration);
     batches.removeRegistration(registration);
   }
 
@@ -198,6 +202,7 @@ public final class ShardLeader implements Leader, ShardObserver {
       Runnable task =
           switch (message) {
             case WorkerMessage.Batch batch -> prepareBatch(batch);
+            case WorkerMessage.Renew renewal -> leases.prepareRenewal(link, renewal);
             case GatewayMessage.Calls batch -> calls.prepareRequests(link, batch.requests());
             case ChannelMessage.Transfer transfer -> receiver.prepareTransfer(link, transfer);
             default -> () -> handleMessage(message);
@@ -216,7 +221,6 @@ public final class ShardLeader implements Leader, ShardObserver {
 
     private void handleMessage(Message message) {
       switch (message) {
-        case WorkerMessage.Renew renewal -> leases.renewLease(link, renewal);
         case ChannelMessage.Congestion congestion -> backpressure.throttleRoots(congestion.roots());
         case WorkerMessage.Attach attach -> attachExecutor(attach);
         case GatewayMessage.Subscribe subscribe -> events.subscribe(link, subscribe, term.proposer);
@@ -251,10 +255,11 @@ public final class ShardLeader implements Leader, ShardObserver {
         case WorkerMessage.ReadResponses answers ->
             pendingCalls.acceptAnswers(session, answers.answers());
         case WorkerMessage.Credit credit -> {
-          session.objectCredit += credit.objectCount();
-          session.byteCredit += credit.byteCount();
+          session.addCredit(credit.objectCount(), credit.byteCount());
           term.requestFlush(placement);
         }
+        case WorkerMessage.RequestAcknowledgement _ ->
+            term.proposer.propose(new Command.Barrier(), _ -> term.frames.requestFrame(session));
         case WorkerMessage.Drain drain -> session.isDraining = drain.isDraining();
         default ->
             throw new DecodingException(

@@ -2,10 +2,11 @@ package dev.leasehold.store.shard.leader;
 
 import dev.leasehold.store.shard.state.StorageKeys;
 import dev.leasehold.store.shard.state.StoredObject;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.List;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds an owner for each unowned object shortly before its earliest timer is due. Only timers
@@ -15,13 +16,21 @@ final class TimerScanner {
   private static final long SCAN_INTERVAL_MILLIS = 2_000;
   private static final long HORIZON_MILLIS = 5_000;
   private static final long CHECK_INTERVAL_MILLIS = 100;
-  private static final int MAX_TIMERS_PER_SCAN = 50_000;
+  private static final int MAX_TIMERS_PER_SCAN = 300_000;
+
+  /** Each may read a header from storage. */
+  private static final int MAX_TIMERS_PER_STEP = 64;
+
+  private static final long STEP_INTERVAL_MILLIS = 1;
 
   private final LeaderTerm term;
   private final Placement placement;
   private final TreeSet<DueTimer> timers =
       new TreeSet<>(
           Comparator.comparingLong(DueTimer::timeMillis).thenComparing(DueTimer::objectId));
+
+  /** The rest of the latest scan of storage, earliest first. */
+  private ArrayDeque<DueTimer> storedTimers = new ArrayDeque<>();
 
   /**
    * The time at the latest check. A slow local clock must not delay timers; a fast one only
@@ -37,7 +46,6 @@ final class TimerScanner {
     activateDueObjects();
     scanTimers();
     term.scheduleRepeating(SCAN_INTERVAL_MILLIS, this::scanTimers);
-    term.scheduleRepeating(CHECK_INTERVAL_MILLIS, this::activateDueObjects);
   }
 
   void addUnowned(StoredObject object) {
@@ -55,7 +63,7 @@ final class TimerScanner {
     term.readInBackground(
         term.state.objects.getView(),
         view -> {
-          List<DueTimer> found = new ArrayList<>();
+          ArrayDeque<DueTimer> found = new ArrayDeque<>();
           view.scan(
               StorageKeys.getFirstKey(StorageKeys.TIMER),
               endKey,
@@ -67,19 +75,34 @@ final class TimerScanner {
               });
           return found;
         },
-        timers::addAll);
+        found -> storedTimers = found);
   }
 
   private void activateDueObjects() {
     nowMillis = Math.max(term.loop.getTimeMillis(), term.log.getMajorityTimeMillis());
-    long dueMillis = nowMillis + CHECK_INTERVAL_MILLIS;
-    while (!timers.isEmpty() && timers.getFirst().timeMillis() <= dueMillis) {
-      DueTimer timer = timers.removeFirst();
+    int timerCount = 0;
+    for (; timerCount < MAX_TIMERS_PER_STEP; timerCount++) {
+      DueTimer timer = takeDueTimer(nowMillis + CHECK_INTERVAL_MILLIS);
+      if (timer == null) {
+        break;
+      }
       StoredObject object = term.state.objects.load(timer.objectId());
       if (object.getWakeTimeMillis() == timer.timeMillis()) {
         placement.requestOwner(object);
       }
       term.state.objects.evictIfUnused(object);
     }
+    long delayMillis =
+        timerCount == MAX_TIMERS_PER_STEP ? STEP_INTERVAL_MILLIS : CHECK_INTERVAL_MILLIS;
+    term.schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), this::activateDueObjects);
+  }
+
+  private @Nullable DueTimer takeDueTimer(long dueMillis) {
+    if (!timers.isEmpty() && timers.getFirst().timeMillis() <= dueMillis) {
+      return timers.removeFirst();
+    }
+    return !storedTimers.isEmpty() && storedTimers.getFirst().timeMillis() <= dueMillis
+        ? storedTimers.removeFirst()
+        : null;
   }
 }

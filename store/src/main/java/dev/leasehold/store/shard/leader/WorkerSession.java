@@ -1,15 +1,19 @@
 package dev.leasehold.store.shard.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.protocol.shard.Delivery;
 import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.store.shard.state.Registration;
+import dev.leasehold.store.shard.state.StoredObject;
 import dev.leasehold.transport.Link;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +37,12 @@ final class WorkerSession extends FramePacer.Output {
   /** The executor's claim, until the batches that it names are applied. */
   WorkerMessage.@Nullable Attach pendingAttach;
 
-  int objectCredit;
-  long byteCredit;
+  /** Objects of other registrations that this executor has or will get a copy of. */
+  int preloadedCount;
+
+  // The objects that the executor was chosen for in this round of the ExecutorSelector.
+  int recentObjectCount;
+  int recentHeavyCount;
 
   /** Objects whose acquisition for this registration is proposed and not yet applied. */
   int acquiringCount;
@@ -55,6 +63,12 @@ final class WorkerSession extends FramePacer.Output {
   /** Evaluated on the socket thread. */
   private List<Supplier<Delivery>> deliveries = new ArrayList<>();
 
+  /** When a new registration first offered credit; null before that, and after a reconnect. */
+  private @Nullable Long startNanos;
+
+  private boolean isNewRegistration;
+  private int objectCredit;
+  private long byteCredit;
   private long windowBytes;
   private long unacknowledgedBytes;
   private int deliveryBytes;
@@ -80,7 +94,30 @@ final class WorkerSession extends FramePacer.Output {
     return registration.objects.size() + acquiringCount;
   }
 
+  boolean hasCredit() {
+    return objectCredit > 0 && byteCredit > 0;
+  }
+
+  void addCredit(int objectCount, long byteCount) {
+    objectCredit += objectCount;
+    byteCredit += byteCount;
+    if (isNewRegistration && startNanos == null) {
+      startNanos = term.loop.getNanoTime();
+    }
+  }
+
+  void spendCredit(StoredObject object) {
+    objectCredit--;
+    byteCredit -= object.getLogLength();
+  }
+
+  /** Returns whether the executor began to take objects after {@code timeNanos}. */
+  boolean isNewerThan(long timeNanos) {
+    return startNanos != null && startNanos - timeNanos > 0;
+  }
+
   void attach() {
+    isNewRegistration = requireNonNull(pendingAttach).registrationId() == 0;
     pendingAttach = null;
     isAttached = true;
     acknowledgedBatchNumber = registration.getLastBatchNumber();
@@ -145,18 +182,14 @@ final class WorkerSession extends FramePacer.Output {
   }
 
   /** Sends {@code images} in frames of bounded size. */
-  void sendGrant(List<ObjectImage> images) {
+  void sendImages(
+      List<ObjectImage> images, Function<List<ObjectImage>, WorkerMessage> createMessage) {
     List<ObjectImage> frame = new ArrayList<>();
     long frameBytes = 0;
     for (ObjectImage image : images) {
-      long imageBytes = 0;
-      for (byte[] segment : image.log()) {
-        imageBytes += segment.length;
-      }
-      objectCredit--;
-      byteCredit -= imageBytes;
+      long imageBytes = image.countLogBytes();
       if (frameBytes + imageBytes > MAX_FRAME_BYTES && !frame.isEmpty()) {
-        send(new WorkerMessage.Grant(frame));
+        send(createMessage.apply(frame));
         frame = new ArrayList<>();
         frameBytes = 0;
       }
@@ -169,7 +202,7 @@ final class WorkerSession extends FramePacer.Output {
       }
     }
     if (!frame.isEmpty()) {
-      send(new WorkerMessage.Grant(frame));
+      send(createMessage.apply(frame));
     }
   }
 

@@ -140,8 +140,13 @@ public final class ObjectTable {
     }
   }
 
-  /** Returns the parts of {@code object} that the current {@link #getView} lacks. */
-  public ObjectLogs.PartialImage readPartialImage(StoredObject object) {
+  /** Returns the parts of each of {@code selected} that the current {@link #getView} lacks. */
+  public List<ObjectLogs.PartialImage> readPartialImages(List<StoredObject> selected) {
+    arena.prefetchChains(selected.stream().mapToLong(object -> object.lastFragment).toArray());
+    return selected.stream().map(this::readPartialImage).toList();
+  }
+
+  private ObjectLogs.PartialImage readPartialImage(StoredObject object) {
     List<byte[]> tail =
         ObjectLogs.readArenaSegments(arena, object.lastFragment, object.firstSegment);
     long storedLength = object.logLength;

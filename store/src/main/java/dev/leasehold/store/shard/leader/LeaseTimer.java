@@ -1,0 +1,132 @@
+package dev.leasehold.store.shard.leader;
+
+import dev.leasehold.protocol.shard.WorkerMessage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures the silence of one registration. Only {@link #tryRenew} is callable from other threads
+ * than the sequencer.
+ *
+ * <p>Time counts as silence only while the leader could have answered a renewal.
+ */
+final class LeaseTimer {
+  static final long MIN_TIMEOUT_NANOS = 1_000_000_000L;
+  static final long MAX_TIMEOUT_NANOS = 2_000_000_000L;
+
+  /** A late renewal predicts later ones: it raises the timeout to this multiple of its delay. */
+  private static final int TIMEOUT_PER_DELAY = 4;
+
+  /** A raised timeout falls by 1 ms in this many. */
+  private static final int TIMEOUT_DECAY_DIVISOR = 30;
+
+  /** The link of the latest renewal in this term. */
+  @Nullable ClientLink link;
+
+  /** Renewals that wait for a quorum. Their worker sends no further ones meanwhile. */
+  int unconfirmedCount;
+
+  // Guarded by this.
+  private long renewalNanos;
+  private long durationNanos = WorkerMessage.MIN_LEASE_NANOS;
+  private long leaseEndNanos;
+  private boolean refusesRenewals;
+
+  private long checkedRenewalNanos;
+  private long silenceNanos;
+  private long detachedNanos;
+  private long timeoutNanos = MIN_TIMEOUT_NANOS;
+  private boolean isExpiring;
+  private volatile boolean isAwaitingSocketThread;
+
+  /** Creates a timer for a lease that a previous leader may have granted until {@code endNanos}. */
+  LeaseTimer(long nowNanos, long endNanos) {
+    renewalNanos = nowNanos;
+    checkedRenewalNanos = nowNanos;
+    leaseEndNanos = endNanos;
+  }
+
+  /** Returns whether the lease now lasts for at least {@code newDurationNanos}. */
+  synchronized boolean tryRenew(long nowNanos, long newDurationNanos) {
+    if (refusesRenewals) {
+      return false;
+    }
+    renewalNanos = nowNanos;
+    durationNanos = newDurationNanos;
+    leaseEndNanos = nowNanos + Math.max(leaseEndNanos - nowNanos, newDurationNanos);
+    return true;
+  }
+
+  synchronized void refuseRenewals() {
+    refusesRenewals = true;
+  }
+
+  /** Returns true, once, if the lease has run out. It cannot be renewed afterwards. */
+  synchronized boolean tryExpire(long nowNanos) {
+    if (isExpiring || nowNanos - leaseEndNanos < 0) {
+      return false;
+    }
+    isExpiring = true;
+    refusesRenewals = true;
+    return true;
+  }
+
+  /** Adds {@code elapsedNanos} in which the sequencer was running. */
+  synchronized void advanceTime(long nowNanos, long elapsedNanos, boolean isAttached) {
+    detachedNanos = isAttached ? 0 : detachedNanos + elapsedNanos;
+    long requiredTimeoutNanos = timeoutNanos - elapsedNanos / TIMEOUT_DECAY_DIVISOR;
+    if (renewalNanos != checkedRenewalNanos) {
+      long delayNanos =
+          renewalNanos - checkedRenewalNanos - durationNanos / WorkerMessage.RENEWALS_PER_LEASE;
+      requiredTimeoutNanos = Math.max(requiredTimeoutNanos, TIMEOUT_PER_DELAY * delayNanos);
+      checkedRenewalNanos = renewalNanos;
+      silenceNanos = Math.min(nowNanos - renewalNanos, elapsedNanos);
+    } else if (unconfirmedCount == 0 && !isAwaitingSocketThread) {
+      silenceNanos += elapsedNanos;
+      if (link != null && isLate()) {
+        // A renewal may be waiting in a socket whose thread is stalled.
+        isAwaitingSocketThread = true;
+        link.executeAfterReads(() -> isAwaitingSocketThread = false);
+      }
+    }
+    timeoutNanos = Math.clamp(requiredTimeoutNanos, MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
+  }
+
+  void resetSilence() {
+    silenceNanos = 0;
+  }
+
+  /** Returns whether the worker has missed a renewal. */
+  synchronized boolean isLate() {
+    return silenceNanos >= durationNanos / 2;
+  }
+
+  synchronized boolean hasLapsed() {
+    return silenceNanos >= durationNanos;
+  }
+
+  /** Returns whether both links have closed, as they do when a process ends. */
+  boolean isDisconnected() {
+    return link != null && link.isClosed() && detachedNanos > 0;
+  }
+
+  /** Returns whether the expiry is likely enough to prepare for. */
+  boolean isSuspect() {
+    return isDisconnected() || silenceNanos >= timeoutNanos / 2;
+  }
+
+  boolean isOverdue() {
+    return isDisconnected() ? hasLapsed() : silenceNanos >= timeoutNanos;
+  }
+
+  boolean isExpiring() {
+    return isExpiring;
+  }
+
+  long getSilenceNanos() {
+    return silenceNanos;
+  }
+
+  long getDetachedNanos() {
+    return detachedNanos;
+  }
+}
