@@ -111,6 +111,15 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
   }
 
   @Override
+  public void decodeState() {
+    if (getHandlerCount() == 0) {
+      getTree();
+    } else if (savedLog != null) {
+      savedLog.buildPrefix();
+    }
+  }
+
+  @Override
   public void restoreHandlers(ScriptHost host) {
     if (savedLog != null && getHandlerCount() > 0) {
       tree = HandlerReplay.replayLog(this, savedLog, host);
@@ -409,7 +418,7 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
   @Override
   public long estimateHeapBytes() {
     return (tree == null ? 0 : tree.estimateHeapBytes())
-        + (savedLog == null ? 0 : savedLog.byteSize);
+        + (savedLog == null ? 0 : savedLog.estimateHeapBytes());
   }
 
   @Override

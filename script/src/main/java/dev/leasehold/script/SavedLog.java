@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An object's sections, parsed: the snapshot that the log starts from, and all entries after its
@@ -34,6 +35,11 @@ final class SavedLog {
   long nextHandlerId = 1;
   long byteSize;
   long entryBytes;
+
+  /** The result of {@link #buildPrefix}, until {@link #buildState} takes it. */
+  private @Nullable StateTree prefixTree;
+
+  private int prefixEntryCount;
 
   /** By ID, the length of the entries that precede each unfinished handler. */
   final Long2LongOpenHashMap suspensionOffsets = new Long2LongOpenHashMap(1);
@@ -95,15 +101,42 @@ final class SavedLog {
    * the step again.
    */
   StateTree buildState(BiPredicate<StateTree, LogEntry.HandlerStep> replayer) {
+    StateTree tree = prefixTree == null ? StateTree.beginLoad(snapshot) : prefixTree;
+    int startIndex = prefixTree == null ? 0 : prefixEntryCount;
+    prefixTree = null;
+    applyEntries(tree, entries.subList(startIndex, entries.size()), replayer);
+    tree.endLoad();
+    return tree;
+  }
+
+  /** Does the part of {@link #buildState} that precedes the oldest unfinished handler. */
+  void buildPrefix() {
+    int count = 0;
+    while (count < entries.size()
+        && !(entries.get(count) instanceof LogEntry.Suspension suspension
+            && suspensionOffsets.containsKey(suspension.handlerId()))) {
+      count++;
+    }
     StateTree tree = StateTree.beginLoad(snapshot);
-    for (LogEntry entry : entries) {
+    applyEntries(tree, entries.subList(0, count), (_, _) -> false);
+    prefixTree = tree;
+    prefixEntryCount = count;
+  }
+
+  long estimateHeapBytes() {
+    return byteSize + (prefixTree == null ? 0 : prefixTree.estimateHeapBytes());
+  }
+
+  private static void applyEntries(
+      StateTree tree,
+      List<LogEntry> selected,
+      BiPredicate<StateTree, LogEntry.HandlerStep> replayer) {
+    for (LogEntry entry : selected) {
       if (entry instanceof LogEntry.Change change) {
         tree.applyDelta(change.changes());
       } else if (entry instanceof LogEntry.HandlerStep step && !replayer.test(tree, step)) {
         tree.applyDelta(step.changes());
       }
     }
-    tree.endLoad();
-    return tree;
   }
 }

@@ -32,6 +32,9 @@ public interface ScriptInstance {
     return new LoggedInstance(objectId, new SavedLog(sections));
   }
 
+  /** Decodes as much of the state as needs no engine, which the first use would otherwise do. */
+  void decodeState();
+
   /** Returns 0 until {@code init} has run or the state was set. */
   int getStateVersion();
 

@@ -27,6 +27,11 @@ class FailoverTest {
         methods: {
           fill(ctx, { length }) { ctx.state.text = "x".repeat(length); return ctx.state.count = 0; },
           increment(ctx) { return ++ctx.state.count; },
+          async incrementTwice(ctx, target) {
+            const first = ++ctx.state.count;
+            await ctx.call(target, "increment");
+            return [first, ++ctx.state.count];
+          },
         },
       });
       """;
@@ -58,6 +63,22 @@ class FailoverTest {
     assertThat(incrementAll(objectIds)).containsOnly("1");
     assertThat(cluster.getTimeMicros() - startMicros).isLessThan(450_000);
     assertThat(cluster.network.getSentBytes() - sentBytes).isLessThan(500L * objectIds.size());
+  }
+
+  @Test
+  void resumesSuspendedHandlerFromPreloadedLog() {
+    createObjects(8, 100_000);
+    String objectId = listObjects(VICTIM).getFirst();
+    String target = listObjects("worker-2").getFirst();
+    cluster.pauseNode("worker-2");
+    CompletableFuture<ObjectReply> suspended =
+        cluster.submitCall(objectId, "incrementTwice", '"' + target + '"');
+    assertThat(incrementAll(List.of(objectId))).containsOnly("2");
+
+    cluster.killNode(VICTIM);
+    cluster.resumeNode("worker-2");
+
+    assertThat(awaitResult(suspended)).isEqualTo("[1,3]");
   }
 
   @Test

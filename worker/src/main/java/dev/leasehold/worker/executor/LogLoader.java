@@ -196,6 +196,7 @@ final class LogLoader {
     }
     try {
       ObjectLog decoded = ObjectLog.load(log.header.objectId(), log.encoded);
+      decoded.getScript().decodeState();
       log.decoded = decoded;
       log.encoded = List.of();
     } catch (RuntimeException _) {
