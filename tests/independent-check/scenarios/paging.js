@@ -9,12 +9,15 @@ export const paging = {
     const [{ holder, parts }, receiver] = await Promise.all([client.createHolder(6), client.createHolder(0)]);
     /** @type {string[]} */
     const listed = [];
-    while (listed.length <= parts.length) {
-      const page = await client.getResult(holder, "listParts", { after: listed.at(-1), limit: PAGE_SIZE });
-      if (page.length === 0) break;
-      listed.push(...page);
+    /** @type {string | null | undefined} */
+    let cursor;
+    while (cursor !== null && listed.length <= parts.length) {
+      const page = await client.getResult(holder, "listParts", { cursor, limit: PAGE_SIZE });
+      if (page.items.length === 0) break;
+      cursor = page.cursor;
+      listed.push(...page.items);
       await client.getResult(holder, "moveParts", {
-        moves: [{ item: page.at(-1), from: holder, to: receiver.holder }],
+        moves: [{ item: page.items.at(-1), from: holder, to: receiver.holder }],
       });
       await client.changeOwner(holder);
     }

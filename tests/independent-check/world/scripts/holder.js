@@ -15,5 +15,5 @@ export default defineObject({
     },
     moveParts: (ctx, { moves }) => ctx.exchange(() => ({ moves })),
   },
-  queries: { listParts: (ctx, { after, limit }) => ctx.inventory.list({ after, limit }) },
+  queries: { listParts: (ctx, { cursor, limit }) => ctx.inventory.listPage({ cursor, limit }) },
 });

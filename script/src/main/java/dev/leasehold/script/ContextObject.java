@@ -22,8 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class ContextObject {
   private static final int MAX_ARGUMENT_BYTES = 4 << 20;
   private static final int MAX_NAME_LENGTH = 256;
-  private static final double MAX_DELAY_MILLIS = 1e13;
+  private static final long MAX_TIMER_MILLIS = 10_000_000_000_000L;
+  private static final long MAX_SLEEP_MILLIS = 3_600_000;
   private static final byte[] EMPTY_OBJECT = "{}".getBytes(UTF_8);
+  private static final PropertyKey WHEN_IDLE = new PropertyKey("whenIdle");
   private static final PropertyKey HOLDER = new PropertyKey("holder");
 
   private ContextObject() {}
@@ -48,9 +50,16 @@ final class ContextObject {
         "elapsedMs",
         () -> Values.fromLong(steps.get().hostAccess.observeNumber(ScriptHost::getElapsedMillis)),
         null);
+    Realm.defineComputed(
+        context,
+        "version",
+        () -> Values.fromLong(steps.get().hostAccess.observeNumber(ScriptHost::getObjectVersion)),
+        null);
     realm.defineFunction(context, "call", arguments -> beginCall(steps.get(), arguments));
     realm.defineFunction(context, "create", arguments -> beginCreation(steps.get(), arguments));
-    realm.defineFunction(context, "destroy", _ -> beginDestruction(steps.get()));
+    realm.defineFunction(
+        context, "destroy", arguments -> beginDestruction(steps.get(), arguments.get(0)));
+    realm.defineFunction(context, "sleep", arguments -> beginSleep(steps.get(), arguments.get(0)));
     realm.defineFunction(
         context, "exchange", arguments -> beginExchange(steps.get(), arguments.get(0)));
     realm.defineFunction(context, "send", arguments -> sendMessage(steps.get(), arguments));
@@ -94,11 +103,37 @@ final class ContextObject {
     return addOperation(step, null);
   }
 
-  private static Object beginDestruction(Step step) {
+  private static Object beginDestruction(Step step, Object options) {
     step.requireSuspendable("ctx.destroy", false);
+    Object option = Values.getProperty(Values.requireOptions(options), WHEN_IDLE);
+    if (!Values.isAbsent(option) && !(option instanceof Boolean)) {
+      throw Values.createTypeError("whenIdle must be a boolean, but is " + Values.describe(option));
+    }
+    boolean whenIdle = option instanceof Boolean value && value;
     int index = step.continuation.operations.size();
-    step.hostAccess.addEffect(1, 0, 1, host -> host.destroy(step.handler.id, index));
+    step.hostAccess.addEffect(
+        1, 0, whenIdle ? 3 : 1, host -> host.destroy(step.handler.id, index, whenIdle));
     return addOperation(step, null);
+  }
+
+  private static Object beginSleep(Step step, Object delay) {
+    step.requireSuspendable("ctx.sleep", false);
+    long delayMillis = requireDelay(delay, MAX_SLEEP_MILLIS);
+    int index = step.continuation.operations.size();
+    step.hostAccess.addEffect(
+        1, 0, Long.hashCode(delayMillis), host -> host.sleep(step.handler.id, index, delayMillis));
+    step.hostAccess.countTimer(0);
+    return addOperation(step, null);
+  }
+
+  private static long requireDelay(Object value, long maxMillis) {
+    if (!(value instanceof Number delay
+        && delay.doubleValue() >= 0
+        && delay.doubleValue() <= maxMillis)) {
+      throw Values.createRangeError(
+          "delayMs must be a number from 0 to " + maxMillis + ", but is " + Values.describe(value));
+    }
+    return (long) Math.ceil(delay.doubleValue());
   }
 
   private static Object beginExchange(Step step, Object plan) {
@@ -157,15 +192,7 @@ final class ContextObject {
   private static Object setTimer(Step step, NativeFunction.Arguments arguments) {
     step.requireWritable("ctx.setTimer");
     String name = Values.requireName("name", arguments.get(0), MAX_NAME_LENGTH);
-    if (!(arguments.get(1) instanceof Number delay
-        && delay.doubleValue() >= 0
-        && delay.doubleValue() <= MAX_DELAY_MILLIS)) {
-      throw Values.createRangeError(
-          "delayMs must be a number from 0 to "
-              + (long) MAX_DELAY_MILLIS
-              + ", but is "
-              + Values.describe(arguments.get(1)));
-    }
+    long delayMillis = requireDelay(arguments.get(1), MAX_TIMER_MILLIS);
     String method = Values.requireString("method", arguments.get(2));
     if (!step.getType().manifest.methods().contains(method)) {
       throw Values.createTypeError(
@@ -175,7 +202,6 @@ final class ContextObject {
               + Values.describe(arguments.get(2)));
     }
     byte[] json = encodeArguments(step, arguments.get(3));
-    long delayMillis = (long) Math.ceil(delay.doubleValue());
     step.hostAccess.addEffect(
         1,
         json.length,

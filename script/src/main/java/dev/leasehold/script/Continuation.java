@@ -31,7 +31,7 @@ final class Continuation {
   /** Where this handler's searches with module-level regular expressions continue. */
   List<Object> patternIndexes = List.of();
 
-  /** The inventory sequence of each item that ended a full page of this handler, or null. */
+  /** The inventory sequence of each item that ended a full page of a legacy handler, or null. */
   @Nullable Map<String, Long> pageEnds;
 
   @Nullable SplittableRandom random;

@@ -8,15 +8,21 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds {@code ctx.holder}, {@code ctx.inventory} and {@code ctx.balances}. */
 final class CustodyFunctions {
   private static final int MAX_CURRENCY_LENGTH = 64;
+  private static final Pattern CURSOR_SYNTAX = Pattern.compile("[0-9a-f]{8}([0-9a-f]{1,15})");
   private static final PropertyKey TYPE = new PropertyKey("type");
   private static final PropertyKey AFTER = new PropertyKey("after");
+  private static final PropertyKey CURSOR = new PropertyKey("cursor");
+  private static final PropertyKey ITEMS = new PropertyKey("items");
   private static final PropertyKey LIMIT = new PropertyKey("limit");
   private static final PropertyKey OBJECT = new PropertyKey("object");
 
@@ -79,8 +85,12 @@ final class CustodyFunctions {
           String type = Values.requireOptionalString("type", Values.getProperty(options, TYPE));
           String after = Values.requireOptionalString("after", Values.getProperty(options, AFTER));
           int limit = Values.requireLimit(Values.getProperty(options, LIMIT));
-          return createIdArray(realm, listPage(steps.get(), type, after, limit));
+          return createIdArray(realm, listItems(steps.get(), type, after, limit));
         });
+    realm.defineFunction(
+        inventory,
+        "listPage",
+        arguments -> listPage(steps.get(), Values.requireOptions(arguments.get(0))));
     realm.defineFunction(
         inventory,
         "listReserved",
@@ -91,37 +101,97 @@ final class CustodyFunctions {
     return inventory;
   }
 
-  /**
-   * Records the position of a full page's last item, which may leave and return before the next
-   * page.
-   */
-  private static List<String> listPage(
+  private static List<String> listItems(
       Step step, @Nullable String type, @Nullable String after, int limit) {
-    Map<String, Long> pageEnds = step.continuation.pageEnds;
-    Invocation invocation = step.handler.invocation;
-    PageRequest request =
-        new PageRequest(
-            type,
-            after,
-            pageEnds == null ? null : pageEnds.get(after),
-            limit,
-            invocation.caller(),
-            invocation.name());
-    List<String> items = step.hostAccess.observeIds(custody -> custody.listPage(request));
-    if (pageEnds != null) {
-      items.forEach(pageEnds::remove);
+    if (step.handler.isLegacy) {
+      return listForLegacyHandler(step, type, after, limit);
     }
-    if (!items.isEmpty() && items.size() == limit) {
-      if (pageEnds == null) {
-        pageEnds = new HashMap<>(2);
-        step.continuation.pageEnds = pageEnds;
+    if (after != null) {
+      throw Values.createTypeError(
+          "list has no option after; use ctx.inventory.listPage({type, cursor, limit})");
+    }
+    return step.hostAccess.observeIds(custody -> custody.listItems(type, 0, limit));
+  }
+
+  private static Object listPage(Step step, Object options) {
+    String type = Values.requireOptionalString("type", Values.getProperty(options, TYPE));
+    String cursor = Values.requireOptionalString("cursor", Values.getProperty(options, CURSOR));
+    int limit =
+        Math.min(Values.requireLimit(Values.getProperty(options, LIMIT)), Integer.MAX_VALUE - 1);
+    long afterSequence = cursor == null ? 0 : parseCursor(step, cursor);
+    // One more item shows whether another page follows.
+    List<String> items =
+        step.hostAccess.observeIds(custody -> custody.listItems(type, afterSequence, limit + 1));
+    String nextCursor = null;
+    if (items.size() > limit) {
+      items = items.subList(0, limit);
+      nextCursor =
+          formatCursor(step, limit == 0 ? afterSequence : observeSequence(step, items.getLast()));
+    }
+    Object page = step.release.realm.createObject();
+    Values.setProperty(page, ITEMS, createIdArray(step.release.realm, items));
+    Values.setProperty(page, CURSOR, Values.fromString(nextCursor));
+    return page;
+  }
+
+  private static long observeSequence(Step step, String item) {
+    return step.hostAccess.observeNumber(host -> host.getCustody().getItemSequence(item));
+  }
+
+  /** The checksum exposes a cursor whose sequence would mean another position in this inventory. */
+  private static String formatCursor(Step step, long sequence) {
+    long key = step.hostAccess.observeNumber(host -> host.getCustody().getCursorKey());
+    return "%08x%x".formatted(Objects.hash(step.instance.objectId, key, sequence), sequence);
+  }
+
+  private static long parseCursor(Step step, String cursor) {
+    Matcher matcher = CURSOR_SYNTAX.matcher(cursor);
+    if (matcher.matches()) {
+      long sequence = Long.parseLong(matcher.group(1), 16);
+      if (cursor.equals(formatCursor(step, sequence))) {
+        return sequence;
       }
-      pageEnds.put(
-          items.getLast(),
-          step.hostAccess.observeNumber(
-              host -> host.getCustody().getItemSequence(items.getLast())));
+    }
+    throw Values.createTypeError(
+        "cursor is not from listPage of "
+            + step.instance.objectId
+            + ", or is older than its import; list from the start again");
+  }
+
+  /**
+   * A handler that version 0.1.0 suspended has logged these observations, and may pass an item ID
+   * as {@code after} until it ends.
+   */
+  private static List<String> listForLegacyHandler(
+      Step step, @Nullable String type, @Nullable String after, int limit) {
+    if (step.continuation.pageEnds == null) {
+      step.continuation.pageEnds = new HashMap<>(2);
+    }
+    Map<String, Long> pageEnds = step.continuation.pageEnds;
+    List<String> items =
+        step.hostAccess.observeIds(
+            custody ->
+                custody.listItems(
+                    type, after == null ? 0 : findLegacySequence(custody, pageEnds, after), limit));
+    items.forEach(pageEnds::remove);
+    if (!items.isEmpty() && items.size() == limit) {
+      pageEnds.put(items.getLast(), observeSequence(step, items.getLast()));
     }
     return items;
+  }
+
+  private static long findLegacySequence(
+      CustodyView custody, Map<String, Long> pageEnds, String after) {
+    Long sequence = pageEnds.get(after);
+    if (sequence != null) {
+      return sequence;
+    } else if (custody.hasItem(after) || custody.listReservedItems().contains(after)) {
+      return custody.getItemSequence(after);
+    } else if (custody.getItemCount() == 0) {
+      return 0;
+    }
+    throw new IllegalArgumentException(
+        "after (" + after + ") is not in the inventory; list from the start again");
   }
 
   private static Object createIdArray(Realm realm, List<String> ids) {

@@ -12,10 +12,13 @@ public interface CustodyView {
   int getItemCount();
 
   /**
-   * Lists unreserved items, oldest first. An {@link IllegalArgumentException} is passed to the
-   * script.
+   * Lists the unreserved items whose {@link #getItemSequence} is above {@code afterSequence},
+   * oldest first.
    */
-  List<String> listPage(PageRequest request);
+  List<String> listItems(@Nullable String type, long afterSequence, int limit);
+
+  /** Returns a number that changes when an import renumbers the items. */
+  int getCursorKey();
 
   /** Returns the number that orders {@code item}, which must be held, by its latest arrival. */
   long getItemSequence(String item);

@@ -24,6 +24,7 @@ final class Handler {
   long logOffset;
 
   int stepCount;
+  boolean isLegacy;
   long replayBytes;
   boolean hasReplied;
 

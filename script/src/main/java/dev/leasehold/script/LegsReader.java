@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.asset.Move;
+import dev.leasehold.protocol.asset.ObjectLeg;
 import dev.leasehold.protocol.asset.Requirement;
 import dev.leasehold.protocol.asset.Transfer;
 import dev.leasehold.script.js.PropertyKey;
@@ -28,9 +29,15 @@ final class LegsReader {
   private static final PropertyKey HOLDER = new PropertyKey("holder");
   private static final PropertyKey CURRENCY = new PropertyKey("currency");
   private static final PropertyKey AMOUNT = new PropertyKey("amount");
+  private static final PropertyKey ARGS = new PropertyKey("args");
+  private static final PropertyKey VERSION = new PropertyKey("version");
   private static final PropertyKey DATA = new PropertyKey("data");
 
   private final Step step;
+  private final List<Move> moves = new ArrayList<>();
+  private final List<Transfer> transfers = new ArrayList<>();
+  private final List<Requirement> requirements = new ArrayList<>();
+  private final List<ObjectLeg> objectLegs = new ArrayList<>();
   private int remainingDataBytes = MAX_DATA_BYTES;
 
   LegsReader(Step step) {
@@ -40,35 +47,18 @@ final class LegsReader {
   Legs readLegs(Object terms) {
     if (!Values.isPlainObject(terms)) {
       throw Values.createTypeError(
-          "plan must return {moves, transfers, requires, commit}, but returned "
+          "plan must return {moves, transfers, creates, destroys, requires, commit}, but returned "
               + Values.describe(terms));
     }
-    List<Move> moves = new ArrayList<>();
-    List<Transfer> transfers = new ArrayList<>();
-    List<Requirement> requirements = new ArrayList<>();
     Values.getProperties(terms)
         .forEach(
             (key, value) -> {
               switch (key) {
-                case "moves" ->
-                    forEachLeg(
-                        key,
-                        value,
-                        leg ->
-                            moves.add(
-                                new Move(
-                                    readId(leg, ITEM),
-                                    readId(leg, FROM),
-                                    readId(leg, TO),
-                                    readData(leg))));
+                case "moves" -> forEachLeg(key, value, this::addMove);
                 case "transfers" -> forEachLeg(key, value, leg -> transfers.add(readTransfer(leg)));
-                case "requires" ->
-                    forEachLeg(
-                        key,
-                        value,
-                        leg ->
-                            requirements.add(
-                                new Requirement(readId(leg, ITEM), readId(leg, HOLDER))));
+                case "creates" -> forEachLeg(key, value, this::addCreation);
+                case "destroys" -> forEachLeg(key, value, this::addDestruction);
+                case "requires" -> forEachLeg(key, value, this::addRequirement);
                 case "commit" -> {
                   if (!Values.isAbsent(value) && !Values.isFunction(value)) {
                     throw Values.createTypeError(
@@ -79,10 +69,10 @@ final class LegsReader {
                     throw Values.createTypeError(
                         "plan returned the unknown key \""
                             + key
-                            + "\"; expected moves, transfers, requires or commit");
+                            + "\"; expected moves, transfers, creates, destroys, requires or commit");
               }
             });
-    return new Legs(moves, transfers, requirements);
+    return new Legs(moves, transfers, requirements, objectLegs);
   }
 
   private static void forEachLeg(String name, Object legs, Consumer<Object> action) {
@@ -91,6 +81,43 @@ final class LegsReader {
         action.accept(leg);
       }
     }
+  }
+
+  private void addMove(Object leg) {
+    moves.add(new Move(readId(leg, ITEM), readId(leg, FROM), readId(leg, TO), readJson(leg, DATA)));
+  }
+
+  private void addCreation(Object leg) {
+    String item = readId(leg, ITEM);
+    String holder = Values.isAbsent(Values.getProperty(leg, HOLDER)) ? null : readId(leg, HOLDER);
+    String argumentsJson = readJson(leg, ARGS);
+    objectLegs.add(
+        new ObjectLeg.Creation(item, holder, argumentsJson == null ? "{}" : argumentsJson));
+    if (holder != null) {
+      moves.add(new Move(item, null, holder, readJson(leg, DATA)));
+    }
+  }
+
+  private void addDestruction(Object leg) {
+    String item = readId(leg, ITEM);
+    String holder = readId(leg, HOLDER);
+    objectLegs.add(new ObjectLeg.Destruction(item, holder));
+    moves.add(new Move(item, holder, null, readJson(leg, DATA)));
+  }
+
+  private void addRequirement(Object leg) {
+    String item = readId(leg, ITEM);
+    String holder = readId(leg, HOLDER);
+    requirements.add(new Requirement(item, holder));
+    Object version = Values.getProperty(leg, VERSION);
+    if (version == Values.UNDEFINED) {
+      return;
+    }
+    if (!Values.isInteger(version, Values.MAX_SAFE_INTEGER)) {
+      throw createRefusal(
+          "version must be a non-negative safe integer, but is " + Values.describe(version));
+    }
+    objectLegs.add(new ObjectLeg.VersionCheck(item, holder, ((Number) version).longValue()));
   }
 
   private Transfer readTransfer(Object leg) {
@@ -104,7 +131,7 @@ final class LegsReader {
         ((Number) amount).longValue(),
         readId(leg, FROM),
         readId(leg, TO),
-        readData(leg));
+        readJson(leg, DATA));
   }
 
   private String readId(Object leg, PropertyKey key) {
@@ -116,12 +143,12 @@ final class LegsReader {
     return objectId;
   }
 
-  private @Nullable String readData(Object leg) {
-    Object data = Values.getProperty(leg, DATA);
+  private @Nullable String readJson(Object leg, PropertyKey key) {
+    Object data = Values.getProperty(leg, key);
     if (data == Values.UNDEFINED) {
       return null;
     }
-    byte[] json = step.stringify("data", data, remainingDataBytes);
+    byte[] json = step.stringify(key.toString(), data, remainingDataBytes);
     remainingDataBytes -= json.length;
     return new String(json, UTF_8);
   }

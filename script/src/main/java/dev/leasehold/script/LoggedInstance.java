@@ -39,6 +39,7 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
   private @Nullable DeltaBuffer delta;
 
   private boolean hasDelta;
+  private boolean hasStateDelta;
   private boolean hasLog;
 
   /** The length of all entries that were loaded or appended. */
@@ -310,6 +311,7 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
   private void commitStep(Step step, StepInput input, ScriptHost host) {
     Handler handler = step.handler;
     step.commit();
+    hasStateDelta |= step.changes.length > 0;
     if (step.isHandlerFinished()) {
       if (step.changes.length > 0) {
         appendEntry(step.continuation, new LogEntry.Change(step.changes));
@@ -437,6 +439,7 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
       throw new IllegalArgumentException(error.getMessage(), error);
     }
     transaction.commit();
+    hasStateDelta = true;
     setStateVersion(version);
   }
 
@@ -477,12 +480,18 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
   }
 
   @Override
+  public boolean hasStateDelta() {
+    return hasStateDelta;
+  }
+
+  @Override
   public void writeDelta(ByteWriter output) {
     output.writeByte(hasLog ? SavedLog.DELTA : SavedLog.FIRST_DELTA);
     hasLog = true;
     if (hasDelta) {
       requireNonNull(delta).moveTo(output);
       hasDelta = false;
+      hasStateDelta = false;
     }
   }
 

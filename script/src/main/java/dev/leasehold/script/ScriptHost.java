@@ -30,6 +30,9 @@ public interface ScriptHost {
 
   long getElapsedMillis();
 
+  /** Returns {@code ctx.version}. */
+  long getObjectVersion();
+
   CustodyView getCustody();
 
   /**
@@ -71,7 +74,9 @@ public interface ScriptHost {
       byte[] arguments,
       @Nullable String holder);
 
-  void destroy(long handlerId, int operationIndex);
+  void destroy(long handlerId, int operationIndex, boolean whenIdle);
+
+  void sleep(long handlerId, int operationIndex, long delayMillis);
 
   /** Starts an exchange, whose legs {@link ScriptInstance#runPlan} gives. */
   void exchange(long handlerId, int operationIndex);

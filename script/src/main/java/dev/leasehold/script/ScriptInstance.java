@@ -146,6 +146,9 @@ public interface ScriptInstance {
 
   boolean hasDelta();
 
+  /** Returns whether the delta changes the state, and not only suspended handlers. */
+  boolean hasStateDelta();
+
   /** Writes one section with everything that changed since the previous call. */
   void writeDelta(ByteWriter output);
 

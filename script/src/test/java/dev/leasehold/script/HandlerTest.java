@@ -24,7 +24,7 @@ class HandlerTest {
           increment: ({ state }) => ++state.count,
           async observe(ctx) {
             const seen = [ctx.state.count, Date.now(), +new Date(), Math.random(), ctx.inventory.list(), ctx.balances.get('gold')];
-            try { ctx.inventory.list({ after: 'item/9' }); } catch (error) { seen.push(error.message); }
+            try { ctx.inventory.listPage({ cursor: '000000009' }); } catch (error) { seen.push(error.name); }
             ctx.emit('seen', seen);
             console.log('waiting', { n: 1 });
             await echo(ctx);
@@ -127,7 +127,7 @@ class HandlerTest {
     assertThat(result.attachment()).containsExactly(42);
     assertThat(object.host.effects).hasSize(2).containsOnly(object.host.effects.getFirst());
     assertThat(object.host.effects.getFirst())
-        .matches("emit seen \\[0,1000000,1000000,0\\.\\d+,\\[],0,\"after is not held\"]");
+        .matches("emit seen \\[0,1000000,1000000,0\\.\\d+,\\[],0,\"TypeError\"]");
     assertThat(object.host.logLines).containsExactly("info waiting {\"n\":1}");
   }
 

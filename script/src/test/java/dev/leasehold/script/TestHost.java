@@ -75,7 +75,18 @@ class TestHost implements ScriptHost, CustodyView {
   }
 
   @Override
-  public void destroy(long handlerId, int operationIndex) {
+  public long getObjectVersion() {
+    return 1;
+  }
+
+  @Override
+  public void sleep(long handlerId, int operationIndex, long delayMillis) {
+    effects.add("sleep " + delayMillis);
+    operations.add(new Operation(handlerId, operationIndex, "", "null".getBytes(UTF_8)));
+  }
+
+  @Override
+  public void destroy(long handlerId, int operationIndex, boolean whenIdle) {
     effects.add("destroy");
     operations.add(new Operation(handlerId, operationIndex, "", "null".getBytes(UTF_8)));
   }
@@ -136,15 +147,13 @@ class TestHost implements ScriptHost, CustodyView {
   }
 
   @Override
-  public List<String> listPage(PageRequest request) {
-    return listItems(request.type(), request.after(), request.limit());
+  public int getCursorKey() {
+    return 0;
   }
 
-  List<String> listItems(String type, String after, int limit) {
-    if (after != null && !items.contains(after)) {
-      throw new IllegalArgumentException("after is not held");
-    }
-    return items.stream().limit(limit).toList();
+  @Override
+  public List<String> listItems(String type, long afterSequence, int limit) {
+    return items.stream().skip(afterSequence).limit(limit).toList();
   }
 
   @Override

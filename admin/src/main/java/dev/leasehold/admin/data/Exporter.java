@@ -98,7 +98,7 @@ public final class Exporter {
     ObjectLog log = ObjectLog.load(objectId, image.log());
     AssetLedger ledger = log.getExchanges().getCustody();
     audit.addObject(objectId, exists, log.getExchanges());
-    if (!exists) {
+    if (!exists && !log.getExchanges().isLocked()) {
       return;
     }
     if (ledger.getHolder() == null && !log.getExchanges().hasOpenWork()) {
@@ -111,6 +111,7 @@ public final class Exporter {
 
   private AuditReport writeDeferredObjects() throws IOException {
     AuditReport report = audit.createReport();
+    deferredObjects.keySet().removeIf(objectId -> !audit.containsObject(objectId));
     deferredObjects.forEach((objectId, object) -> audit.updateHolder(objectId, object.ledger()));
     List<DeferredObject> ordered = new ArrayList<>();
     for (String item : audit.getListedItems()) {

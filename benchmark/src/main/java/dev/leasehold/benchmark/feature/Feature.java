@@ -1,5 +1,6 @@
 package dev.leasehold.benchmark.feature;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.benchmark.load.Parallel;
 import java.util.Collections;
 import java.util.List;
@@ -146,9 +147,8 @@ record Feature(
 
   private static IntConsumer prepareListing(Fixture fixture) {
     fixture.importItems(fixture.id, fixture.size, "{}");
-    return _ ->
-        fixture.expectResult(
-            4, "listItems", Map.of("after", fixture.formatPeerId(fixture.size / 2)));
+    JsonNode cursor = fixture.call(fixture.id, "findCursor", Map.of("limit", fixture.size / 2));
+    return _ -> fixture.expectResult(4, "listItems", Map.of("cursor", cursor));
   }
 
   /** Moves {@code legCount} items of an inventory out and, in the next operation, back. */

@@ -57,14 +57,48 @@ declare module "leasehold" {
     data?: any;
   }
 
-  /** The argument of an exchange hook. `"item" in leg` tells a move from a transfer. */
-  export type Leg = (Move | Transfer) & { exchangeId: string; initiator: ObjectId };
+  export interface Creation {
+    item: ObjectId;
+    /** The argument of `init`. */
+    args?: unknown;
+    holder?: ObjectId;
+    data?: any;
+  }
+
+  export interface Destruction {
+    item: ObjectId;
+    holder: ObjectId;
+    data?: any;
+  }
+
+  export interface Requirement {
+    item: ObjectId;
+    holder: ObjectId;
+    /** A `ctx.version` of the item. Refused with `version_changed` if its state, inventory or balances have changed. */
+    version?: number;
+  }
+
+  export interface ItemLeg {
+    item: ObjectId;
+    /** `null` if the item is being created. */
+    from: ObjectId | null;
+    /** `null` if the item is being destroyed. */
+    to: ObjectId | null;
+    /** Absent in `canGive` and `canReceive`. */
+    moveCount?: number;
+    data?: any;
+  }
+
+  /** The argument of an exchange hook. `"item" in leg` tells an item from a transfer. */
+  export type Leg = (ItemLeg | Transfer) & { exchangeId: string; initiator: ObjectId };
 
   export interface ExchangeTerms<R> {
     moves?: readonly Move[];
     transfers?: readonly Transfer[];
-    /** Conditions that hold throughout the exchange. */
-    requires?: readonly { item: ObjectId; holder: ObjectId }[];
+    creates?: readonly Creation[];
+    destroys?: readonly Destruction[];
+    /** Conditions that hold at the decision. */
+    requires?: readonly Requirement[];
     /** Runs synchronously in the deciding turn. A throw cancels the whole exchange. */
     commit?(): R;
   }
@@ -81,7 +115,12 @@ declare module "leasehold" {
     readonly size: number;
     has(item: ObjectId): boolean;
     /** Lists items, oldest first. Those that an open exchange has reserved are left out. */
-    list(options?: { type?: string; after?: ObjectId; limit?: number }): ObjectId[];
+    list(options?: { type?: string; limit?: number }): ObjectId[];
+    /** Like `list`, continuing at the `cursor` of the previous page. The last page's `cursor` is `null`. */
+    listPage(options?: { type?: string; cursor?: string | null; limit?: number }): {
+      items: ObjectId[];
+      cursor: string | null;
+    };
     listReserved(): ObjectId[];
   }
 
@@ -104,6 +143,8 @@ declare module "leasehold" {
     /** The ID of the command that began the chain; `null` in a tick or timer. */
     readonly callId: string | null;
     readonly state: Readonly<S>;
+    /** The object's version before this turn. */
+    readonly version: number;
     readonly holder: ObjectId | null;
     readonly inventory: Inventory;
     readonly balances: ReadonlyBalances;
@@ -120,12 +161,17 @@ declare module "leasehold" {
     readonly balances: Balances;
     /** Sends a one-way message, exactly once if this turn is saved. */
     send(idOrIds: ObjectId | readonly ObjectId[], method: string, args?: unknown): void;
-    /** Moves items and currency, all or nothing. `plan` is read-only, and runs again before the decision. */
+    /** Moves, creates and destroys items and transfers currency, all or nothing. `plan` is read-only, and runs again before the decision. */
     exchange<R = undefined>(plan: () => ExchangeTerms<R>): Promise<ExchangeResult<R>>;
     /** Creates an object, as an item of `holder` if given. Refused with `already_exists`. */
     create(id: ObjectId, args?: unknown, options?: { holder?: ObjectId }): Promise<ObjectId>;
-    /** Ends this object for good. Refused while it holds anything or has other work open. */
-    destroy(): Promise<void>;
+    /**
+     * Ends this object for good. Refused while it holds anything or has other work open. With `whenIdle` it resolves at
+     * once; the object then starts no handler, and ends after those that are open.
+     */
+    destroy(options?: { whenIdle?: boolean }): Promise<void>;
+    /** A durable wait of up to an hour. Other handlers run meanwhile. */
+    sleep(delayMs: number): Promise<void>;
     startTicks(): void;
     stopTicks(): void;
     /** Runs `method` once after `delayMs`, replacing any timer with this name. */

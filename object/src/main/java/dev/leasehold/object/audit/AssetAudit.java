@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -40,12 +41,8 @@ public final class AssetAudit {
   /** Adds one object. A destroyed one matters too, because its destruction may be unsettled. */
   public void addObject(String objectId, boolean exists, ExchangeAgent agent) {
     AssetLedger ledger = agent.getCustody();
-    String holder = ledger.getHolder();
     if (exists) {
-      existingObjects.add(objectId);
-      if (holder != null) {
-        itemPositions.put(objectId, new Position(holder, ledger.getMoveCount()));
-      }
+      addExistingObject(objectId, ledger);
     }
     if (agent.hasOpenWork()) {
       openAgents.put(objectId, agent);
@@ -101,6 +98,19 @@ public final class AssetAudit {
     }
   }
 
+  /** Returns whether the object exists after settlement. Valid after {@link #createReport}. */
+  public boolean containsObject(String objectId) {
+    return existingObjects.contains(objectId);
+  }
+
+  private void addExistingObject(String objectId, AssetLedger ledger) {
+    existingObjects.add(objectId);
+    String holder = ledger.getHolder();
+    if (holder != null) {
+      itemPositions.put(objectId, new Position(holder, ledger.getMoveCount()));
+    }
+  }
+
   private int settleOpenExchanges() {
     Map<String, Position> arrivingItems = new LinkedHashMap<>();
     List<Map.Entry<String, Position>> movedItems = new ArrayList<>();
@@ -120,6 +130,17 @@ public final class AssetAudit {
                   arrivingItems.put(item, position);
                 }
               }
+
+              @Override
+              public void onExistenceChanged(String objectId, boolean exists) {
+                if (exists) {
+                  addExistingObject(
+                      objectId, Objects.requireNonNull(openAgents.get(objectId)).getCustody());
+                } else {
+                  existingObjects.remove(objectId);
+                  itemPositions.remove(objectId);
+                }
+              }
             });
     for (Map.Entry<String, Position> moved : movedItems) {
       itemPositions.computeIfPresent(
@@ -133,7 +154,7 @@ public final class AssetAudit {
   }
 
   private void addHoldings(String holder, AssetLedger ledger) {
-    for (String item : ledger.listItems(null, null, Integer.MAX_VALUE)) {
+    for (String item : ledger.listItems(null, 0, Integer.MAX_VALUE)) {
       Position other =
           listedPositions.putIfAbsent(item, new Position(holder, ledger.getItemMoveCount(item)));
       if (other != null) {

@@ -80,6 +80,10 @@ public record ObjectLine(
     AssetLedger custody = log.getExchanges().getCustody();
     balances.forEach(custody::adjustBalance);
     inventory.forEach(item -> custody.addItem(item.id(), item.moveCount()));
+    if (!inventory.isEmpty()) {
+      custody.setCursorKey(
+          inventory.stream().map(ImportBatch.HeldItem::id).toList().hashCode() | 1);
+    }
     if (holder != null) {
       custody.setInitialHolder(holder, moveCount);
       history.moves().stream()

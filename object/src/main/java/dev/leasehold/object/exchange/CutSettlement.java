@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.leasehold.object.exchange.ExchangeChange.EndReservations;
 import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.protocol.asset.Move;
+import dev.leasehold.protocol.asset.ObjectLeg;
 import java.util.List;
 import java.util.Map;
 
@@ -24,6 +25,9 @@ public final class CutSettlement {
      * about to.
      */
     void onItemArriving(String item, String holder, long moveCount);
+
+    /** A decided creation or destruction by a plan, which the object has not applied yet. */
+    void onExistenceChanged(String objectId, boolean exists);
   }
 
   private CutSettlement() {}
@@ -55,6 +59,10 @@ public final class CutSettlement {
     }
     for (ExchangeAgent agent : agents.values()) {
       ExchangeState state = requireNonNull(agent.getState());
+      ExchangeMessage.Reserve lock = state.getLock();
+      if (lock != null && Plans.findCreation(lock.legs()) != null) {
+        agent.getCustody().clearHolderAndBalances();
+      }
       List.copyOf(state.getReservingExchanges())
           .forEach(id -> state.applyChange(new EndReservations(id)));
     }
@@ -65,13 +73,19 @@ public final class CutSettlement {
       Exchange exchange, Map<String, ExchangeAgent> agents, Listener listener) {
     ExchangeId id = exchange.getId();
     Plans.splitSettlement(
-            new ExchangeMessage.Settle(id, 0, exchange.decidedMoves, exchange.legs.transfers()))
+            new ExchangeMessage.Settle(id, 0, exchange.decidedMoves, exchange.legs.transfers()),
+            exchange.legs.objectLegs())
         .forEach(
             (target, settlement) -> {
               ExchangeAgent agent = agents.get(target);
               ExchangeState state = agent == null ? null : agent.getState();
               // A giver or receiver has its reservation exactly until it applies the settlement.
               if (agent != null && state != null && state.getReservingExchanges().contains(id)) {
+                for (ObjectLeg leg : state.getLockedShare(id).objectLegs()) {
+                  if (!(leg instanceof ObjectLeg.VersionCheck)) {
+                    listener.onExistenceChanged(target, leg instanceof ObjectLeg.Creation);
+                  }
+                }
                 state.applyChange(new EndReservations(id));
                 Participant.applyLegs(target, agent.getCustody(), settlement);
               }

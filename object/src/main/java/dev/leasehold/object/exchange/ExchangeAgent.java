@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * parallel, the initiator decides in one turn, and then givers, receivers and items settle. An
  * item's position is locked at its holder, not at the item, so the item takes part only in the
  * settlement. Pinning each receiver's ancestors in the same way keeps racing exchanges from closing
- * a containment cycle.
+ * a containment cycle. Only an item that a plan creates, destroys or requires at a version votes
+ * too, and is then {@linkplain #isLocked locked}.
  *
  * <p>In each turn record, the activation calls any of the methods that take a host, and ends with
  * {@link #writeChanges} if {@link #hasChanges}. Around script code of its own it uses {@link
@@ -92,6 +93,28 @@ public final class ExchangeAgent {
     createInitiator(host).startExchange(operation, Exchange.Kind.DESTROY);
   }
 
+  /** Handles {@code ctx.destroy({whenIdle: true})}. */
+  public void scheduleDestruction(ExchangeHost host, OperationId operation) {
+    createInitiator(host).scheduleDestruction(operation);
+  }
+
+  /**
+   * Returns whether the object will be destroyed once it is idle. It may start no handler
+   * meanwhile.
+   */
+  public boolean isDestructionPending() {
+    return state != null && state.isDestructionPending();
+  }
+
+  /**
+   * Returns whether an undecided exchange creates or destroys this object, or has checked its
+   * version. Nothing but exchange messages and plans may run meanwhile. That cannot deadlock,
+   * because a decision depends on nothing else.
+   */
+  public boolean isLocked() {
+    return state != null && state.getLock() != null;
+  }
+
   /**
    * Aborts the undecided exchanges of a failed or cancelled handler, and rejects their promises.
    */
@@ -137,12 +160,26 @@ public final class ExchangeAgent {
     return state != null
         && (state.isImportPending()
             || state.peekReadyWaiter() != null
-            || (state.peekHook() != null && host.canRunScript()));
+            || (state.peekHook() != null && canRunHook(host))
+            || isReadyForDestruction(state, host));
+  }
+
+  private boolean canRunHook(ExchangeHost host) {
+    return host.canRunScript() && !isLocked();
+  }
+
+  private static boolean isReadyForDestruction(ExchangeState state, ExchangeHost host) {
+    return state.isDestructionPending()
+        && host.canRunScript()
+        && host.getSuspendedHandlerCount() == 0
+        && state.getExchanges().isEmpty()
+        && !state.hasReservationsOrWaiters()
+        && state.peekHook() == null;
   }
 
   /**
-   * Runs one {@code onGiven} or {@code onReceived} hook, or continues one request whose conflict
-   * has ended.
+   * Runs one {@code onGiven} or {@code onReceived} hook, begins a pending destruction, or continues
+   * one request whose conflict has ended.
    */
   public void runPendingTurn(ExchangeHost host) {
     ExchangeState current = getOrCreateState();
@@ -153,8 +190,12 @@ public final class ExchangeAgent {
           ExchangeMessage.CODEC.encode(new ExchangeMessage.AddImportedItem(ledger.getMoveCount())));
       return;
     }
+    if (isReadyForDestruction(current, host)) {
+      startDestroy(host, Initiator.PENDING_DESTRUCTION);
+      return;
+    }
     AddHook hook = current.peekHook();
-    if (hook != null && host.canRunScript()) {
+    if (hook != null && canRunHook(host)) {
       current.recordChange(new RemoveFirstHook());
       host.runHook(hook.hook(), hook.legJson());
       return;
@@ -207,7 +248,7 @@ public final class ExchangeAgent {
   public static void refuseStep(ExchangeHost host, String objectId, byte[] step) {
     var failure = ExchangeMessage.EncodedFailure.from(Refusals.unreadableLog(objectId));
     switch (ExchangeMessage.CODEC.decode(step)) {
-      case ExchangeMessage.Reserve(ExchangeId id, int attempt, _, _) ->
+      case ExchangeMessage.Reserve(ExchangeId id, int attempt, _, _, _, _) ->
           host.sendStep(
               id.initiator(),
               ExchangeMessage.CODEC.encode(

@@ -86,4 +86,14 @@ sealed interface ExchangeChange {
    */
   @Tag(16)
   record DeferMessage(long sequence, byte[] payload) implements ExchangeChange {}
+
+  /**
+   * Keeps an effect of a provisional {@code init} until the exchange that creates this object ends.
+   */
+  @Tag(17)
+  record AddInitEffect(byte[] effect) implements ExchangeChange {}
+
+  /** Whether the object is destroyed as soon as it has no open work. */
+  @Tag(18)
+  record SetDestructionPending(boolean isPending) implements ExchangeChange {}
 }

@@ -3,6 +3,8 @@ package dev.leasehold.object.exchange;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,8 +77,32 @@ public interface ExchangeHost {
    */
   @Nullable Failure initObject(String creator, byte[] initRequest);
 
-  /** Returns whether a handler other than that of {@code operation} is suspended on this object. */
-  boolean hasOtherWork(OperationId operation);
+  /**
+   * Returns what {@link #prepareObject} needs to know of the handler of {@code operation}, whose
+   * plan creates an object.
+   */
+  byte[] encodeOrigin(OperationId operation);
+
+  /**
+   * Runs {@code init} provisionally: the object does not exist until {@link #publishObject}, and
+   * its messages and events go to {@code effectSink}. Returns null on success.
+   */
+  @Nullable Failure prepareObject(
+      String creator, String argumentsJson, byte[] origin, Consumer<byte[]> effectSink);
+
+  /** Makes the prepared object exist, and applies the {@code effects} of its {@code init}. */
+  void publishObject(List<byte[]> effects);
+
+  /** Removes the script state and the schedule that {@link #prepareObject} has left. */
+  void discardObject();
+
+  /** Returns whether state, inventory and balances are still those of {@code objectVersion}. */
+  boolean isUnchangedSince(long objectVersion);
+
+  int getSuspendedHandlerCount();
+
+  /** Reports why a destruction for which no handler waits was given up. */
+  void reportFailedDestruction(Failure failure);
 
   /**
    * Marks the object as destroyed. The handler that asked for it stays suspended until its promise

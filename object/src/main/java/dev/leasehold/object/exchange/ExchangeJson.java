@@ -3,6 +3,7 @@ package dev.leasehold.object.exchange;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.leasehold.protocol.asset.Move;
 import dev.leasehold.protocol.asset.Transfer;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 final class ExchangeJson {
   private ExchangeJson() {}
 
-  static String formatResult(ExchangeId id, List<DecidedMove> moves, List<Transfer> transfers) {
+  static String formatResult(
+      ExchangeId id, List<DecidedMove> decidedMoves, List<Transfer> transfers) {
+    List<DecidedMove> moves = new ArrayList<>(decidedMoves);
+    moves.removeIf(decided -> decided.move().from() == null || decided.move().to() == null);
     StringBuilder json = beginObject(id).append(",\"moves\":[");
     for (int index = 0; index < moves.size(); index++) {
       appendMove(json.append(index == 0 ? "{" : ",{"), moves.get(index)).append('}');

@@ -3,6 +3,7 @@ package dev.leasehold.object.exchange;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.asset.Transfer;
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
@@ -40,13 +41,30 @@ sealed interface ExchangeMessage {
   /**
    * Asks for all of a participant's share, or none of it.
    *
-   * @param legs the legs in which the participant gives, receives or must hold something
+   * @param legs the legs in which the participant gives, receives or must hold something, or is the
+   *     subject of an object leg
    * @param pinnedItems receivers and their ancestors that named the participant as their holder;
    *     they must stay there
+   * @param origin from {@link ExchangeHost#encodeOrigin} if {@code legs} create the participant;
+   *     otherwise empty
+   * @param hasObjectLegs whether the plan has any. If so the plan, and not the item itself, has
+   *     named the holder of a destroyed item
    */
   @Tag(0)
-  record Reserve(ExchangeId id, int attempt, Legs legs, List<String> pinnedItems)
-      implements ExchangeMessage {}
+  record Reserve(
+      ExchangeId id,
+      int attempt,
+      Legs legs,
+      List<String> pinnedItems,
+      @Added byte[] origin,
+      @Added boolean hasObjectLegs)
+      implements ExchangeMessage {
+    static final byte[] NO_ORIGIN = {};
+
+    Reserve(ExchangeId id, int attempt, Legs legs, List<String> pinnedItems) {
+      this(id, attempt, legs, pinnedItems, NO_ORIGIN, false);
+    }
+  }
 
   /**
    * The share is reserved.

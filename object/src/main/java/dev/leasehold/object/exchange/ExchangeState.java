@@ -69,6 +69,13 @@ final class ExchangeState {
   private long lastSequence;
   private int reservedMoveCount;
   private boolean isImportPending;
+  private boolean isDestructionPending;
+
+  /** The reservation that has object legs. No other exchange has a reservation meanwhile. */
+  private ExchangeMessage.@Nullable Reserve lock;
+
+  /** Empty unless {@link #lock} creates this object. */
+  private List<byte[]> initEffects = List.of();
 
   ExchangeState(String objectId, AssetLedger ledger, long lastSequence) {
     this.objectId = objectId;
@@ -180,8 +187,26 @@ final class ExchangeState {
     return isImportPending;
   }
 
+  boolean isDestructionPending() {
+    return isDestructionPending;
+  }
+
+  ExchangeMessage.@Nullable Reserve getLock() {
+    return lock;
+  }
+
+  /** Returns the share with which exchange {@code id} has locked this object, or no legs. */
+  Legs getLockedShare(ExchangeId id) {
+    return lock != null && lock.id().equals(id) ? lock.legs() : Plans.NO_LEGS;
+  }
+
+  List<byte[]> getInitEffects() {
+    return initEffects;
+  }
+
   boolean hasOpenWork() {
     return isImportPending
+        || isDestructionPending
         || !exchanges.isEmpty()
         || hasReservationsOrWaiters()
         || !pendingHooks.isEmpty();
@@ -233,6 +258,10 @@ final class ExchangeState {
     changes.addAll(readyWaiters);
     changes.addAll(deferredSettlements.values());
     changes.addAll(pendingHooks);
+    initEffects.forEach(effect -> changes.add(new ExchangeChange.AddInitEffect(effect)));
+    if (isDestructionPending) {
+      changes.add(new ExchangeChange.SetDestructionPending(true));
+    }
     if (isImportPending) {
       changes.add(new SetImportPending(true));
     }
@@ -249,6 +278,7 @@ final class ExchangeState {
         readyWaiters.clear();
         pendingHooks.clear();
         isImportPending = false;
+        isDestructionPending = false;
         lastSequence = reset.lastSequence();
       }
       case BeginAttempt(Exchange.Request request, int attempt, int planChangeCount, Legs legs) -> {
@@ -296,6 +326,14 @@ final class ExchangeState {
         readyWaiters.removeIf(waiter -> !waiter.isQueued());
       }
       case SetImportPending(boolean isPending) -> isImportPending = isPending;
+      case ExchangeChange.SetDestructionPending(boolean isPending) ->
+          isDestructionPending = isPending;
+      case ExchangeChange.AddInitEffect(byte[] effect) -> {
+        if (initEffects.isEmpty()) {
+          initEffects = new ArrayList<>();
+        }
+        initEffects.add(effect);
+      }
       case DeferSettlement deferred ->
           deferredSettlements.put(deferred.settlement().id(), deferred);
       case AddHook hook -> pendingHooks.addLast(hook);
@@ -356,6 +394,10 @@ final class ExchangeState {
    * to remove it.
    */
   private void markReservation(ExchangeMessage.Reserve request, int sign) {
+    if (!request.legs().objectLegs().isEmpty()) {
+      lock = sign > 0 ? request : null;
+      initEffects = sign > 0 ? initEffects : List.of();
+    }
     reservedMoveCount += sign * request.legs().moves().size();
     for (Move move : request.legs().moves()) {
       if (objectId.equals(move.from())) {

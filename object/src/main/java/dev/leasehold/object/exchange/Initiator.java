@@ -45,6 +45,9 @@ final class Initiator {
   private static final int OUTDATED_HOLDER_ATTEMPT_LIMIT = 1_000;
   private static final long OUTDATED_HOLDER_TIMEOUT_MILLIS = 300_000;
 
+  /** The operation of a destruction that waited until the object was idle. No handler has ID 0. */
+  static final OperationId PENDING_DESTRUCTION = new OperationId(0, 0);
+
   private final String objectId;
   private final AssetLedger ledger;
   private final ExchangeState state;
@@ -72,11 +75,23 @@ final class Initiator {
       OperationId operation, String item, @Nullable String holder, byte[] initRequest) {
     Failure failure = holder == null ? Plans.validateIds(item) : Plans.validateIds(item, holder);
     if (failure != null) {
-      host.rejectOperation(operation, failure);
+      rejectOperation(operation, failure);
       return;
     }
     Legs legs = new Legs(List.of(new Move(item, null, holder, null)), List.of(), List.of());
     beginAttempt(new BeginAttempt(createRequest(operation, Kind.CREATE, initRequest), 1, 0, legs));
+  }
+
+  /** Resolves at once, because an open handler may be waiting for the one that asks. */
+  void scheduleDestruction(OperationId operation) {
+    if (!ledger.holdsNothing()) {
+      rejectOperation(operation, Refusals.notEmpty(objectId));
+      return;
+    }
+    if (host.objectExists()) {
+      state.recordChange(new ExchangeChange.SetDestructionPending(true));
+    }
+    host.resolveOperation(operation, "null");
   }
 
   void handleVote(String sender, ExchangeMessage.Vote vote) {
@@ -138,7 +153,7 @@ final class Initiator {
       failure = Plans.validateLegs(objectId, legs);
     }
     if (failure != null) {
-      host.rejectOperation(request.operation(), failure);
+      rejectOperation(request.operation(), failure);
       return null;
     }
     return legs;
@@ -154,6 +169,9 @@ final class Initiator {
   }
 
   private @Nullable Failure checkDestroyable(Exchange.Request request) {
+    if (!host.objectExists()) {
+      return Refusals.noSuchObject(objectId);
+    }
     if (!ledger.holdsNothing()) {
       return Refusals.notEmpty(objectId);
     }
@@ -162,7 +180,7 @@ final class Initiator {
         state.getExchanges().size() > ownCount
             || state.hasReservationsOrWaiters()
             || state.peekHook() != null
-            || host.hasOtherWork(request.operation());
+            || host.getSuspendedHandlerCount() > 1;
     return isBusy ? Refusals.busy(objectId) : null;
   }
 
@@ -176,7 +194,7 @@ final class Initiator {
             instanceof Impossible(Failure failure)) {
       sendDeferredMessages(exchange);
       state.recordChange(new EndExchange(exchange.getSequence()));
-      host.rejectOperation(exchange.request.operation(), failure);
+      rejectOperation(exchange.request.operation(), failure);
       return;
     }
     shares.forEach(
@@ -339,9 +357,19 @@ final class Initiator {
     state.recordChange(new SetPhase(exchange.getSequence(), Phase.RELEASED, 0));
   }
 
-  private static ExchangeMessage.Reserve createReserve(
+  private ExchangeMessage.Reserve createReserve(
       Exchange exchange, Legs share, List<String> pinnedItems) {
-    return new ExchangeMessage.Reserve(exchange.getId(), exchange.attempt, share, pinnedItems);
+    byte[] origin =
+        Plans.findCreation(share) == null
+            ? ExchangeMessage.Reserve.NO_ORIGIN
+            : host.encodeOrigin(exchange.request.operation());
+    return new ExchangeMessage.Reserve(
+        exchange.getId(),
+        exchange.attempt,
+        share,
+        pinnedItems,
+        origin,
+        !exchange.legs.objectLegs().isEmpty());
   }
 
   /**
@@ -353,7 +381,8 @@ final class Initiator {
     Map<String, ExchangeMessage.Settle> settlements =
         Plans.splitSettlement(
             new ExchangeMessage.Settle(
-                exchange.getId(), host.getWallTimeMillis(), moves, legs.transfers()));
+                exchange.getId(), host.getWallTimeMillis(), moves, legs.transfers()),
+            legs.objectLegs());
     ExchangeMessage.Settle ownSettlement = settlements.remove(objectId);
     int savepoint = ledger.getSavepoint();
     if (ownSettlement != null) {
@@ -367,8 +396,8 @@ final class Initiator {
     if (ownSettlement != null) {
       participant.recordSettlement(ownSettlement);
     }
-    if (exchange.request.kind() == Kind.DESTROY) {
-      host.destroyObject();
+    if (exchange.request.kind() == Kind.DESTROY || Plans.destroysObject(legs, objectId)) {
+      participant.destroyObject();
     }
     settlements.forEach(participant::sendStep);
     cancelReservations(exchange, settlements.keySet());
@@ -403,7 +432,17 @@ final class Initiator {
 
   private void rejectExchange(Exchange exchange, Failure failure) {
     abortExchange(exchange);
-    host.rejectOperation(exchange.request.operation(), failure);
+    rejectOperation(exchange.request.operation(), failure);
+  }
+
+  private void rejectOperation(OperationId operation, Failure failure) {
+    if (!operation.equals(PENDING_DESTRUCTION)) {
+      host.rejectOperation(operation, failure);
+    } else if (!state.hasReservationsOrWaiters() && state.peekHook() == null) {
+      // With other work open, the destruction is attempted again after it.
+      state.recordChange(new ExchangeChange.SetDestructionPending(false));
+      host.reportFailedDestruction(failure);
+    }
   }
 
   private void abortExchange(Exchange exchange) {

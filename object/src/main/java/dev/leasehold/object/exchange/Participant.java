@@ -14,12 +14,15 @@ import dev.leasehold.object.exchange.ReservationChecker.Impossible;
 import dev.leasehold.object.exchange.ReservationChecker.OutdatedHolder;
 import dev.leasehold.object.exchange.ReservationChecker.Status;
 import dev.leasehold.object.inventory.AssetLedger;
+import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.asset.Move;
 import dev.leasehold.protocol.asset.MoveRecord;
+import dev.leasehold.protocol.asset.ObjectLeg;
 import dev.leasehold.protocol.asset.Transfer;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An object's role as giver, receiver, holder or item, for the length of one turn. */
@@ -39,7 +42,8 @@ final class Participant {
   /** Votes on {@code request}, or queues it behind a younger exchange. */
   void handleReserve(ExchangeMessage.Reserve request) {
     long sequence = request.id().sequence();
-    switch (evaluateRequest(request)) {
+    Status status = evaluateRequest(request);
+    switch (status instanceof Available ? prepareCreation(request) : status) {
       case Available _ -> {
         state.recordChange(new AddReservation(request));
         sendReply(request.id(), createVote(request));
@@ -102,21 +106,28 @@ final class Participant {
   }
 
   private void applySettlement(ExchangeMessage.Settle settlement) {
-    endReservations(settlement.id());
-    // Only an item can have been destroyed: its new holder may learn of a move before the item
-    // does.
-    if (host.objectExists()) {
+    Legs lockedShare = state.getLockedShare(settlement.id());
+    List<byte[]> initEffects = state.getInitEffects();
+    removeReservations(settlement.id());
+    ObjectLeg.Creation creation = Plans.findCreation(lockedShare);
+    if (creation != null) {
+      host.publishObject(initEffects);
+      recordCreation(creation.holder(), settlement.id(), settlement.timeMillis());
+    }
+    // A holder may learn of an exchange before its item does, and begin the next one. So an item
+    // can get a move after its destruction, or before its creation has settled.
+    if (host.objectExists() || state.getLock() != null) {
       applyLegs(objectId, ledger, settlement);
       recordSettlement(settlement);
+    }
+    if (Plans.destroysObject(lockedShare, objectId)) {
+      destroyObject();
     }
     sendReply(settlement.id(), new ExchangeMessage.Settled(settlement.id().sequence()));
   }
 
   void handleCreate(ExchangeMessage.Create request) {
-    Failure failure =
-        host.objectExists() || host.isDestroyed()
-            ? Refusals.alreadyExists(objectId)
-            : createObject(request);
+    Failure failure = createObject(request);
     sendReply(
         request.id(),
         new ExchangeMessage.CreateResult(
@@ -125,8 +136,7 @@ final class Participant {
 
   /** Checks {@code request} against custody and open reservations. Runs no script. */
   Status checkRequest(ExchangeMessage.Reserve request) {
-    return new ReservationChecker(objectId, ledger, state, request)
-        .checkRequest(host.objectExists());
+    return new ReservationChecker(objectId, ledger, state, host, request).checkRequest();
   }
 
   /** Like {@link #checkRequest}, and then asks {@code canGive} and {@code canReceive}. */
@@ -160,10 +170,26 @@ final class Participant {
     }
   }
 
+  /** Ends the reservations of an exchange that is aborted, or that has nothing to settle here. */
   void endReservations(ExchangeId id) {
+    if (Plans.findCreation(state.getLockedShare(id)) != null) {
+      ledger.clearHolderAndBalances();
+      host.discardObject();
+    }
+    removeReservations(id);
+  }
+
+  private void removeReservations(ExchangeId id) {
     if (state.hasReservationsOrWaiters()) {
       state.recordChange(new EndReservations(id));
     }
+  }
+
+  void destroyObject() {
+    if (state.isDestructionPending()) {
+      state.recordChange(new ExchangeChange.SetDestructionPending(false));
+    }
+    host.destroyObject();
   }
 
   /**
@@ -227,19 +253,58 @@ final class Participant {
   }
 
   private @Nullable Failure createObject(ExchangeMessage.Create request) {
+    if (host.objectExists() || host.isDestroyed()) {
+      return Refusals.alreadyExists(objectId);
+    }
+    // Waiting could deadlock, because the sender can no longer give up its reservations.
+    if (state.getLock() != null) {
+      return Refusals.creationUndecided(objectId);
+    }
+    Failure failure =
+        runInit(
+            request.holder(),
+            () -> host.initObject(request.id().initiator(), request.initRequest()));
+    if (failure == null) {
+      recordCreation(request.holder(), request.id(), host.getWallTimeMillis());
+    }
+    return failure;
+  }
+
+  /**
+   * Runs {@code init} before the vote, if {@code request} creates this object, because it can fail.
+   */
+  private Status prepareCreation(ExchangeMessage.Reserve request) {
+    ObjectLeg.Creation creation = Plans.findCreation(request.legs());
+    Failure failure =
+        creation == null
+            ? null
+            : runInit(
+                creation.holder(),
+                () ->
+                    host.prepareObject(
+                        request.id().initiator(),
+                        creation.argumentsJson(),
+                        request.origin(),
+                        effect -> state.recordChange(new ExchangeChange.AddInitEffect(effect))));
+    return failure == null ? new Available() : new Impossible(failure);
+  }
+
+  private @Nullable Failure runInit(@Nullable String holder, Supplier<@Nullable Failure> init) {
     int savepoint = ledger.getSavepoint();
-    String holder = request.holder();
     if (holder != null) {
       ledger.setInitialHolder(holder, 0);
     }
-    Failure failure = host.initObject(request.id().initiator(), request.initRequest());
+    Failure failure = init.get();
     if (failure != null) {
       ledger.rollBack(savepoint);
-    } else if (holder != null) {
-      ledger.recordMove(
-          new MoveRecord(0, null, holder, request.id().toString(), host.getWallTimeMillis()));
     }
     return failure;
+  }
+
+  private void recordCreation(@Nullable String holder, ExchangeId id, long timeMillis) {
+    if (holder != null) {
+      ledger.recordMove(new MoveRecord(0, null, holder, id.toString(), timeMillis));
+    }
   }
 
   private ExchangeMessage.Reserved createVote(ExchangeMessage.Reserve request) {

@@ -4,6 +4,7 @@ import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.asset.Move;
+import dev.leasehold.protocol.asset.ObjectLeg;
 import dev.leasehold.protocol.asset.Requirement;
 import dev.leasehold.protocol.asset.Transfer;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
@@ -29,6 +30,10 @@ final class Plans {
   /** Returns why {@code legs} can never apply, or null if they are well formed. */
   static @Nullable Failure validateLegs(String initiator, Legs legs) {
     int legCount = legs.moves().size() + legs.transfers().size() + legs.requirements().size();
+    for (ObjectLeg leg : legs.objectLegs()) {
+      // Every other object leg is also a move or a requirement.
+      legCount += leg instanceof ObjectLeg.Creation creation && creation.holder() == null ? 1 : 0;
+    }
     if (legCount > MAX_LEG_COUNT) {
       return Refusals.invalidMove(
           initiator, "The plan has " + legCount + " legs; the limit is " + MAX_LEG_COUNT);
@@ -42,7 +47,7 @@ final class Plans {
       }
       if (!items.add(move.item())) {
         return Refusals.invalidMove(
-            move.item(), "The plan moves " + move.item() + " more than once");
+            move.item(), "The plan moves, creates or destroys " + move.item() + " more than once");
       }
       dataLength += move.dataJson() == null ? 0 : move.dataJson().length();
     }
@@ -63,7 +68,27 @@ final class Plans {
         ? Refusals.invalidMove(
             initiator,
             "The legs carry " + dataLength + " characters of data; the limit is " + MAX_DATA_LENGTH)
-        : null;
+        : validateObjectLegs(legs);
+  }
+
+  private static @Nullable Failure validateObjectLegs(Legs legs) {
+    if (legs.objectLegs().isEmpty()) {
+      return null;
+    }
+    Map<String, Legs> shares = splitByParticipant(legs);
+    for (ObjectLeg leg : legs.objectLegs()) {
+      Legs share = Objects.requireNonNull(shares.get(leg.item()));
+      if (leg instanceof ObjectLeg.Creation
+          && !share.equals(new Legs(List.of(), List.of(), List.of(), List.of(leg)))) {
+        return Refusals.invalidMove(
+            leg.item(), leg.item() + " cannot be in another leg of the plan that creates it");
+      }
+      if (leg instanceof ObjectLeg.Destruction && receivesAssets(share, leg.item())) {
+        return Refusals.invalidMove(
+            leg.item(), leg.item() + " cannot receive anything in the plan that destroys it");
+      }
+    }
+    return null;
   }
 
   static @Nullable Failure validateIds(@Nullable String... objectIds) {
@@ -77,7 +102,11 @@ final class Plans {
   }
 
   private static @Nullable Failure validateMove(Move move) {
-    Failure failure = validateIds(move.item(), move.from(), move.to());
+    Failure failure =
+        validateIds(
+            move.item(),
+            Objects.requireNonNullElse(move.from(), move.item()),
+            Objects.requireNonNullElse(move.to(), move.item()));
     if (failure != null) {
       return failure;
     }
@@ -103,12 +132,18 @@ final class Plans {
   }
 
   /**
-   * Returns the share of each giver, receiver and required holder. Transfers of 0 are in no share.
+   * Returns the share of each giver, receiver, required holder and locked object. Transfers of 0
+   * are in no share.
    */
   static Map<String, Legs> splitByParticipant(Legs legs) {
     Map<String, Legs> shares = new LinkedHashMap<>(4);
     Function<String, Legs> createShare =
-        _ -> new Legs(new ArrayList<>(1), new ArrayList<>(1), new ArrayList<>());
+        _ ->
+            new Legs(
+                new ArrayList<>(1),
+                new ArrayList<>(1),
+                new ArrayList<>(),
+                legs.objectLegs().isEmpty() ? List.of() : new ArrayList<>());
     for (Move move : legs.moves()) {
       if (move.from() != null) {
         shares.computeIfAbsent(move.from(), createShare).moves().add(move);
@@ -123,14 +158,18 @@ final class Plans {
     for (Requirement requirement : legs.requirements()) {
       shares.computeIfAbsent(requirement.holder(), createShare).requirements().add(requirement);
     }
+    for (ObjectLeg leg : legs.objectLegs()) {
+      shares.computeIfAbsent(leg.item(), createShare).objectLegs().add(leg);
+    }
     return shares;
   }
 
   /**
-   * Returns what each giver, receiver and moved item must apply. A created or destroyed item has
-   * nothing to apply.
+   * Returns what each giver, receiver and moved item must apply. The share of an object that {@code
+   * objectLegs} create or destroy may be empty, because its reservation has that leg.
    */
-  static Map<String, ExchangeMessage.Settle> splitSettlement(ExchangeMessage.Settle whole) {
+  static Map<String, ExchangeMessage.Settle> splitSettlement(
+      ExchangeMessage.Settle whole, List<ObjectLeg> objectLegs) {
     Map<String, ExchangeMessage.Settle> shares = new LinkedHashMap<>(8);
     Function<String, ExchangeMessage.Settle> createShare =
         _ ->
@@ -146,6 +185,11 @@ final class Plans {
       }
       if (move.to() != null) {
         shares.computeIfAbsent(move.to(), createShare).moves().add(decided);
+      }
+    }
+    for (ObjectLeg leg : objectLegs) {
+      if (!(leg instanceof ObjectLeg.VersionCheck)) {
+        shares.computeIfAbsent(leg.item(), createShare);
       }
     }
     distributeTransfers(
@@ -175,6 +219,28 @@ final class Plans {
     return false;
   }
 
+  static boolean destroysObject(Legs legs, String objectId) {
+    for (ObjectLeg leg : legs.objectLegs()) {
+      if (leg instanceof ObjectLeg.Destruction && leg.item().equals(objectId)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the creation in one participant's {@code share}, which is its only leg, or null. */
+  static ObjectLeg.@Nullable Creation findCreation(Legs share) {
+    return !share.objectLegs().isEmpty()
+            && share.objectLegs().getFirst() instanceof ObjectLeg.Creation creation
+        ? creation
+        : null;
+  }
+
+  static boolean receivesAssets(Legs share, String objectId) {
+    return share.moves().stream().anyMatch(move -> objectId.equals(move.to()))
+        || share.transfers().stream().anyMatch(transfer -> objectId.equals(transfer.to()));
+  }
+
   /**
    * Returns whether {@code objectId} receives an existing item. A new item is empty, so it cannot
    * close a cycle.
@@ -199,7 +265,8 @@ final class Plans {
     if (!exchange.pinnedHolders.isEmpty()
         || legs.moves().size() != reserved.moves().size()
         || !legs.transfers().equals(reserved.transfers())
-        || !legs.requirements().equals(reserved.requirements())) {
+        || !legs.requirements().equals(reserved.requirements())
+        || !legs.objectLegs().equals(reserved.objectLegs())) {
       return false;
     }
     String initiator = exchange.getId().initiator();

@@ -96,6 +96,18 @@ final class Refusals {
         "");
   }
 
+  static Failure creationUndecided(String objectId) {
+    return createRefusal("busy", "An undecided exchange is creating " + objectId, objectId, "");
+  }
+
+  static Failure versionChanged(String item, long objectVersion) {
+    return createRefusal(
+        "version_changed",
+        item + " is not as it was at version " + objectVersion,
+        item,
+        formatItemField(item));
+  }
+
   private static String formatItemField(String item) {
     return ",\"item\":" + formatString(item);
   }

@@ -4,6 +4,7 @@ import dev.leasehold.object.exchange.ExchangeChange.AddWaiter;
 import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.asset.Move;
+import dev.leasehold.protocol.asset.ObjectLeg;
 import dev.leasehold.protocol.asset.Requirement;
 import dev.leasehold.protocol.asset.Transfer;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
@@ -38,18 +39,28 @@ final class ReservationChecker {
   private final String objectId;
   private final AssetLedger ledger;
   private final ExchangeState state;
+  private final ExchangeHost host;
   private final ExchangeMessage.Reserve request;
   private @Nullable ExchangeId oldestBlocker;
 
   ReservationChecker(
-      String objectId, AssetLedger ledger, ExchangeState state, ExchangeMessage.Reserve request) {
+      String objectId,
+      AssetLedger ledger,
+      ExchangeState state,
+      ExchangeHost host,
+      ExchangeMessage.Reserve request) {
     this.objectId = objectId;
     this.ledger = ledger;
     this.state = state;
+    this.host = host;
     this.request = request;
   }
 
-  Status checkRequest(boolean objectExists) {
+  Status checkRequest() {
+    ExchangeMessage.Reserve lock = state.getLock();
+    if (lock != null && !lock.id().equals(request.id())) {
+      return new Blocked(lock.id());
+    }
     Legs legs = request.legs();
     for (String item : request.pinnedItems()) {
       if (!checkSharedItem(item)) {
@@ -57,12 +68,23 @@ final class ReservationChecker {
       }
     }
     for (Move move : legs.moves()) {
-      if (move.to() == null && !checkExclusiveItem(move.item())) {
+      if (move.to() == null && !request.hasObjectLegs() && !checkExclusiveItem(move.item())) {
         return new OutdatedHolder();
       }
     }
-    if (!objectExists) {
+    for (ObjectLeg leg : legs.objectLegs()) {
+      Failure failure = checkObjectLeg(leg);
+      if (failure != null) {
+        return new Impossible(failure);
+      }
+    }
+    if (host.objectExists()
+        ? state.isDestructionPending() && Plans.receivesAssets(legs, objectId)
+        : Plans.findCreation(legs) == null) {
       return new Impossible(Refusals.noSuchObject(objectId));
+    }
+    if (ledger.getHolder() != null) {
+      recordOlderWaiters(other -> !other.legs().objectLegs().isEmpty());
     }
     int itemCount = ledger.getItemCount() + state.getReservedMoveCount();
     for (Move move : legs.moves()) {
@@ -106,16 +128,63 @@ final class ReservationChecker {
     if (!ledger.hasItem(item)) {
       return recordBlockers(other -> Plans.movesItem(other.legs(), item)) || ledger.holdsItem(item);
     }
-    // Overlapping pins would otherwise starve an older exchange that waits to move the item.
+    recordOlderWaiters(other -> Plans.movesItem(other.legs(), item));
+    return true;
+  }
+
+  /**
+   * Overlapping shared reservations would otherwise starve an older exchange that waits for an
+   * exclusive one.
+   */
+  private void recordOlderWaiters(Predicate<ExchangeMessage.Reserve> conflicts) {
     for (AddWaiter waiter : state.getBlockedWaiters()) {
       ExchangeMessage.Reserve other = waiter.request();
-      if (waiter.isQueued()
-          && other.id().isOlderThan(request.id())
-          && Plans.movesItem(other.legs(), item)) {
+      if (waiter.isQueued() && other.id().isOlderThan(request.id()) && conflicts.test(other)) {
         recordBlocker(other.id());
       }
     }
-    return true;
+  }
+
+  /**
+   * Records what blocks locking this object, and returns why {@code leg} fails in any case, or
+   * null.
+   */
+  private @Nullable Failure checkObjectLeg(ObjectLeg leg) {
+    boolean isBlocked = recordBlockers(_ -> true);
+    return switch (leg) {
+      case ObjectLeg.Creation _ ->
+          host.objectExists() || host.isDestroyed() ? Refusals.alreadyExists(objectId) : null;
+      case ObjectLeg.Destruction destruction when !host.objectExists() ->
+          Refusals.notHolder(destruction.holder(), objectId);
+      case ObjectLeg.Destruction _ -> isBlocked ? null : checkDestruction();
+      case ObjectLeg.VersionCheck check when !host.objectExists() ->
+          Refusals.notHolder(check.holder(), objectId);
+      case ObjectLeg.VersionCheck check ->
+          host.isUnchangedSince(check.objectVersion())
+              ? null
+              : Refusals.versionChanged(objectId, check.objectVersion());
+    };
+  }
+
+  /**
+   * The object may give away its contents in the exchange that destroys it. It receives nothing.
+   */
+  private @Nullable Failure checkDestruction() {
+    Map<String, Long> remaining = ledger.getBalances();
+    for (Transfer transfer : request.legs().transfers()) {
+      remaining.computeIfPresent(
+          transfer.currency(),
+          (_, amount) -> amount > transfer.amount() ? amount - transfer.amount() : null);
+    }
+    if (!remaining.isEmpty() || ledger.getItemCount() > request.legs().moves().size()) {
+      return Refusals.notEmpty(objectId);
+    }
+    int ownCount = request.id().initiator().equals(objectId) ? 1 : 0;
+    boolean isBusy =
+        state.getExchanges().size() > ownCount
+            || host.getSuspendedHandlerCount() > ownCount
+            || state.peekHook() != null;
+    return isBusy ? Refusals.busy(objectId) : null;
   }
 
   private @Nullable Failure checkTransfers(List<Transfer> transfers) {

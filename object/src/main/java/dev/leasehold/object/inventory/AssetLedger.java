@@ -12,7 +12,6 @@ import dev.leasehold.protocol.asset.MoveRecord;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.script.CustodyView;
-import dev.leasehold.script.PageRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -46,7 +45,6 @@ public final class AssetLedger implements CustodyView {
 
   // Collections are null until they are needed, because most objects hold nothing.
   private @Nullable Inventory inventory;
-  private @Nullable CursorTable cursors;
   private @Nullable Set<String> reservedItems;
   private @Nullable Balances balances;
   private @Nullable List<UnwrittenChange> unwrittenChanges;
@@ -56,6 +54,7 @@ public final class AssetLedger implements CustodyView {
   private long lastSequence;
   private long snapshotSequence;
   private int scriptReadCount;
+  private int cursorKey;
 
   /**
    * Returns whether {@code currency} has 1 to {@link #MAX_CURRENCY_LENGTH} characters and survives
@@ -97,6 +96,12 @@ public final class AssetLedger implements CustodyView {
     recordChange(new SetHolder(initialHolder, initialMoveCount), new SetHolder(holder, moveCount));
   }
 
+  /** Undoes a provisional {@code init}, which can have changed nothing else here. */
+  public void clearHolderAndBalances() {
+    recordChange(new SetHolder(null, 0), new SetHolder(holder, moveCount));
+    getBalances().forEach((currency, amount) -> adjustBalance(currency, -amount));
+  }
+
   /**
    * Records a move of this object, which cannot be undone. Moves by different initiators may arrive
    * out of order.
@@ -132,35 +137,8 @@ public final class AssetLedger implements CustodyView {
     return getEntry(item).moveCount();
   }
 
-  /**
-   * Lists items that are not reserved, oldest first, without effect on any script's listing.
-   *
-   * @param after the last item of the previous page, which may have left since
-   * @throws IllegalArgumentException if the position of {@code after} is forgotten or ambiguous,
-   *     and the page depends on it
-   */
-  public List<String> listItems(@Nullable String type, @Nullable String after, int limit) {
-    return collectItems(type, after == null ? 0 : findCursorSequence(after, type), limit, null);
-  }
-
-  /** Like {@link #listItems}, but continues where the same listing saw its cursor. */
   @Override
-  public List<String> listPage(PageRequest request) {
-    List<String> items =
-        collectItems(request.type(), takeCursorSequence(request), request.limit(), request);
-    if (inventory != null && !items.isEmpty() && items.size() == request.limit()) {
-      getCursors().addPageEnd(getEntry(items.getLast()), request, inventory.size());
-    }
-    return items;
-  }
-
-  @Override
-  public long getItemSequence(String item) {
-    return getEntry(item).sequence();
-  }
-
-  private List<String> collectItems(
-      @Nullable String type, long afterSequence, int limit, @Nullable PageRequest request) {
+  public List<String> listItems(@Nullable String type, long afterSequence, int limit) {
     List<String> items = new ArrayList<>();
     if (inventory != null) {
       for (PutItem entry : inventory.getEntriesAfter(afterSequence, type)) {
@@ -169,34 +147,24 @@ public final class AssetLedger implements CustodyView {
         }
         if (!isReserved(entry.item())) {
           items.add(entry.item());
-          if (cursors != null && request != null) {
-            cursors.updatePageEnd(entry, request, inventory.size());
-          }
         }
       }
     }
     return items;
   }
 
-  private long takeCursorSequence(PageRequest request) {
-    String after = request.after();
-    if (after == null) {
-      return 0;
-    }
-    Long callerSequence = cursors == null ? null : cursors.takePageEnd(after, request);
-    Long sequence = request.afterSequence() == null ? callerSequence : request.afterSequence();
-    return sequence == null ? findCursorSequence(after, request.type()) : sequence;
+  @Override
+  public int getCursorKey() {
+    return cursorKey;
   }
 
-  private long findCursorSequence(String after, @Nullable String type) {
-    return inventory == null ? 0 : getCursors().resolveCursor(after, type, inventory);
+  public void setCursorKey(int key) {
+    recordChange(new LedgerChange.SetCursorKey(key), new LedgerChange.SetCursorKey(cursorKey));
   }
 
-  private CursorTable getCursors() {
-    if (cursors == null) {
-      cursors = new CursorTable();
-    }
-    return cursors;
+  @Override
+  public long getItemSequence(String item) {
+    return getEntry(item).sequence();
   }
 
   /** Lists the reserved items, oldest first. */
@@ -220,8 +188,6 @@ public final class AssetLedger implements CustodyView {
   public void removeItem(String item) {
     PutItem entry = getEntry(item);
     recordChange(new RemoveItem(item, entry.sequence()), entry);
-    // This need not be undone: the position of an item that is held comes from its entry.
-    getCursors().addRemoval(item, entry.sequence(), getItemCount());
   }
 
   public void setReserved(String item, boolean isReserved) {
@@ -315,6 +281,18 @@ public final class AssetLedger implements CustodyView {
     return getSavepoint() > 0;
   }
 
+  /** Returns whether the unwritten changes include one of the inventory or a balance. */
+  public boolean hasAssetChanges() {
+    return unwrittenChanges != null
+        && unwrittenChanges.stream()
+            .map(UnwrittenChange::change)
+            .anyMatch(
+                change ->
+                    change instanceof PutItem
+                        || change instanceof RemoveItem
+                        || change instanceof SetBalance);
+  }
+
   /** Writes the changes since the last call, and discards the undo log. */
   public void writeChanges(ByteWriter output) {
     output.writeInt(getSavepoint());
@@ -323,31 +301,21 @@ public final class AssetLedger implements CustodyView {
         LedgerChange.CODEC.write(output, unwritten.change());
       }
       unwrittenChanges = null;
-      if (inventory == null || inventory.size() == 0) {
-        // Every later item follows every earlier cursor.
-        cursors = null;
-      }
     }
   }
 
   /** Applies what one call of {@link #writeChanges} wrote. */
   public void loadChanges(ByteReader input) {
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      LedgerChange change = LedgerChange.CODEC.read(input);
-      applyChange(change);
-      if (change instanceof RemoveItem(String item, long sequence)) {
-        // The item count is unknown until the snapshot's last chunk.
-        getCursors().addRemoval(item, sequence, Integer.MAX_VALUE);
-        lastSequence = Math.max(lastSequence, sequence);
-      }
+      applyChange(LedgerChange.CODEC.read(input));
     }
   }
 
   /** Restates everything but the inventory in the unwritten changes. */
   public void beginSnapshot() {
     snapshotSequence = 0;
-    if (cursors != null) {
-      cursors.takeSnapshot().forEach(change -> appendChange(change, null));
+    if (cursorKey != 0) {
+      appendChange(new LedgerChange.SetCursorKey(cursorKey), null);
     }
     if (lastSequence > 0) {
       appendChange(new LedgerChange.SetLastSequence(lastSequence), null);
@@ -411,8 +379,14 @@ public final class AssetLedger implements CustodyView {
       case LedgerChange.SetLastSequence(long sequence) ->
           lastSequence = Math.max(lastSequence, sequence);
       case LedgerChange.AddRemovals removals ->
-          lastSequence = Math.max(lastSequence, getCursors().loadSnapshot(removals));
-      case RemoveItem(String item, _) -> {
+          lastSequence =
+              Math.max(
+                  lastSequence,
+                  removals.sequences().values().stream()
+                      .reduce(removals.maxForgottenSequence(), Math::max));
+      case LedgerChange.SetCursorKey(int key) -> cursorKey = key;
+      case RemoveItem(String item, long sequence) -> {
+        lastSequence = Math.max(lastSequence, sequence);
         // The item is absent if it left before the snapshot reached it.
         if (inventory != null) {
           inventory.removeEntry(item);

@@ -30,14 +30,16 @@ sealed interface LedgerChange {
   @Tag(4)
   record AddMoveRecord(MoveRecord move) implements LedgerChange {}
 
-  /** Restates a {@link CursorTable} in a snapshot. */
+  /** In snapshots of format 1: the sequences of items that had left. Only their maximum matters. */
   @Tag(5)
   record AddRemovals(Map<String, Long> sequences, long maxForgottenSequence)
       implements LedgerChange {}
 
-  /**
-   * Keeps sequences rising after the inventory was empty, because a suspended handler may hold one.
-   */
+  /** Keeps sequences rising after the inventory was empty, because a cursor may hold one. */
   @Tag(6)
   record SetLastSequence(long sequence) implements LedgerChange {}
+
+  /** See {@link AssetLedger#getCursorKey}. */
+  @Tag(7)
+  record SetCursorKey(int key) implements LedgerChange {}
 }

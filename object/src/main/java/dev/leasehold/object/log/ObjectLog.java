@@ -5,6 +5,7 @@ import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.object.schedule.ObjectTimer;
 import dev.leasehold.object.schedule.Schedule;
 import dev.leasehold.object.schedule.ScheduleChange;
+import dev.leasehold.object.schedule.SleepTable;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.DecodingException;
@@ -30,6 +31,14 @@ public final class ObjectLog {
   /** An empty section that adds 1 to the version. */
   private static final int NEXT_VERSION_SECTION = 5;
 
+  /** Like {@link #NEXT_VERSION_SECTION}, but leaves {@link #contentVersion} unchanged. */
+  private static final int SAME_CONTENT_SECTION = 6;
+
+  /** Follows a {@link #VERSION_SECTION} if {@link #contentVersion} is lower. */
+  private static final int CONTENT_VERSION_SECTION = 7;
+
+  private static final int SLEEP_SECTION = 8;
+
   private static final int SNAPSHOT_CHUNK_BYTES = 64 << 10;
   private static final int MIN_DELTA_BYTES = 1 << 10;
   private static final int ESTIMATED_ITEM_BYTES = 32;
@@ -45,6 +54,12 @@ public final class ObjectLog {
 
   /** The length of the latest snapshot, without the records between its chunks, or an estimate. */
   private long compactedBytes;
+
+  /** The version at which state, inventory or balances last changed. */
+  private long contentVersion;
+
+  /** Null between records while no handler sleeps. */
+  private @Nullable SleepTable sleeps;
 
   private long version;
   private boolean hasUnwrittenVersion;
@@ -88,6 +103,8 @@ public final class ObjectLog {
     List<byte[]> scriptSections = new ArrayList<>();
     long logBytes = 0;
     long version = 0;
+    long contentVersion = 0;
+    SleepTable sleeps = null;
     for (byte[] element : log) {
       logBytes += element.length;
       ByteReader input = new ByteReader(element);
@@ -96,8 +113,17 @@ public final class ObjectLog {
         switch (tag) {
           case SCHEDULE_SECTION -> schedule.applyChange(ScheduleChange.CODEC.read(input));
           case CUSTODY_SECTION -> exchanges.loadChanges(input);
-          case VERSION_SECTION -> version = input.readLong();
-          case NEXT_VERSION_SECTION -> version++;
+          case VERSION_SECTION -> {
+            version = input.readLong();
+            contentVersion = version;
+          }
+          case NEXT_VERSION_SECTION -> contentVersion = ++version;
+          case SAME_CONTENT_SECTION -> version++;
+          case CONTENT_VERSION_SECTION -> contentVersion = input.readLong();
+          case SLEEP_SECTION -> {
+            sleeps = sleeps == null ? new SleepTable() : sleeps;
+            sleeps.loadChange(input);
+          }
           case SCRIPT_SECTION -> scriptSections.add(input.readBytes());
           default ->
               throw new DecodingException(
@@ -116,6 +142,8 @@ public final class ObjectLog {
     ObjectLog loaded = new ObjectLog(script, exchanges, schedule);
     loaded.logBytes = logBytes;
     loaded.version = version;
+    loaded.contentVersion = contentVersion;
+    loaded.sleeps = sleeps == null || sleeps.size() == 0 ? null : sleeps;
     loaded.compactedBytes = (long) exchanges.getCustody().getItemCount() * ESTIMATED_ITEM_BYTES;
     return loaded;
   }
@@ -130,6 +158,23 @@ public final class ObjectLog {
 
   public Schedule getSchedule() {
     return schedule;
+  }
+
+  public SleepTable getOrCreateSleeps() {
+    if (sleeps == null) {
+      sleeps = new SleepTable();
+    }
+    return sleeps;
+  }
+
+  public SleepTable.@Nullable Sleep findEarliestSleep() {
+    return sleeps == null ? null : sleeps.findEarliestSleep();
+  }
+
+  /** Returns the approximate heap use of the timers and sleeps. */
+  public long getTimerBytes() {
+    return schedule.getTimerBytes()
+        + (sleeps == null ? 0 : (long) sleeps.size() * Schedule.TIMER_OVERHEAD_BYTES);
   }
 
   /**
@@ -149,6 +194,29 @@ public final class ObjectLog {
     return version;
   }
 
+  /** Returns the version before the current turn. */
+  public long getWrittenVersion() {
+    return hasUnwrittenVersion ? version - 1 : version;
+  }
+
+  /** Returns whether state, inventory and balances are still those of {@code objectVersion}. */
+  public boolean isUnchangedSince(long objectVersion) {
+    return objectVersion >= contentVersion
+        && objectVersion <= getWrittenVersion()
+        && !hasContentChanges();
+  }
+
+  /**
+   * Returns the lowest version for which {@link #isUnchangedSince} held before the current turn.
+   */
+  public long getContentVersion() {
+    return contentVersion;
+  }
+
+  private boolean hasContentChanges() {
+    return script.hasStateDelta() || exchanges.getCustody().hasAssetChanges();
+  }
+
   public long getLogBytes() {
     return logBytes;
   }
@@ -158,7 +226,7 @@ public final class ObjectLog {
     AssetLedger ledger = exchanges.getCustody();
     return ACTIVATION_HEAP_BYTES
         + script.estimateHeapBytes()
-        + schedule.getTimerBytes()
+        + getTimerBytes()
         + (long) CUSTODY_ENTRY_HEAP_BYTES * (ledger.getItemCount() + ledger.getCurrencyCount());
   }
 
@@ -174,7 +242,10 @@ public final class ObjectLog {
 
   /** Returns whether a change must be logged. A replanned tick can wait for the next record. */
   public boolean hasChanges() {
-    return script.hasDelta() || exchanges.hasChanges() || schedule.hasChanges();
+    return script.hasDelta()
+        || exchanges.hasChanges()
+        || schedule.hasChanges()
+        || (sleeps != null && sleeps.hasChanges());
   }
 
   /** Returns the unwritten changes. After {@link #createEmpty}, they are a complete log. */
@@ -217,7 +288,8 @@ public final class ObjectLog {
     int flags = 0;
     if (hasUnwrittenVersion) {
       hasUnwrittenVersion = false;
-      output.writeByte(NEXT_VERSION_SECTION);
+      contentVersion = hasContentChanges() ? version : contentVersion;
+      output.writeByte(contentVersion == version ? NEXT_VERSION_SECTION : SAME_CONTENT_SECTION);
     }
     writeScriptDelta(output, scratch);
     if (snapshot == null && (isSnapshotRequested || isSnapshotDue())) {
@@ -230,6 +302,13 @@ public final class ObjectLog {
       schedule.takeSnapshot();
       output.writeByte(VERSION_SECTION);
       output.writeLong(version);
+      if (contentVersion != version) {
+        output.writeByte(CONTENT_VERSION_SECTION);
+        output.writeLong(contentVersion);
+      }
+      if (sleeps != null) {
+        sleeps.takeSnapshot();
+      }
     }
     if (snapshot != null && (flags != 0 || continuesSnapshot)) {
       writeSnapshotChunk(snapshot, output, scratch);
@@ -274,6 +353,10 @@ public final class ObjectLog {
 
   private void writeRuntimeChanges(ByteWriter output) {
     schedule.writeChanges(output, SCHEDULE_SECTION);
+    if (sleeps != null) {
+      sleeps.writeChanges(output, SLEEP_SECTION);
+      sleeps = sleeps.size() == 0 ? null : sleeps;
+    }
     if (exchanges.hasChanges()) {
       output.writeByte(CUSTODY_SECTION);
       exchanges.writeChanges(output);

@@ -7,6 +7,7 @@ import dev.leasehold.object.exchange.TestWorld.Operation;
 import dev.leasehold.object.exchange.TestWorld.TestObject;
 import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.asset.Move;
+import dev.leasehold.protocol.asset.ObjectLeg;
 import dev.leasehold.protocol.asset.Requirement;
 import dev.leasehold.protocol.asset.Transfer;
 import java.util.ArrayList;
@@ -20,7 +21,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Races random exchanges, creations, destructions and aborts over a few objects, with reloads and
@@ -32,11 +34,12 @@ final class ExchangeInterleavingTest {
   private static final int ROOT_COUNT = 4;
   private static final long INITIAL_GOLD = 20;
 
-  @Test
-  void decisionsAreSerializableAndEveryExchangeEnds() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void decisionsAreSerializableAndEveryExchangeEnds(boolean hasObjectLegs) {
     Map<String, Integer> outcomeCounts = new TreeMap<>();
     for (int seed = 0; seed < SEED_COUNT; seed++) {
-      Scenario scenario = new Scenario(seed);
+      Scenario scenario = new Scenario(seed, hasObjectLegs);
       try {
         scenario.run();
       } catch (RuntimeException | AssertionError error) {
@@ -56,6 +59,7 @@ final class ExchangeInterleavingTest {
             "already_exists",
             "not_empty",
             "busy");
+    assertThat(outcomeCounts.containsKey("version_changed")).isEqualTo(hasObjectLegs);
     assertThat(outcomeCounts.get("ok")).isGreaterThan(SEED_COUNT * 50);
   }
 
@@ -72,7 +76,11 @@ final class ExchangeInterleavingTest {
     int expectedHookCount;
     int hookCount;
 
-    Scenario(long seed) {
+    final boolean hasObjectLegs;
+    final Set<String> destroyedByPlans = new HashSet<>();
+
+    Scenario(long seed, boolean hasObjectLegs) {
+      this.hasObjectLegs = hasObjectLegs;
       world = new TestWorld(seed);
       random = world.random;
     }
@@ -114,6 +122,12 @@ final class ExchangeInterleavingTest {
     void startRandomOperation(int index) {
       TestObject initiator = world.getObject(chooseObject());
       int choice = random.nextInt(40);
+      if (hasObjectLegs && !initiator.agent.isLocked()) {
+        initiator.version++;
+      }
+      if (initiator.agent.isLocked() || initiator.agent.isDestructionPending()) {
+        return;
+      }
       if (!initiator.exists) {
         if (initiator.isDestroyed || choice < 8) {
           items.set(items.indexOf(initiator.id), "bag/new" + index);
@@ -121,6 +135,8 @@ final class ExchangeInterleavingTest {
         }
       } else if (choice == 0) {
         world.startCreate(initiator.id, chooseFrom(items), chooseObject());
+      } else if (hasObjectLegs && choice == 1 && items.contains(initiator.id)) {
+        world.scheduleDestruction(initiator.id);
       } else if (choice < 6 && items.contains(initiator.id)) {
         world.startDestroy(initiator.id);
       } else if (choice == 6) {
@@ -134,6 +150,9 @@ final class ExchangeInterleavingTest {
       } else {
         Operation operation = new Operation();
         operation.plan = createPlan(initiator);
+        if (hasObjectLegs && random.nextBoolean()) {
+          operation.plan = addObjectLegs(operation.plan, index);
+        }
         operation.commit = () -> random.nextInt(20) > 0 && applyDecision(operation.latestLegs);
         world.startExchange(initiator.id, operation);
       }
@@ -171,7 +190,7 @@ final class ExchangeInterleavingTest {
         case 1 ->
             () ->
                 new Legs(
-                    initiator.getCustody().listItems("bag", null, 1).stream()
+                    initiator.getCustody().listItems("bag", 0, 1).stream()
                         .map(item -> new Move(item, initiator.id, receiver, null))
                         .toList(),
                     transfers,
@@ -180,16 +199,64 @@ final class ExchangeInterleavingTest {
       };
     }
 
+    /** Neighboring plans create the same ID, and others use it while its creation is undecided. */
+    Supplier<Legs> addObjectLegs(Supplier<Legs> plan, int index) {
+      String checked = chooseFrom(items);
+      long version = world.getObject(checked).version;
+      String destroyed = chooseFrom(items);
+      String created = (random.nextInt(10) == 0 ? "broken/" : "bag/crafted") + index / 4;
+      String holder = chooseObject();
+      int legMask = 1 + random.nextInt(7);
+      if (created.startsWith("bag/")
+          && !items.contains(created)
+          && !world.getObject(destroyed).exists) {
+        items.set(items.indexOf(destroyed), created);
+      }
+      return () -> {
+        Legs legs = plan.get();
+        List<Move> moves = new ArrayList<>(legs.moves());
+        List<Requirement> requirements = new ArrayList<>(legs.requirements());
+        List<ObjectLeg> objectLegs = new ArrayList<>();
+        if ((legMask & 1) != 0) {
+          requirements.add(new Requirement(checked, getHolder(checked)));
+          objectLegs.add(new ObjectLeg.VersionCheck(checked, getHolder(checked), version));
+        }
+        if ((legMask & 2) != 0) {
+          moves.add(new Move(destroyed, getHolder(destroyed), null, null));
+          objectLegs.add(new ObjectLeg.Destruction(destroyed, getHolder(destroyed)));
+        }
+        if ((legMask & 4) != 0) {
+          moves.add(new Move(created, null, holder, null));
+          objectLegs.add(new ObjectLeg.Creation(created, holder, "{}"));
+        }
+        return new Legs(moves, legs.transfers(), requirements, objectLegs);
+      };
+    }
+
     boolean applyDecision(Legs legs) {
+      for (ObjectLeg leg : legs.objectLegs()) {
+        TestObject item = world.getObject(leg.item());
+        switch (leg) {
+          case ObjectLeg.VersionCheck check ->
+              assertThat(item.version).isEqualTo(check.objectVersion());
+          case ObjectLeg.Creation _ -> assertThat(item.isPrepared).isTrue();
+          case ObjectLeg.Destruction _ -> assertThat(destroyedByPlans.add(item.id)).isTrue();
+        }
+      }
       legs.requirements()
           .forEach(
               requirement ->
                   assertThat(expectedHolders)
                       .containsEntry(requirement.item(), requirement.holder()));
       for (Move move : legs.moves()) {
-        assertThat(setExpectedHolder(move.item(), move.to())).isEqualTo(move.from());
-        expectedMoveCounts.merge(move.item(), 1L, Long::sum);
+        assertThat(
+                move.to() == null
+                    ? expectedHolders.remove(move.item())
+                    : setExpectedHolder(move.item(), move.to()))
+            .isEqualTo(move.from());
+        expectedMoveCounts.merge(move.item(), move.from() == null ? 0L : 1L, Long::sum);
       }
+      assertThat(expectedHolders.values()).noneMatch(destroyedByPlans::contains);
       for (Move move : legs.moves()) {
         Set<String> ancestors = new HashSet<>();
         for (String node = move.item(); node != null; node = expectedHolders.get(node)) {
@@ -228,7 +295,7 @@ final class ExchangeInterleavingTest {
     }
 
     String setExpectedHolder(String item, String holder) {
-      assertThat(world.getObject(holder).exists).isTrue();
+      assertThat(world.getObject(holder).exists && !destroyedByPlans.contains(holder)).isTrue();
       expectedHookCount += holder.equals("player/0") ? 1 : 0;
       return expectedHolders.put(item, holder);
     }
@@ -250,7 +317,9 @@ final class ExchangeInterleavingTest {
                       || "ok".equals(operation.outcome) == (operation.committedLegs != null));
       assertThat(hookCount).isEqualTo(expectedHookCount);
       for (TestObject object : world.objects.values()) {
-        assertThat(object.agent.hasOpenWork()).isFalse();
+        assertThat(object.agent.hasOpenWork() || object.isPrepared).isFalse();
+        assertThat(object.exists)
+            .isEqualTo(roots.contains(object.id) || expectedHolders.containsKey(object.id));
         assertThat(object.getCustody().getBalance("gold"))
             .isEqualTo(expectedGold.getOrDefault(object.id, 0L));
         if (object.exists) {

@@ -51,6 +51,8 @@ final class TestWorld {
     boolean exists;
     boolean isDestroyed;
     boolean isQuarantined;
+    boolean isPrepared;
+    long version;
     private Integer snapshotStartIndex;
 
     TestObject(String id) {
@@ -182,8 +184,48 @@ final class TestWorld {
     }
 
     @Override
-    public boolean hasOtherWork(OperationId operation) {
-      return false;
+    public byte[] encodeOrigin(OperationId operation) {
+      return new byte[0];
+    }
+
+    @Override
+    public Failure prepareObject(
+        String creator, String argumentsJson, byte[] origin, Consumer<byte[]> effectSink) {
+      assertThat(isPrepared || exists || isDestroyed).isFalse();
+      if (id.startsWith("broken/")) {
+        return Failure.createScriptError("init threw");
+      }
+      isPrepared = true;
+      effectSink.accept(new byte[] {1});
+      return null;
+    }
+
+    @Override
+    public void publishObject(List<byte[]> effects) {
+      assertThat(effects).containsExactly(new byte[] {1});
+      discardObject();
+      exists = true;
+    }
+
+    @Override
+    public void discardObject() {
+      assertThat(isPrepared).isTrue();
+      isPrepared = false;
+    }
+
+    @Override
+    public boolean isUnchangedSince(long objectVersion) {
+      return objectVersion == version;
+    }
+
+    @Override
+    public int getSuspendedHandlerCount() {
+      return 0;
+    }
+
+    @Override
+    public void reportFailedDestruction(Failure failure) {
+      assertThat(failure.reason()).isEqualTo("not_empty");
     }
 
     @Override
@@ -195,6 +237,9 @@ final class TestWorld {
 
     @Override
     public void resolveOperation(OperationId operationId, String resultJson) {
+      if (operationId.equals(Initiator.PENDING_DESTRUCTION)) {
+        return;
+      }
       settlePromise(operationId, "ok");
       getOperation(operationId).resultJson = resultJson;
     }
@@ -237,7 +282,7 @@ final class TestWorld {
   }
 
   List<String> listItems(String holder) {
-    return getObject(holder).getCustody().listItems(null, null, Integer.MAX_VALUE);
+    return getObject(holder).getCustody().listItems(null, 0, Integer.MAX_VALUE);
   }
 
   Operation startExchange(String initiator, Supplier<Legs> plan) {
@@ -261,6 +306,11 @@ final class TestWorld {
   Operation startDestroy(String initiator) {
     return startOperation(
         initiator, new Operation(), (object, id) -> object.agent.startDestroy(object, id));
+  }
+
+  Operation scheduleDestruction(String initiator) {
+    return startOperation(
+        initiator, new Operation(), (object, id) -> object.agent.scheduleDestruction(object, id));
   }
 
   /** Runs one randomly chosen message or pending turn, and returns false if there is none. */
@@ -313,7 +363,7 @@ final class TestWorld {
     operation.handlerId = operations.size();
     operations.add(operation);
     TestObject object = getObject(initiator);
-    start.accept(object, new OperationId(operation.handlerId, 0));
+    start.accept(object, new OperationId(operation.handlerId, 1));
     object.writeRecord();
     return operation;
   }

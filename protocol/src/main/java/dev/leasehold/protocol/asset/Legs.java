@@ -1,6 +1,19 @@
 package dev.leasehold.protocol.asset;
 
+import dev.leasehold.protocol.codec.Added;
 import java.util.List;
 
-/** The terms that an exchange's plan function returned. */
-public record Legs(List<Move> moves, List<Transfer> transfers, List<Requirement> requirements) {}
+/**
+ * The terms that an exchange's plan function returned.
+ *
+ * @param moves includes the holder's part of each creation and destruction
+ */
+public record Legs(
+    List<Move> moves,
+    List<Transfer> transfers,
+    List<Requirement> requirements,
+    @Added List<ObjectLeg> objectLegs) {
+  public Legs(List<Move> moves, List<Transfer> transfers, List<Requirement> requirements) {
+    this(moves, transfers, requirements, List.of());
+  }
+}

@@ -56,6 +56,14 @@ final class AssetChecker {
                     .formatted(item, holders));
           }
         });
+    documents.forEach(
+        (item, document) -> {
+          if (document.hasNonNull("holder") && !expectedHolders.containsKey(item)) {
+            violations.accept(
+                "%s exists after it was destroyed, or was never created".formatted(item));
+          }
+        });
+    checkRequiredVersions(history, violations);
   }
 
   private static Map<String, String> computeExpectedHolders(
@@ -67,6 +75,9 @@ final class AssetChecker {
         operation.getTextList("items").forEach(item -> holders.put(item, operation.object()));
       }
     }
+    List<Craft> crafts = Craft.listAll(history);
+    crafts.forEach(
+        craft -> craft.products().forEach(item -> holders.put(item, craft.operation().object())));
     List<Trade> trades = new ArrayList<>(Trade.listAll(history));
     trades.sort(Comparator.comparingLong(trade -> trade.moveCount().orElse(Long.MAX_VALUE)));
     Map<String, Long> moveCounts = new HashMap<>();
@@ -94,11 +105,34 @@ final class AssetChecker {
               "%s destroyed %s, which was already destroyed or never created"
                   .formatted(operation.token(), item));
         }
-        if (history.getDocuments().containsKey(item)) {
-          violations.accept("%s exists after %s destroyed it".formatted(item, operation.token()));
-        }
+      }
+    }
+    for (Craft craft : crafts) {
+      String holder = holders.remove(craft.item());
+      if (!craft.holder().equals(holder)) {
+        violations.accept("%s destroyed an item that %s held".formatted(craft, holder));
       }
     }
     return holders;
+  }
+
+  /** A craft destroys its item at the required version, so no use of that item can be later. */
+  private static void checkRequiredVersions(History history, Consumer<String> violations) {
+    Map<String, Long> useCounts = new HashMap<>();
+    for (Call call : history.getCalls()) {
+      Operation operation = call.operation();
+      EffectLog.Entry use =
+          history.getLog(operation.object()).findEntry(operation.token() + "/used");
+      if (use != null) {
+        useCounts.merge(
+            operation.getText("item"), use.detail().path("useCount").asLong(), Math::max);
+      }
+    }
+    for (Craft craft : Craft.listAll(history)) {
+      long useCount = useCounts.getOrDefault(craft.item(), 0L);
+      if (useCount != craft.useCount()) {
+        violations.accept("%s destroyed an item that was used %d times".formatted(craft, useCount));
+      }
+    }
   }
 }

@@ -27,7 +27,8 @@ final class CompletionChecker {
                       operation.method(), operation.token(), operation.object(), completion));
         }
       }
-      if (Trade.find(history, operation) != null && !history.hasEndedUnrefused(operation)) {
+      if ((Trade.find(history, operation) != null || Craft.find(history, operation) != null)
+          && !history.hasEndedUnrefused(operation)) {
         violations.accept(
             "trade %s was committed, but its handler saw a refusal or did not end"
                 .formatted(operation.token()));

@@ -58,6 +58,13 @@ final class ExpectedEffects {
         addEffect(object, token + "/end");
       }
       case "provision", "consume" -> addEffect(object, token + "/end");
+      case "use" -> {
+        addEffect(object, token + "/end");
+        if (history.hasEndedUnrefused(operation)) {
+          addEffect(object, token + "/used");
+        }
+      }
+      case "craft" -> addCraft(operation);
       case "move" -> addTrade(operation);
       case "purchase" -> {
         addEffect(operation.getText("seller"), token + "/sell");
@@ -99,6 +106,22 @@ final class ExpectedEffects {
       addEffect(trade.to(), token + "/item-received");
       addEffect(trade.payer(), token + "/gold-given");
       addEffect(trade.payee(), token + "/gold-received");
+    }
+  }
+
+  private void addCraft(Operation operation) {
+    String token = operation.token();
+    addEffect(operation.object(), token + "/end");
+    Craft craft = Craft.find(history, operation);
+    if (craft != null || history.hasEndedUnrefused(operation)) {
+      addEffect(operation.object(), token + "/crafted");
+    }
+    if (craft != null) {
+      addEffect(craft.holder(), token + "/item-given");
+      for (String product : craft.products()) {
+        addEffect(operation.object(), token + "/" + product + "-init");
+        addEffect(operation.object(), token + "/" + product + "-received");
+      }
     }
   }
 

@@ -32,6 +32,7 @@ public final class Workload {
 
   private static final int INITIAL_GOLD = 200;
   private static final int MAX_PRICE = 40;
+  private static final int MAX_CRAFT_DELAY_MILLIS = 300;
   private static final int RECENT_OPERATION_COUNT = 64;
   private static final int RECENT_CONSUMABLE_COUNT = 6;
 
@@ -41,9 +42,13 @@ public final class Workload {
   private int operationCount;
   private int consumableCount;
 
+  /** Uses of this item race with the craft that requires its version. */
+  private String lastIngredientId;
+
   public Workload(long seed, WorkloadOptions options) {
     this.options = options;
     this.random = new SplittableRandom(seed);
+    lastIngredientId = getObjectId("consumable", 0);
   }
 
   /** Returns the operations that create the counters, traders and containers. */
@@ -188,6 +193,11 @@ public final class Workload {
   private Operation createTraderOperation() {
     int traderIndex = random.nextInt(options.traderCount());
     String trader = getTraderId(traderIndex);
+    if (consumableCount > 0 && random.nextInt(100) < 20) {
+      return random.nextBoolean()
+          ? createCraft(trader)
+          : createOperation(trader, "use", createArguments().put("item", lastIngredientId));
+    }
     int percentile = random.nextInt(100);
     if (percentile < 10 || consumableCount == 0) {
       ObjectNode arguments = createArguments().put("gold", 1);
@@ -216,6 +226,18 @@ public final class Workload {
             .put("seller", getTraderId(sellerIndex))
             .put("itemIndex", pickSkewedIndex(16))
             .put("price", 1 + random.nextInt(MAX_PRICE)));
+  }
+
+  private Operation createCraft(String trader) {
+    lastIngredientId = pickConsumableId();
+    ObjectNode arguments =
+        createArguments()
+            .put("item", lastIngredientId)
+            .put("isRefused", random.nextInt(5) == 0)
+            .put("delayMs", random.nextInt(MAX_CRAFT_DELAY_MILLIS));
+    String product = getObjectId("consumable", consumableCount++);
+    arguments.putArray("items").add(product).add(product + "-second");
+    return createOperation(trader, "craft", arguments);
   }
 
   private ObjectNode pickTargets(int maxCount) {

@@ -295,6 +295,23 @@ class CheckReportTest {
   }
 
   @Test
+  void detectsProductOfARefusedCraft() {
+    history.getDocument("consumable/leaked").put("holder", BUYER);
+    assertViolation(Check.P4, "consumable/leaked exists");
+  }
+
+  @Test
+  void detectsCraftFromAChangedItemAndItsMissingProduct() {
+    history.executeOperation("use", BUYER, "use", Map.of("item", ITEM));
+    history.appendEntry(BUYER, "use/used", Map.of("useCount", 1));
+    history.executeOperation(
+        "craft", BUYER, "craft", Map.of("item", ITEM, "items", List.of("consumable/new")));
+    history.appendEntry(BUYER, "craft/crafted", Map.of("holder", BUYER, "useCount", 0));
+    assertViolation(Check.P4, "was used 1 times");
+    assertViolation(Check.P4, "consumable/new is in the inventories of []");
+  }
+
+  @Test
   void detectsOldReleaseAfterDeployment() {
     history.addEvent(new HistoryEvent.Deployment(2, history.advanceMillis(1)));
     history.executeOperation("late", COUNTER, "append", Map.of());

@@ -226,6 +226,19 @@ final class Activation extends SchedulerEntry {
     return getScript().getHandlerCount() > 0;
   }
 
+  /** See {@link dev.leasehold.object.exchange.ExchangeAgent#isLocked}. */
+  boolean isLocked() {
+    return getLog().getExchanges().isLocked();
+  }
+
+  boolean isDestructionPending() {
+    return getLog().getExchanges().isDestructionPending();
+  }
+
+  boolean canMigrate() {
+    return !hasSuspendedHandlers() && !isLocked();
+  }
+
   // Header.
 
   boolean exists() {
@@ -240,7 +253,7 @@ final class Activation extends SchedulerEntry {
   void markCreated() {
     checkState(existence == Existence.ABSENT, "be created");
     existence = Existence.EXISTING;
-    setTicking(requireNonNull(type).hasTick() && !getSchedule().isStopped());
+    setTicking(type != null && type.hasTick() && !getSchedule().isStopped());
   }
 
   void markDestroyed() {
@@ -306,7 +319,7 @@ final class Activation extends SchedulerEntry {
   boolean isBoundTo(int activeReleaseNumber) {
     return boundReleaseNumber == activeReleaseNumber
         && !isBindingOutdated
-        && !(isAwaitingMigration() && !hasSuspendedHandlers());
+        && !(isAwaitingMigration() && canMigrate());
   }
 
   /** Makes the next turn choose a release first. */
@@ -338,7 +351,7 @@ final class Activation extends SchedulerEntry {
 
   /** Keeps the object on {@code oldType} until its suspended handlers have ended. */
   void awaitMigration(@Nullable TypeBinding oldType, MigrationWait wait) {
-    checkState(binding == Binding.READY && hasSuspendedHandlers(), "await a migration");
+    checkState(binding == Binding.READY && !canMigrate(), "await a migration");
     binding = Binding.AWAITING_MIGRATION;
     type = oldType;
     migrationWait = wait;
@@ -364,7 +377,7 @@ final class Activation extends SchedulerEntry {
 
   /** Lists the releases that the suspended handlers of a loaded activation keep in use. */
   List<Integer> listUsedReleases() {
-    if (!hasSuspendedHandlers()) {
+    if (canMigrate()) {
       return List.of();
     }
     // While a migration waits, the calls that these handlers depend on run the object's release.
@@ -383,11 +396,15 @@ final class Activation extends SchedulerEntry {
     return blockingFailure;
   }
 
+  boolean canResumeHandlers() {
+    return blockingFailure == null && !isLocked();
+  }
+
   // Ticks.
 
   /** Returns whether the object may start a tick, which runs the old release before a migration. */
   boolean acceptsTick() {
-    return exists() && type != null && blockingFailure == null;
+    return exists() && type != null && canResumeHandlers() && !isDestructionPending();
   }
 
   void setTicking(boolean ticking) {
@@ -450,8 +467,7 @@ final class Activation extends SchedulerEntry {
   void endShardWait(long nowNanos) {
     checkState(isAwaitingShard, "end its wait for a shard");
     isAwaitingShard = false;
-    markRunnable(nowNanos);
-    mailbox.restoreHeld();
+    resumeHeldInputs(nowNanos);
   }
 
   boolean isAwaitingShard() {
@@ -476,6 +492,11 @@ final class Activation extends SchedulerEntry {
   /** Records that the mailbox's delay before {@code nowNanos} had another cause than load. */
   void markRunnable(long nowNanos) {
     runnableSinceNanos = nowNanos;
+  }
+
+  void resumeHeldInputs(long nowNanos) {
+    markRunnable(nowNanos);
+    mailbox.restoreHeld();
   }
 
   long getLastUseNanos() {

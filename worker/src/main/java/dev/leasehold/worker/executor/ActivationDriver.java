@@ -147,8 +147,7 @@ final class ActivationDriver implements Scheduler.Tasks {
     TypeBinding type = releases.findType(activeNumber, activation.objectId);
     activation.bindType(activeNumber, type);
     if (activation.mailbox.hasHeldInput()) {
-      activation.markRunnable(clock.getNanoTime());
-      activation.mailbox.restoreHeld();
+      activation.resumeHeldInputs(clock.getNanoTime());
     }
     if (activation.quarantine != null) {
       activation.blockScripts(
@@ -169,9 +168,10 @@ final class ActivationDriver implements Scheduler.Tasks {
     if (!activation.exists()
         || activation.getScript().getStateVersion() == type.manifest.stateVersion()) {
       activation.adoptRelease();
-    } else if (activation.hasSuspendedHandlers()) {
-      // A hold would add to the delay of a failover.
-      long holdNanos = isFirstBinding ? 0 : MigrationWait.INITIAL_HOLD_NANOS;
+    } else if (!activation.canMigrate()) {
+      // A hold would add to the delay of a failover, and is futile while a handler sleeps.
+      boolean skipsHold = isFirstBinding || activation.getLog().findEarliestSleep() != null;
+      long holdNanos = skipsHold ? 0 : MigrationWait.INITIAL_HOLD_NANOS;
       activation.awaitMigration(
           releases.findType(activation.getReleaseNumber(), activation.objectId),
           new MigrationWait(activation.getScript(), clock.getNanoTime(), holdNanos));

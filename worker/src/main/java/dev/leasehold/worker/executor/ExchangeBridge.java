@@ -1,22 +1,26 @@
 package dev.leasehold.worker.executor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.object.exchange.ExchangeHost;
 import dev.leasehold.object.exchange.Hook;
 import dev.leasehold.object.exchange.OperationId;
 import dev.leasehold.object.schedule.Schedule;
 import dev.leasehold.protocol.asset.Legs;
+import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.PlanResult;
 import dev.leasehold.script.ScriptFailure;
 import dev.leasehold.script.StepResult;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the exchange agent of the current turn's object access to its scripts and messages. */
 final class ExchangeBridge implements ExchangeHost {
+  private static final Codec<Chain> CHAIN_CODEC = Codec.of(Chain.class);
   private static final byte[] JSON_FALSE = "false".getBytes(UTF_8);
   private static final byte[] EMPTY_STATE = "{}".getBytes(UTF_8);
 
@@ -118,24 +122,85 @@ final class ExchangeBridge implements ExchangeHost {
 
   @Override
   public @Nullable Failure initObject(String creator, byte[] initRequest) {
-    Activation activation = turn.getActivation();
     ObjectMessage.Request request = (ObjectMessage.Request) ObjectMessage.CODEC.decode(initRequest);
+    ScriptFailure failure = checkCreation(request.chain());
+    return convertFailure(
+        failure != null
+            ? failure
+            : handlers.initObject(request.arguments(), creator, request.chain()));
+  }
+
+  private @Nullable ScriptFailure checkCreation(Chain chain) {
+    Activation activation = turn.getActivation();
     ScriptFailure failure =
         activation.getType() == null
             ? RequestFailures.createUnknownType(activation)
             : activation.getBlockingFailure();
-    if (failure == null) {
-      failure = chainBudget.checkLimits(request.chain());
-    }
-    if (failure == null) {
-      failure = handlers.initObject(request.arguments(), creator, request.chain());
-    }
-    return convertFailure(failure);
+    return failure != null ? failure : chainBudget.checkLimits(chain);
   }
 
   @Override
-  public boolean hasOtherWork(OperationId operation) {
-    return turn.getActivation().getScript().getHandlerCount() > 1;
+  public byte[] encodeOrigin(OperationId operation) {
+    byte[] attachment = turn.getActivation().getScript().getAttachment(operation.handlerId());
+    HandlerContext handler = HandlerContext.CODEC.decode(requireNonNull(attachment));
+    return CHAIN_CODEC.encode(handler.chain().extendByCall(handler.releaseNumber()));
+  }
+
+  @Override
+  public @Nullable Failure prepareObject(
+      String creator, String argumentsJson, byte[] origin, Consumer<byte[]> effectSink) {
+    Chain chain = CHAIN_CODEC.decode(origin);
+    chainBudget.countMessages(chain, 1);
+    ScriptFailure failure = checkCreation(chain);
+    return convertFailure(
+        failure != null
+            ? failure
+            : handlers.prepareObject(
+                argumentsJson.getBytes(UTF_8),
+                creator,
+                chain,
+                effect -> effectSink.accept(InitEffect.CODEC.encode(effect))));
+  }
+
+  @Override
+  public void publishObject(List<byte[]> effects) {
+    handlers.completeCreation();
+    // A release with another stateVersion may have been deployed since init ran.
+    turn.getActivation().invalidateBinding();
+    for (byte[] effect : effects) {
+      switch (InitEffect.CODEC.decode(effect)) {
+        case InitEffect.Send send -> turn.sendMessage(send.targets(), send.message());
+        case InitEffect.Emit emit -> turn.addEvent(emit.event());
+      }
+    }
+  }
+
+  @Override
+  public void discardObject() {
+    handlers.replaceState(EMPTY_STATE);
+    Schedule schedule = turn.getActivation().getSchedule();
+    removeTimers(schedule);
+    schedule.setStopped(false);
+  }
+
+  private static void removeTimers(Schedule schedule) {
+    schedule.listTimers().forEach(timer -> schedule.removeTimer(timer.name()));
+  }
+
+  @Override
+  public boolean isUnchangedSince(long objectVersion) {
+    return turn.getActivation().getLog().isUnchangedSince(objectVersion);
+  }
+
+  @Override
+  public int getSuspendedHandlerCount() {
+    return turn.getActivation().getScript().getHandlerCount();
+  }
+
+  @Override
+  public void reportFailedDestruction(Failure failure) {
+    handlers.logError(
+        "destroy", "The object was not destroyed, and runs again: " + failure.message());
   }
 
   @Override
@@ -145,8 +210,7 @@ final class ExchangeBridge implements ExchangeHost {
     if (activation.getType() != null) {
       activation.getType().creationLimit.countDestruction(clock.getNanoTime());
     }
-    Schedule schedule = activation.getSchedule();
-    schedule.listTimers().forEach(timer -> schedule.removeTimer(timer.name()));
+    removeTimers(activation.getSchedule());
   }
 
   /** Frees the state of a destroyed object, once its last handler has ended. */
@@ -161,7 +225,7 @@ final class ExchangeBridge implements ExchangeHost {
   @Override
   public void resolveOperation(OperationId operation, String resultJson) {
     byte[] result = resultJson.getBytes(UTF_8);
-    if (canRunScript()) {
+    if (turn.getActivation().canResumeHandlers()) {
       turn.defer(() -> handlers.resolveOperation(operation, result));
     } else {
       postponeResponse(new ObjectMessage.Result(operation, result));
@@ -177,15 +241,17 @@ final class ExchangeBridge implements ExchangeHost {
   }
 
   private void rejectOperation(OperationId operation, ScriptFailure failure) {
-    if (canRunScript()) {
+    if (turn.getActivation().canResumeHandlers()) {
       turn.defer(() -> handlers.rejectOperation(operation, failure));
     } else {
       postponeResponse(new ObjectMessage.Rejection(operation, failure));
     }
   }
 
-  /** Keeps a response durable during a quarantine, as a message that the mailbox holds back. */
-  private void postponeResponse(ObjectMessage response) {
+  /**
+   * Keeps a response durable during a quarantine or lock, as a message that the mailbox holds back.
+   */
+  void postponeResponse(ObjectMessage response) {
     turn.sendMessage(List.of(turn.getActivation().objectId), response);
   }
 

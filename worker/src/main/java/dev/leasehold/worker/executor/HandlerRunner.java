@@ -16,6 +16,7 @@ import dev.leasehold.script.ScriptInstance;
 import dev.leasehold.script.StepResult;
 import dev.leasehold.script.SuspendedHandler;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and resumes handlers in the current turn, and routes each handler's reply. */
@@ -139,6 +140,20 @@ final class HandlerRunner {
 
   /** Creates the object by running {@code init}. Returns null on success. */
   @Nullable ScriptFailure initObject(byte[] arguments, @Nullable String caller, Chain chain) {
+    ScriptFailure failure = runInit(arguments, caller, chain);
+    if (failure == null) {
+      completeCreation();
+    }
+    return failure;
+  }
+
+  /** Runs {@code init} without {@link #completeCreation}. Returns null on success. */
+  @Nullable ScriptFailure prepareObject(
+      byte[] arguments, String caller, Chain chain, Consumer<InitEffect> effectSink) {
+    return host.divertEffects(effectSink, () -> runInit(arguments, caller, chain));
+  }
+
+  private @Nullable ScriptFailure runInit(byte[] arguments, @Nullable String caller, Chain chain) {
     Activation activation = turn.getActivation();
     TypeBinding type = requireNonNull(activation.getType());
     if (type.creationLimit.isExhausted(chain.creatorTypes(), clock.getNanoTime())) {
@@ -147,17 +162,43 @@ final class HandlerRunner {
     ScriptFailure failure =
         startHandler(type.init, arguments, caller, chain, ReplyAddress.NONE).failure();
     if (failure == null) {
-      activation.markCreated();
-      host.planFirstTick();
       activation.getSchedule().setCreatorTypes(chain.creatorTypes());
-      if (type.creationLimit.countCreation(
-          chain.creatorTypes(), context.limits().maxPopulationGrowth(), clock.getNanoTime())) {
-        host.log(
-            ScriptLogEntry.SCRIPT_ERROR,
-            type.creationLimit.createFailure(clock.getNanoTime()).message());
-      }
     }
     return failure;
+  }
+
+  /** Makes an object exist whose {@code init} has succeeded. */
+  void completeCreation() {
+    Activation activation = turn.getActivation();
+    activation.markCreated();
+    enterRuntime("init");
+    host.planFirstTick();
+    TypeBinding type = activation.getType();
+    if (type != null
+        && type.creationLimit.countCreation(
+            activation.getSchedule().getCreatorTypes(),
+            context.limits().maxPopulationGrowth(),
+            clock.getNanoTime())) {
+      logError("init", type.creationLimit.createFailure(clock.getNanoTime()).message());
+    }
+  }
+
+  /** Logs an error that belongs to no handler under the name {@code function}. */
+  void logError(String function, String message) {
+    enterRuntime(function);
+    host.log(ScriptLogEntry.SCRIPT_ERROR, message);
+  }
+
+  private void enterRuntime(String function) {
+    host.beginStep(
+        new HandlerContext(
+            ReplyAddress.NONE,
+            function,
+            turn.getActivation().getReleaseNumber(),
+            createChain(null),
+            clock.getWallTimeMillis(),
+            turn.getRoot()),
+        false);
   }
 
   void resolveOperation(OperationId operation, byte[] result) {
@@ -183,10 +224,12 @@ final class HandlerRunner {
   }
 
   PlanResult runPlan(OperationId operation) {
-    return enterHandler(operation.handlerId()) == null
-        ? new PlanResult(
-            null, ScriptFailure.createScriptError("The handler of the exchange has ended"))
-        : turn.getActivation().getScript().runPlan(operation.handlerId(), operation.index(), host);
+    if (enterHandler(operation.handlerId()) == null) {
+      return new PlanResult(
+          null, ScriptFailure.createScriptError("The handler of the exchange has ended"));
+    }
+    host.markPlan();
+    return turn.getActivation().getScript().runPlan(operation.handlerId(), operation.index(), host);
   }
 
   @Nullable ScriptFailure runCommit(OperationId operation) {
@@ -351,6 +394,9 @@ final class HandlerRunner {
     }
     if (handler.replyAddress() instanceof ReplyAddress.Tick) {
       activation.endTickStep(!result.finished());
+    }
+    if (result.finished() && activation.getLog().findEarliestSleep() != null) {
+      activation.getLog().getOrCreateSleeps().removeSleeps(result.handlerId());
     }
     ExchangeAgent agent = activation.getLog().getExchanges();
     if (result.attachment() != null

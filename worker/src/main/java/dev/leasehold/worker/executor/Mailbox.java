@@ -43,6 +43,10 @@ final class Mailbox {
     return held != null && !held.isEmpty();
   }
 
+  int getHeldCount() {
+    return held == null ? 0 : held.size();
+  }
+
   /** Sets aside an input from {@link #poll} until {@link #restoreHeld}. */
   void hold(Input input) {
     if (held == null) {

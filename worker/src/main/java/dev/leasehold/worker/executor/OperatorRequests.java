@@ -116,7 +116,7 @@ final class OperatorRequests {
     json.writeNumberField("stateVersion", activation.getScript().getStateVersion());
     json.writeFieldName("state");
     json.writeRawValue(new String(activation.getScript().getStateJson(), UTF_8));
-    writeItems("inventory", custody.listItems(null, null, Integer.MAX_VALUE), json);
+    writeItems("inventory", custody.listItems(null, 0, Integer.MAX_VALUE), json);
     writeItems("reserved", custody.listReservedItems(), json);
     writeBalances("balances", custody.getBalances(), json);
     writeBalances("reservedBalances", custody.getReservedBalances(), json);

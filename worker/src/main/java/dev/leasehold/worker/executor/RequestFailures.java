@@ -21,6 +21,10 @@ final class RequestFailures {
         activation.objectId + (activation.isDestroyed() ? " was destroyed" : " does not exist"));
   }
 
+  static ScriptFailure createPendingDestruction(Activation activation) {
+    return createNotFound(activation.objectId + " is being destroyed");
+  }
+
   static ScriptFailure createNotFound(String message) {
     return new ScriptFailure(ErrorCode.NOT_FOUND, message, null, null);
   }

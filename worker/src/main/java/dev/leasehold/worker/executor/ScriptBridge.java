@@ -2,14 +2,19 @@ package dev.leasehold.worker.executor;
 
 import dev.leasehold.object.exchange.ExchangeAgent;
 import dev.leasehold.object.exchange.OperationId;
+import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.object.schedule.ObjectTimer;
 import dev.leasehold.object.schedule.Schedule;
+import dev.leasehold.object.schedule.SleepTable;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.script.CustodyView;
 import dev.leasehold.script.LoadedRelease;
+import dev.leasehold.script.ScriptFailure;
 import dev.leasehold.script.ScriptHost;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@code ctx} for the handler that is running, by adding its effects to the turn. */
@@ -32,6 +37,11 @@ final class ScriptBridge implements ScriptHost {
    * The tick is not in the schedule yet, because a throw in this step would not consume its number.
    */
   private boolean isFirstStepOfTick;
+
+  private boolean isPlan;
+
+  /** Not null during a provisional {@code init}. */
+  private @Nullable Consumer<InitEffect> initEffectSink;
 
   private int messageCount;
 
@@ -56,6 +66,23 @@ final class ScriptBridge implements ScriptHost {
     this.handler = handler;
     this.isFirstStepOfTick = isFirstStepOfTick;
     messageCount = 0;
+    isPlan = false;
+  }
+
+  /** Marks the current step as an exchange's plan. */
+  void markPlan() {
+    isPlan = true;
+  }
+
+  /** Runs {@code init}, and passes its messages and events to {@code sink} and not to the turn. */
+  @Nullable ScriptFailure divertEffects(
+      Consumer<InitEffect> sink, Supplier<@Nullable ScriptFailure> init) {
+    initEffectSink = sink;
+    try {
+      return init.get();
+    } finally {
+      initEffectSink = null;
+    }
   }
 
   void endStep() {
@@ -103,6 +130,13 @@ final class ScriptBridge implements ScriptHost {
   }
 
   @Override
+  public long getObjectVersion() {
+    // An exchange's own records raise the version, which must not change the legs of its plan.
+    ObjectLog log = turn.getActivation().getLog();
+    return isPlan ? log.getContentVersion() : log.getWrittenVersion();
+  }
+
+  @Override
   public CustodyView getCustody() {
     return getAgent().getCustody().getScriptView();
   }
@@ -129,7 +163,7 @@ final class ScriptBridge implements ScriptHost {
   private @Nullable String findMemoryViolation(
       Activation activation, long stateGrowthBytes, long addedTimerBytes) {
     if (addedTimerBytes > 0
-        && activation.getSchedule().getTimerBytes() + addedTimerBytes > Schedule.MAX_TIMER_BYTES) {
+        && activation.getLog().getTimerBytes() + addedTimerBytes > Schedule.MAX_TIMER_BYTES) {
       return "The timers of %s would exceed the limit of %d MiB, counting %d bytes for each and its arguments. Check for a timer that sets several more"
           .formatted(
               activation.objectId, Schedule.MAX_TIMER_BYTES >> 20, Schedule.TIMER_OVERHEAD_BYTES);
@@ -170,15 +204,19 @@ final class ScriptBridge implements ScriptHost {
   public void send(List<String> targets, String method, byte[] arguments) {
     messageCount += targets.size();
     int releaseNumber = handler.releaseNumber();
-    turn.sendInScriptOrder(
-        targets,
+    ObjectMessage message =
         new ObjectMessage.Request(
             method,
             arguments,
             null,
             false,
             releaseNumber,
-            handler.chain().extendBySend(releaseNumber)));
+            handler.chain().extendBySend(releaseNumber));
+    if (initEffectSink == null) {
+      turn.sendInScriptOrder(targets, message);
+    } else {
+      initEffectSink.accept(new InitEffect.Send(targets, message));
+    }
   }
 
   @Override
@@ -211,9 +249,22 @@ final class ScriptBridge implements ScriptHost {
   }
 
   @Override
-  public void destroy(long handlerId, int operationIndex) {
-    turn.defer(
-        () -> getAgent().startDestroy(exchanges, new OperationId(handlerId, operationIndex)));
+  public void destroy(long handlerId, int operationIndex, boolean whenIdle) {
+    OperationId operation = new OperationId(handlerId, operationIndex);
+    if (whenIdle) {
+      turn.defer(() -> getAgent().scheduleDestruction(exchanges, operation));
+    } else {
+      turn.defer(() -> getAgent().startDestroy(exchanges, operation));
+    }
+  }
+
+  @Override
+  public void sleep(long handlerId, int operationIndex, long delayMillis) {
+    turn.getActivation()
+        .getLog()
+        .getOrCreateSleeps()
+        .addSleep(
+            new SleepTable.Sleep(handlerId, operationIndex, getWallTimeMillis() + delayMillis));
   }
 
   @Override
@@ -224,7 +275,12 @@ final class ScriptBridge implements ScriptHost {
 
   @Override
   public void emit(String name, byte[] data) {
-    turn.addEvent(new ObjectEvent(name, data));
+    ObjectEvent event = new ObjectEvent(name, data);
+    if (initEffectSink == null) {
+      turn.addEvent(event);
+    } else {
+      initEffectSink.accept(new InitEffect.Emit(event));
+    }
   }
 
   @Override

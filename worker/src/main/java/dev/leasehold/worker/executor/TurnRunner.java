@@ -1,10 +1,13 @@
 package dev.leasehold.worker.executor;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.object.exchange.ExchangeAgent;
+import dev.leasehold.object.exchange.OperationId;
 import dev.leasehold.object.schedule.ObjectTimer;
 import dev.leasehold.object.schedule.Schedule;
+import dev.leasehold.object.schedule.SleepTable;
 import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
@@ -19,6 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs an activation's next turn: an input, an exchange step, a tick, a timer or a migration. */
 final class TurnRunner {
+  private static final byte[] JSON_NULL = "null".getBytes(UTF_8);
+
+  /**
+   * A shard delivers a limited number of unconsumed responses, and the message that ends a lock may
+   * wait behind them. So a locked object sends further ones to itself again.
+   */
+  private static final int MAX_LOCKED_RESPONSE_COUNT = 256;
+
   private final WorkerMetrics metrics;
   private final TurnClock clock;
   private final Turn turn;
@@ -78,8 +89,7 @@ final class TurnRunner {
   private void advanceMigrationWait(Activation activation) {
     MigrationWait wait = activation.getMigrationWait();
     if (wait != null && wait.advanceStage(clock.getNanoTime())) {
-      activation.markRunnable(clock.getNanoTime());
-      activation.mailbox.restoreHeld();
+      activation.resumeHeldInputs(clock.getNanoTime());
     }
   }
 
@@ -237,6 +247,9 @@ final class TurnRunner {
         && (isQuery || activation.isDestroyed() || !type.manifest.autoCreate())) {
       return RequestFailures.createMissingObject(activation);
     }
+    if (activation.isDestructionPending()) {
+      return RequestFailures.createPendingDestruction(activation);
+    }
     if (queryOnly && !isQuery) {
       return ScriptFailure.createScriptError(
           "A query can call only queries, but " + method.qualifiedName + " is a method");
@@ -256,6 +269,9 @@ final class TurnRunner {
   private boolean mustHoldBack(Activation activation, Input input) {
     if (activation.isAwaitingShard()) {
       return !(input instanceof Input.FromClient call) || runsScript(call.request());
+    }
+    if (activation.isLocked()) {
+      return mustWaitForLock(activation, input);
     }
     MigrationWait wait = activation.getMigrationWait();
     if (wait == null && activation.getBlockingFailure() == null) {
@@ -278,6 +294,20 @@ final class TurnRunner {
                         && activation.hasSuspendedHandlers());
             case ObjectMessage.ExchangeMessage step ->
                 activation.isLogUnusable() && !ExchangeAgent.isRefusable(step.step());
+          };
+    };
+  }
+
+  private static boolean mustWaitForLock(Activation activation, Input input) {
+    return switch (input) {
+      case Input.FromClient call ->
+          runsScript(call.request()) || call.request() instanceof ObjectRequest.Edit;
+      case Input.FromObject message ->
+          switch (message.message()) {
+            case ObjectMessage.Request _ -> true;
+            case ObjectMessage.Result _, ObjectMessage.Rejection _ ->
+                activation.mailbox.getHeldCount() < MAX_LOCKED_RESPONSE_COUNT;
+            case ObjectMessage.ExchangeMessage _ -> false;
           };
     };
   }
@@ -307,6 +337,8 @@ final class TurnRunner {
             request.chain(),
             replyAddress);
       }
+      case ObjectMessage.Result _, ObjectMessage.Rejection _ when activation.isLocked() ->
+          exchangeHost.postponeResponse(input.message());
       case ObjectMessage.Result response ->
           handlers.resolveOperation(response.operation(), response.result());
       case ObjectMessage.Rejection response ->
@@ -315,10 +347,11 @@ final class TurnRunner {
           ExchangeAgent.refuseStep(handlers.getExchangeHost(), activation.objectId, step.step());
       case ObjectMessage.ExchangeMessage step -> {
         activation.setExchangeRoot(turn.getRoot());
-        activation
-            .getLog()
-            .getExchanges()
-            .receiveStep(handlers.getExchangeHost(), sender, step.step());
+        boolean wasLocked = activation.isLocked();
+        activation.getLog().getExchanges().receiveStep(exchangeHost, sender, step.step());
+        if (wasLocked && !activation.isLocked()) {
+          activation.resumeHeldInputs(clock.getNanoTime());
+        }
       }
     }
   }
@@ -360,23 +393,35 @@ final class TurnRunner {
     return new ReplyAddress.ClientCall(input.key());
   }
 
-  /** Returns the time until a tick, timer or held input may run, or {@link TimerWheel#NEVER}. */
+  /**
+   * Returns the time until a tick, timer, sleep or held input may run, or {@link TimerWheel#NEVER}.
+   */
   long getScheduleDelayMillis(Activation activation) {
-    long delayMillis = Math.min(getTickDelayMillis(activation), getTimerDelayMillis(activation));
+    long delayMillis =
+        Math.min(
+            getSleepDelayMillis(activation),
+            Math.min(getTickDelayMillis(activation), getTimerDelayMillis(activation)));
     MigrationWait wait = activation.getMigrationWait();
     return wait == null
         ? delayMillis
         : Math.min(delayMillis, wait.getHoldMillis(clock.getNanoTime()));
   }
 
-  /** Runs the tick or timer that has been due longest. Returns false if none is due. */
+  /**
+   * Ends a sleep, or runs the tick or timer, that has been due longest. Returns false if none is
+   * due.
+   */
   private boolean runDueWork(Activation activation) {
     long tickDelayMillis = getTickDelayMillis(activation);
     long timerDelayMillis = getTimerDelayMillis(activation);
-    if (Math.min(tickDelayMillis, timerDelayMillis) > 0) {
+    long sleepDelayMillis = getSleepDelayMillis(activation);
+    long delayMillis = Math.min(sleepDelayMillis, Math.min(tickDelayMillis, timerDelayMillis));
+    if (delayMillis > 0) {
       return false;
     }
-    if (timerDelayMillis < tickDelayMillis) {
+    if (sleepDelayMillis == delayMillis) {
+      endSleep(activation, requireNonNull(activation.getLog().findEarliestSleep()));
+    } else if (timerDelayMillis < tickDelayMillis) {
       runTimer(activation, requireNonNull(activation.getSchedule().getEarliestTimer()));
     } else if (activation.registration.getSettings().ticksPaused()) {
       activation.getSchedule().skipDueTicks(activation.objectId, clock.getWallTimeMillis());
@@ -472,6 +517,22 @@ final class TurnRunner {
         false,
         handlers.createOwnChain(),
         new ReplyAddress.OneWay(null, timer.arguments()));
+    turn.finish();
+    activation.markUsed(clock.getNanoTime());
+  }
+
+  private long getSleepDelayMillis(Activation activation) {
+    SleepTable.Sleep sleep = activation.getLog().findEarliestSleep();
+    return sleep == null || !activation.canResumeHandlers()
+        ? TimerWheel.NEVER
+        : sleep.dueTimeMillis() - clock.getWallTimeMillis();
+  }
+
+  private void endSleep(Activation activation, SleepTable.Sleep sleep) {
+    turn.begin(activation);
+    activation.getLog().getOrCreateSleeps().removeSleep(sleep);
+    handlers.resolveOperation(
+        new OperationId(sleep.handlerId(), sleep.operationIndex()), JSON_NULL);
     turn.finish();
     activation.markUsed(clock.getNanoTime());
   }

@@ -102,7 +102,8 @@ export default defineObject({
 
     readMap: ({ state }) => state.map.range({ from: "k0", limit: 1 })[0][1].text.length,
 
-    listItems: (ctx, { after }) => ctx.inventory.list({ type: "probe", after, limit: 4 }).length,
+    findCursor: (ctx, { limit }) => ctx.inventory.listPage({ limit }).cursor,
+    listItems: (ctx, { cursor }) => ctx.inventory.listPage({ type: "probe", cursor, limit: 4 }).items.length,
 
     queryChain: async (ctx, { depth }) =>
       depth === 0 ? 0 : 1 + (await ctx.call(`probe/${depth}`, "queryChain", { depth: depth - 1 })),

@@ -46,6 +46,31 @@ export default defineObject({
         if (from === null || from === to) refuse("no_move", { item });
         return runTrade(ctx, token, { item, from, to, payer: ctx.id, payee, price });
       }),
+    use: (ctx, { token, item }) =>
+      runLogged(ctx, token, async () => [
+        appendEntry(ctx, `${token}/used`, { useCount: await ctx.call(item, "use", {}) }),
+      ]),
+    /** Replaces `item`, if nobody uses it meanwhile, with `items`. With `isRefused`, the last one's init fails. */
+    craft: (ctx, { token, item, items, isRefused, delayMs }) =>
+      runLogged(ctx, token, async () => {
+        const { holder, version, useCount } = await ctx.call(item, "describe", {});
+        await ctx.sleep(delayMs);
+        const { result: committed } = await ctx.exchange(() => ({
+          requires: [{ item, holder, version }],
+          destroys: [{ item, holder, data: { token: `${token}/item` } }],
+          creates: items.map((product) => ({
+            item: product,
+            holder: ctx.id,
+            args: { token, isRefused: isRefused && product === items.at(-1) },
+            data: { token: `${token}/${product}` },
+          })),
+          commit: () => appendEntry(ctx, `${token}/crafted`, { holder, useCount }),
+        }));
+        return [committed];
+      }),
+    confirmCreation(ctx, { token }) {
+      appendEntry(ctx, `${token}/${ctx.caller}-init`);
+    },
     purchase: (ctx, { token, seller, itemIndex, price }) =>
       runLogged(ctx, token, () => ctx.call(seller, "sell", { token, itemIndex, price })),
     async sell(ctx, { token, itemIndex, price }) {

@@ -1,0 +1,85 @@
+package dev.leasehold.object.schedule;
+
+import dev.leasehold.protocol.codec.ByteReader;
+import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.codec.Codec;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code ctx.sleep} promises of an object's suspended handlers. */
+public final class SleepTable {
+  /** A pending sleep, and also its logged change. A {@code dueTimeMillis} of 0 logs its removal. */
+  public record Sleep(long handlerId, int operationIndex, long dueTimeMillis) {
+    static final Codec<Sleep> CODEC = Codec.of(Sleep.class);
+  }
+
+  private static final Comparator<Sleep> OPERATION_ORDER =
+      Comparator.comparingLong(Sleep::handlerId).thenComparingInt(Sleep::operationIndex);
+
+  private final TreeSet<Sleep> byOperation = new TreeSet<>(OPERATION_ORDER);
+  private final TreeSet<Sleep> byDueTime =
+      new TreeSet<>(Comparator.comparingLong(Sleep::dueTimeMillis).thenComparing(OPERATION_ORDER));
+  private final List<Sleep> unwrittenChanges = new ArrayList<>();
+
+  public int size() {
+    return byOperation.size();
+  }
+
+  public @Nullable Sleep findEarliestSleep() {
+    return byDueTime.isEmpty() ? null : byDueTime.first();
+  }
+
+  public void addSleep(Sleep sleep) {
+    recordChange(sleep);
+  }
+
+  public void removeSleep(Sleep sleep) {
+    recordChange(new Sleep(sleep.handlerId(), sleep.operationIndex(), 0));
+  }
+
+  public void removeSleeps(long handlerId) {
+    List.copyOf(byOperation.subSet(new Sleep(handlerId, 0, 0), new Sleep(handlerId + 1, 0, 0)))
+        .forEach(this::removeSleep);
+  }
+
+  public boolean hasChanges() {
+    return !unwrittenChanges.isEmpty();
+  }
+
+  /** Restates the pending sleeps after the unwritten changes. */
+  public void takeSnapshot() {
+    unwrittenChanges.addAll(byOperation);
+  }
+
+  /** Writes each unwritten change as a section that begins with {@code sectionTag}. */
+  public void writeChanges(ByteWriter output, int sectionTag) {
+    for (Sleep change : unwrittenChanges) {
+      output.writeByte(sectionTag);
+      Sleep.CODEC.write(output, change);
+    }
+    unwrittenChanges.clear();
+  }
+
+  public void loadChange(ByteReader input) {
+    applyChange(Sleep.CODEC.read(input));
+  }
+
+  private void recordChange(Sleep change) {
+    unwrittenChanges.add(change);
+    applyChange(change);
+  }
+
+  private void applyChange(Sleep change) {
+    Set<Sleep> replaced = byOperation.subSet(change, true, change, true);
+    replaced.forEach(byDueTime::remove);
+    replaced.clear();
+    if (change.dueTimeMillis() != 0) {
+      byOperation.add(change);
+      byDueTime.add(change);
+    }
+  }
+}
