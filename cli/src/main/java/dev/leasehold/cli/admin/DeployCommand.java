@@ -3,6 +3,7 @@ package dev.leasehold.cli.admin;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.client.WorldFiles;
+import dev.leasehold.cli.Table;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,7 +15,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "deploy",
     description = "Validate a world's scripts and swap them into the running cluster.",
-    footer = "%nA call sent after this command returns runs the new release.")
+    footer =
+        "%nA call sent after this command returns runs the new release, except on the objects that it reports as waiting for their migration.")
 public final class DeployCommand extends AdminCommand {
   @Parameters(paramLabel = "WORLD", description = "Directory that contains scripts/.")
   private Path worldDirectory = Path.of("");
@@ -52,7 +54,23 @@ public final class DeployCommand extends AdminCommand {
     }
     return text
         + (deployment.hasNonNull("release")
-            ? "Release " + deployment.get("release") + " is active."
+            ? "Release "
+                + deployment.get("release")
+                + " is active."
+                + describeWaitingMigrations(deployment)
             : "The scripts are valid. Nothing was deployed.");
+  }
+
+  /** Returns further lines for a response with {@code waitingMigrations}, if it lists any. */
+  static String describeWaitingMigrations(JsonNode response) {
+    if (!response.hasNonNull("waitingMigrations")) {
+      return "%nA shard did not report whether migrations are waiting.".formatted();
+    }
+    JsonNode waiting = response.get("waitingMigrations");
+    int count = waiting.path("count").asInt();
+    return count == 0
+        ? ""
+        : "%nWaiting migrations: %d. These objects run their old release until their suspended handlers have ended; see 'leasehold handlers list'.%n%s"
+            .formatted(count, Table.format(waiting.path("objects"), "id", "release"));
   }
 }

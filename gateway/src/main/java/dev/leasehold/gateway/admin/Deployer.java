@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,17 +23,23 @@ public final class Deployer {
   /** A worker that misses this deadline loads the release when a delivery first names it. */
   private static final Duration PRELOAD_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Most handlers end within milliseconds, so only those that outlast 1 s are reported. */
+  private static final List<Duration> MIGRATION_POLL_DELAYS =
+      List.of(Duration.ofMillis(100), Duration.ofMillis(300), Duration.ofMillis(600));
+
   /**
    * The outcome of a deployment, with the paths that differ from the previous release.
    *
    * @param release the number now active; null after a dry run
+   * @param waitingMigrations null after a dry run, or if a shard did not answer
    */
   public record Deployment(
       @Nullable Integer release,
       int previousRelease,
       List<String> added,
       List<String> changed,
-      List<String> removed) {}
+      List<String> removed,
+      @Nullable WaitingMigrations waitingMigrations) {}
 
   private final ClusterAccess cluster;
   private final ReleaseCompiler compiler;
@@ -88,7 +95,8 @@ public final class Deployer {
             next,
             path ->
                 previous.containsKey(path) && !Objects.equals(previous.get(path), next.get(path))),
-        selectPaths(previous, path -> !next.containsKey(path)));
+        selectPaths(previous, path -> !next.containsKey(path)),
+        number == null ? null : awaitMigrations(number));
   }
 
   private void preloadRelease(int number) {
@@ -104,6 +112,17 @@ public final class Deployer {
                         .formatted(number, worker, failure.message()));
               }
             });
+  }
+
+  private @Nullable WaitingMigrations awaitMigrations(int number) {
+    WaitingMigrations waiting = WaitingMigrations.fetchFromShards(cluster, number);
+    for (Duration delay : MIGRATION_POLL_DELAYS) {
+      if (waiting != null && waiting.count() > 0) {
+        LockSupport.parkNanos(delay.toNanos());
+        waiting = WaitingMigrations.fetchFromShards(cluster, number);
+      }
+    }
+    return waiting;
   }
 
   private int findPreviousRelease() {

@@ -10,7 +10,6 @@ import dev.leasehold.protocol.control.ReleaseSummary;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +25,11 @@ final class ReleaseRoutes {
 
   private record ReleaseRow(
       int number, boolean active, String status, String createdAt, String description) {}
+
+  private record ReleaseListing(
+      int activeRelease,
+      List<ReleaseRow> releases,
+      @Nullable WaitingMigrations waitingMigrations) {}
 
   private final ClusterAccess cluster;
   private final Deployer deployer;
@@ -76,6 +80,10 @@ final class ReleaseRoutes {
               Instant.ofEpochMilli(release.createdAtMillis()).toString(),
               release.description()));
     }
-    return RouteResponse.json(Map.of("activeRelease", history.activeRelease(), "releases", rows));
+    return RouteResponse.json(
+        new ReleaseListing(
+            history.activeRelease(),
+            rows,
+            WaitingMigrations.fetchFromShards(cluster, history.activeRelease())));
   }
 }
