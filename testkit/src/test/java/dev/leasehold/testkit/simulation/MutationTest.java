@@ -109,6 +109,12 @@ class MutationTest {
   }
 
   @Test
+  void detectsIgnoredVersion() throws Exception {
+    assertDetected(
+        Check.P4, OBJECT + "log/ObjectLog.java", Map.of("objectVersion >= contentVersion", "true"));
+  }
+
+  @Test
   void detectsExecutedCallReportedAsUnavailable() throws Exception {
     assertDetected(
         Check.P5,
