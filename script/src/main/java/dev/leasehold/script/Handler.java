@@ -24,7 +24,6 @@ final class Handler {
   long logOffset;
 
   int stepCount;
-  boolean isLegacy;
   long replayBytes;
   boolean hasReplied;
 
