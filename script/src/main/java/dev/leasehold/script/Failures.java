@@ -1,12 +1,13 @@
 package dev.leasehold.script;
 
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.js.PropertyKey;
 import dev.leasehold.script.js.ScriptErrors;
 import dev.leasehold.script.js.ScriptJson;
 import dev.leasehold.script.js.Values;
 
-/** Converts between thrown script values and {@link ScriptFailure}. */
+/** Converts between thrown script values and {@link Failure}. */
 final class Failures {
   static final int MAX_DETAILS_BYTES = 1 << 20;
   private static final int MAX_CHAINED_MESSAGE_LENGTH = 1500;
@@ -26,7 +27,7 @@ final class Failures {
     formatValue = Values.getProperty(runtimeExports, new PropertyKey("formatValue"));
   }
 
-  Object toScriptValue(ScriptFailure failure) {
+  Object toScriptValue(Failure failure) {
     byte[] details = failure.details();
     return Values.callFunction(
         createCallError,
@@ -53,11 +54,11 @@ final class Failures {
    * A refusal passes up a call chain unchanged. Anything else, a callee's {@code not_found} too, is
    * a script error.
    */
-  ScriptFailure toFailure(Step step, Object thrown, Object stackSource) {
+  Failure toFailure(Step step, Object thrown, Object stackSource) {
     String code = Values.asString(Values.callFunction(getCallErrorCode, Values.UNDEFINED, thrown));
     if (ErrorCode.REFUSED.getWireName().equals(code)) {
       Object details = Values.getProperty(thrown, DETAILS);
-      return new ScriptFailure(
+      return new Failure(
           ErrorCode.REFUSED,
           formatValue(Values.getProperty(thrown, MESSAGE)),
           formatValue(Values.getProperty(thrown, REASON)),
@@ -67,9 +68,9 @@ final class Failures {
     // A callee's error keeps its message, and gets one frame from each caller.
     String message = formatValue(code == null ? thrown : Values.getProperty(thrown, MESSAGE));
     if (code != null && message.length() > MAX_CHAINED_MESSAGE_LENGTH) {
-      return ScriptFailure.createScriptError(message);
+      return Failure.createScriptError(message);
     }
-    return ScriptFailure.createScriptError(
+    return Failure.createScriptError(
         message
             + (stack.isEmpty() ? step.describeLocation() : stack)
             + ScriptErrors.adviseOnRefusedWrite(step.release.realm, thrown, stackSource));

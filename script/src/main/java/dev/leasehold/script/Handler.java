@@ -2,6 +2,7 @@ package dev.leasehold.script;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,7 @@ final class Handler {
   /** Null before the first step, until replay after a load, and once stopped. */
   @Nullable Continuation continuation;
 
-  private @Nullable ScriptFailure stopReason;
+  private @Nullable Failure stopReason;
 
   Handler(int releaseNumber, Invocation invocation) {
     this.releaseNumber = releaseNumber;
@@ -55,13 +56,13 @@ final class Handler {
     }
   }
 
-  void stop(ScriptFailure reason) {
+  void stop(Failure reason) {
     stopReason = reason;
     continuation = null;
   }
 
   /** Returns why the handler cannot take another step, or null. */
-  @Nullable ScriptFailure findStopReason() {
+  @Nullable Failure findStopReason() {
     if (stopReason != null || (stepCount < MAX_STEP_COUNT && replayBytes <= MAX_REPLAY_BYTES)) {
       return stopReason;
     }
@@ -69,7 +70,7 @@ final class Handler {
         stepCount >= MAX_STEP_COUNT
             ? MAX_STEP_COUNT + " steps"
             : MAX_REPLAY_BYTES + " bytes of responses and state changes";
-    return ScriptFailure.createScriptError(
+    return Failure.createScriptError(
         "The handler " + invocation.name() + " exceeded its limit of " + limit);
   }
 

@@ -1,5 +1,6 @@
 package dev.leasehold.script;
 
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.state.StateTree;
 import java.util.Arrays;
 import org.slf4j.Logger;
@@ -54,7 +55,7 @@ final class HandlerReplay {
         .log("Replay of a suspended handler diverged; the handler will fail");
     step.undo();
     handler.stop(
-        ScriptFailure.createScriptError(
+        Failure.createScriptError(
             "The handler did not repeat its saved steps when it was replayed"
                 + step.describeLocation()));
     return false;

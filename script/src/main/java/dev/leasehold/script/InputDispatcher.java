@@ -2,6 +2,7 @@ package dev.leasehold.script;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.js.Promises;
 import dev.leasehold.script.js.PropertyKey;
 import dev.leasehold.script.js.Values;
@@ -32,7 +33,7 @@ final class InputDispatcher {
         }
         release.promises.fulfill(operation.promise, value);
       }
-      case StepInput.Reject(int index, ScriptFailure cause) -> {
+      case StepInput.Reject(int index, Failure cause) -> {
         Continuation.Operation operation = continuation.completeOperation(index);
         release.promises.reject(
             operation.promise,

@@ -1,5 +1,6 @@
 package dev.leasehold.script;
 
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import java.util.List;
 
 /** One entry of a delta section. {@code changes} are results of {@code Transaction.prepare}. */
@@ -35,5 +36,5 @@ sealed interface LogEntry {
   record Finish(long handlerId) implements LogEntry {}
 
   /** A plan or commit was aborted, so the handler fails when it is next resumed. */
-  record Stop(long handlerId, ScriptFailure failure) implements LogEntry {}
+  record Stop(long handlerId, Failure failure) implements LogEntry {}
 }

@@ -4,6 +4,7 @@ import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * are still cold.
  */
 final class LogEntryCodec {
-  private static final Codec<ScriptFailure> FAILURE_CODEC = Codec.of(ScriptFailure.class);
+  private static final Codec<Failure> FAILURE_CODEC = Codec.of(Failure.class);
   private static final HandlerKind[] HANDLER_KINDS = HandlerKind.values();
 
   private static final int CHANGE = 0;

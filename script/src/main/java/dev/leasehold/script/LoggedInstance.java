@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.state.InvalidValueException;
 import dev.leasehold.script.state.StateJsonReader;
 import dev.leasehold.script.state.StateJsonWriter;
@@ -72,7 +73,7 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
         case LogEntry.Finish(long handlerId) -> deleteHandler(handlerId);
         case LogEntry.Suspension suspension ->
             addHandler(new Handler(suspension.release(), suspension.invocation()), suspension);
-        case LogEntry.Stop(long handlerId, ScriptFailure failure) -> {
+        case LogEntry.Stop(long handlerId, Failure failure) -> {
           Handler handler = findHandler(handlerId);
           if (handler != null) {
             handler.stop(failure);
@@ -179,7 +180,7 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
               ? "There is no type " + typeName
               : "The type " + typeName + " does not define " + invocation.name();
       return new StepResult(
-          0, null, null, new ScriptFailure(ErrorCode.NOT_FOUND, message, null, null), true, false);
+          0, null, null, new Failure(ErrorCode.NOT_FOUND, message, null, null), true, false);
     }
     restoreHandlers(host);
     Handler handler = new Handler(release.getRelease().number(), invocation);
@@ -230,7 +231,7 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
 
   @Override
   public @Nullable StepResult reject(
-      long handlerId, int operationIndex, ScriptFailure failure, ScriptHost host) {
+      long handlerId, int operationIndex, Failure failure, ScriptHost host) {
     return resumeHandler(
         handlerId, operationIndex, new StepInput.Reject(operationIndex, failure), host);
   }
@@ -242,7 +243,7 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
       return null;
     }
     boolean hadReplied = handler.hasReplied;
-    ScriptFailure stopReason = handler.findStopReason();
+    Failure stopReason = handler.findStopReason();
     StepResult result =
         stopReason == null
             ? createResult(runStep(handler, input, host))
@@ -272,7 +273,7 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
   }
 
   @Override
-  public @Nullable ScriptFailure runCommit(long handlerId, int operationIndex, ScriptHost host) {
+  public @Nullable Failure runCommit(long handlerId, int operationIndex, ScriptHost host) {
     return runExchangeCallback(
             handlerId, operationIndex, new StepInput.Commit(operationIndex), host)
         .failure();
@@ -283,9 +284,9 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
     Handler handler = findWaitingHandler(handlerId, operationIndex, host);
     if (handler == null) {
       return new PlanResult(
-          null, ScriptFailure.createScriptError("The handler that began the exchange has ended"));
+          null, Failure.createScriptError("The handler that began the exchange has ended"));
     }
-    ScriptFailure stopReason = handler.findStopReason();
+    Failure stopReason = handler.findStopReason();
     if (stopReason != null) {
       return new PlanResult(null, stopReason);
     }
@@ -358,12 +359,12 @@ final class LoggedInstance extends HandlerTable implements ScriptInstance {
   }
 
   @Override
-  public @Nullable StepResult cancelHandler(long handlerId, ScriptFailure failure) {
+  public @Nullable StepResult cancelHandler(long handlerId, Failure failure) {
     Handler handler = findAnyHandler(handlerId);
     return handler == null ? null : finishHandler(handler, handler.hasReplied ? null : failure);
   }
 
-  private StepResult finishHandler(Handler handler, @Nullable ScriptFailure failure) {
+  private StepResult finishHandler(Handler handler, @Nullable Failure failure) {
     removeHandler(handler);
     return new StepResult(handler.id, handler.attachment, null, failure, true, false);
   }

@@ -1,6 +1,7 @@
 package dev.leasehold.script;
 
 import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -126,8 +127,7 @@ public interface ScriptInstance {
   /**
    * Like {@link #resolve}. After a failed plan or commit, the promise gets the value that it threw.
    */
-  @Nullable StepResult reject(
-      long handlerId, int operationIndex, ScriptFailure failure, ScriptHost host);
+  @Nullable StepResult reject(long handlerId, int operationIndex, Failure failure, ScriptHost host);
 
   /**
    * Runs an exchange's read-only plan. After a failure, the worker aborts the exchange and calls
@@ -139,10 +139,10 @@ public interface ScriptInstance {
    * Runs the {@code commit} callback, if any, of the latest plan. Returns null on success. After a
    * failure, the worker aborts the exchange and calls {@link #reject}.
    */
-  @Nullable ScriptFailure runCommit(long handlerId, int operationIndex, ScriptHost host);
+  @Nullable Failure runCommit(long handlerId, int operationIndex, ScriptHost host);
 
   /** Ends a handler without running script code. Returns null if it is gone. Needs no release. */
-  @Nullable StepResult cancelHandler(long handlerId, ScriptFailure failure);
+  @Nullable StepResult cancelHandler(long handlerId, Failure failure);
 
   boolean hasDelta();
 

@@ -3,6 +3,7 @@ package dev.leasehold.script;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.asset.Legs;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.js.AbandonedStepError;
 import dev.leasehold.script.js.Execution;
 import dev.leasehold.script.js.Promises;
@@ -53,7 +54,7 @@ final class Step {
   // is the reply.
   byte[] changes = Transaction.NO_CHANGES;
   byte @Nullable [] result;
-  @Nullable ScriptFailure failure;
+  @Nullable Failure failure;
   @Nullable Legs legs;
   boolean undone;
   boolean limitExceeded;
@@ -357,7 +358,7 @@ final class Step {
   /** Undoes the step for a reason that the script cannot catch. */
   private void abort(@Nullable String message) {
     undo();
-    failure = ScriptFailure.createScriptError(message + describeLocation());
+    failure = Failure.createScriptError(message + describeLocation());
     aborted = true;
   }
 

@@ -1,5 +1,7 @@
 package dev.leasehold.script;
 
+import dev.leasehold.protocol.object.ObjectReply.Failure;
+
 /** What makes a handler run a step. */
 sealed interface StepInput {
   StepInput START = new Start();
@@ -8,7 +10,7 @@ sealed interface StepInput {
 
   record Resolve(int operationIndex, byte[] result) implements StepInput {}
 
-  record Reject(int operationIndex, ScriptFailure failure) implements StepInput {}
+  record Reject(int operationIndex, Failure failure) implements StepInput {}
 
   record Plan(int operationIndex) implements StepInput {}
 

@@ -1,5 +1,6 @@
 package dev.leasehold.script;
 
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,7 @@ public record StepResult(
     long handlerId,
     byte @Nullable [] attachment,
     byte @Nullable [] result,
-    @Nullable ScriptFailure failure,
+    @Nullable Failure failure,
     boolean finished,
     boolean limitExceeded) {
   public boolean hasReply() {

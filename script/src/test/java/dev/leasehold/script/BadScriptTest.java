@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.js.AbandonedStepError;
 import java.time.Duration;
 import java.util.List;
@@ -209,8 +210,7 @@ class BadScriptTest {
   }
 
   private String runFault(String name) {
-    ScriptFailure failure =
-        object.start(HandlerKind.METHOD, "fail", "{'name':'" + name + "'}").failure();
+    Failure failure = object.start(HandlerKind.METHOD, "fail", "{'name':'" + name + "'}").failure();
     assertThat(failure).as(name).isNotNull();
     assertThat(failure.code()).isEqualTo(ErrorCode.SCRIPT_ERROR);
     return failure.message();

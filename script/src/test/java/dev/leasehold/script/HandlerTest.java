@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -12,8 +13,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 @org.junit.jupiter.params.ParameterizedClass
 @EnumSource(ReloadMode.class)
 class HandlerTest {
-  private static final ScriptFailure REFUSAL =
-      new ScriptFailure(ErrorCode.REFUSED, "sold", "sold", "{\"item\":1}".getBytes(UTF_8));
+  private static final Failure REFUSAL =
+      new Failure(ErrorCode.REFUSED, "sold", "sold", "{\"item\":1}".getBytes(UTF_8));
   private static final LoadedRelease RELEASE =
       TestObject.compile(
           """
@@ -178,7 +179,7 @@ class HandlerTest {
     object.start("forward");
     assertThat(
             object
-                .rejectOperation(0, new ScriptFailure(ErrorCode.NOT_FOUND, "gone", null, null))
+                .rejectOperation(0, new Failure(ErrorCode.NOT_FOUND, "gone", null, null))
                 .failure()
                 .code())
         .isEqualTo(ErrorCode.SCRIPT_ERROR);

@@ -2,6 +2,7 @@ package dev.leasehold.script;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.js.AbandonedStepError;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,7 +90,7 @@ class MemoryBombTest {
       }
 
       TestObject retainer = new TestObject(release, ReloadMode.NEVER);
-      ScriptFailure failure =
+      Failure failure =
           Stream.generate(() -> retainer.start("retain").failure())
               .filter(Objects::nonNull)
               .findFirst()

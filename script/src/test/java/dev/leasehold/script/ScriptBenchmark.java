@@ -3,6 +3,7 @@ package dev.leasehold.script;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -341,7 +342,7 @@ public final class ScriptBenchmark {
       }
     }
 
-    void saveStep(ScriptFailure failure) {
+    void saveStep(Failure failure) {
       if (failure != null) {
         throw new IllegalStateException(objectId + " failed: " + failure.message());
       }

@@ -2,6 +2,7 @@ package dev.leasehold.script;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -60,7 +61,7 @@ class SparseArrayTest {
         input < Integer.getInteger("leasehold.test.arraySequences", 2000);
         input++) {
       object.host.logLines.clear();
-      ScriptFailure failure =
+      Failure failure =
           object.run(HandlerKind.METHOD, "compareRandomCalls", Integer.toString(input)).failure();
       if (failure != null) {
         differences.add(

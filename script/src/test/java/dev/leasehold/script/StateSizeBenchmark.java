@@ -1,5 +1,6 @@
 package dev.leasehold.script;
 
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -65,7 +66,7 @@ public final class StateSizeBenchmark {
     for (long endNanos = System.nanoTime() + DURATION_NANOS;
         samples.size() < 5 || System.nanoTime() < endNanos; ) {
       long startNanos = System.nanoTime();
-      ScriptFailure failure = object.start(method).failure();
+      Failure failure = object.start(method).failure();
       samples.add(System.nanoTime() - startNanos);
       if (failure != null && failure.reason() == null) {
         throw new IllegalStateException(method + " failed: " + failure.message());

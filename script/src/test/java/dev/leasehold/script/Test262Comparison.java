@@ -1,5 +1,6 @@
 package dev.leasehold.script;
 
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.js.FunctionCode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -119,8 +120,8 @@ public final class Test262Comparison {
       return "not compiled";
     }
     TestObject object = new TestObject(release, ReloadMode.NEVER);
-    ScriptFailure compiled = object.start("compiled" + index).failure();
-    ScriptFailure interpreted = object.start("interpreted" + index).failure();
+    Failure compiled = object.start("compiled" + index).failure();
+    Failure interpreted = object.start("interpreted" + index).failure();
     if ((compiled == null) == (interpreted == null)) {
       return compiled == null ? "both pass" : "both fail";
     }

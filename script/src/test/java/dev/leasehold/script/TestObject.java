@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import java.io.IOException;
@@ -101,7 +102,7 @@ final class TestObject {
 
   /** Runs a method that must fail, and returns the message. */
   String callExpectingFailure(String method) {
-    ScriptFailure failure = run(HandlerKind.METHOD, method, "{}").failure();
+    Failure failure = run(HandlerKind.METHOD, method, "{}").failure();
     assertThat(failure).as(method).isNotNull();
     return failure.message();
   }
@@ -112,7 +113,7 @@ final class TestObject {
     byte[] result = operation.arguments();
     if (result == null) {
       PlanResult plan = saveStep(instance.runPlan(operation.handlerId(), operation.index(), host));
-      ScriptFailure failure =
+      Failure failure =
           plan.failure() != null
               ? plan.failure()
               : saveStep(instance.runCommit(operation.handlerId(), operation.index(), host));
@@ -125,7 +126,7 @@ final class TestObject {
     return saveStep(instance.resolve(operation.handlerId(), operation.index(), result, host));
   }
 
-  StepResult rejectOperation(int queueIndex, ScriptFailure failure) {
+  StepResult rejectOperation(int queueIndex, Failure failure) {
     TestHost.Operation operation = host.operations.remove(queueIndex);
     return saveStep(instance.reject(operation.handlerId(), operation.index(), failure, host));
   }

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.object.schedule.Schedule;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.script.HandlerKind;
-import dev.leasehold.script.ScriptFailure;
 import dev.leasehold.script.ScriptInstance;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,7 +83,7 @@ final class Activation extends SchedulerEntry {
   private @Nullable TypeBinding type;
 
   /** Not null exactly if {@link #binding} is {@code BLOCKED}. */
-  private @Nullable ScriptFailure blockingFailure;
+  private @Nullable Failure blockingFailure;
 
   /** Not null exactly if {@link #binding} is {@code AWAITING_MIGRATION}. */
   private @Nullable MigrationWait migrationWait;
@@ -357,7 +357,7 @@ final class Activation extends SchedulerEntry {
     migrationWait = wait;
   }
 
-  void blockScripts(ScriptFailure failure) {
+  void blockScripts(Failure failure) {
     checkState(binding == Binding.READY || binding == Binding.UNKNOWN_TYPE, "block its scripts");
     binding = Binding.BLOCKED;
     blockingFailure = failure;
@@ -392,7 +392,7 @@ final class Activation extends SchedulerEntry {
   }
 
   /** Returns why the object runs no script: a quarantine or a failed migration. */
-  @Nullable ScriptFailure getBlockingFailure() {
+  @Nullable Failure getBlockingFailure() {
     return blockingFailure;
   }
 

@@ -1,9 +1,9 @@
 package dev.leasehold.worker.executor;
 
 import dev.leasehold.object.log.ObjectLog;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.Quarantine;
-import dev.leasehold.script.ScriptFailure;
 import dev.leasehold.script.js.AbandonedStepError;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -151,7 +151,7 @@ final class ActivationDriver implements Scheduler.Tasks {
     }
     if (activation.quarantine != null) {
       activation.blockScripts(
-          ScriptFailure.createScriptError(
+          Failure.createScriptError(
               activation.objectId
                   + " is quarantined until a new release is deployed or an operator lifts the quarantine: "
                   + activation.quarantine.reason()));

@@ -1,6 +1,6 @@
 package dev.leasehold.worker.executor;
 
-import dev.leasehold.script.ScriptFailure;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +37,9 @@ final class ChainBudget {
   }
 
   /** Returns why a request of {@code chain} may not run, or null. */
-  @Nullable ScriptFailure checkLimits(Chain chain) {
+  @Nullable Failure checkLimits(Chain chain) {
     if (chain.callDepth() > Chain.MAX_CALL_DEPTH) {
-      return ScriptFailure.createScriptError(
+      return Failure.createScriptError(
           "The call depth exceeds the limit of " + Chain.MAX_CALL_DEPTH);
     }
     long count = chain.hopCount() == 0 ? 0 : getCount(chain);
@@ -47,7 +47,7 @@ final class ChainBudget {
       return null;
     }
     recentCounts.put(chain.id(), count);
-    return ScriptFailure.createScriptError(
+    return Failure.createScriptError(
         "One command, tick or timer caused more than the limit of %d calls, sends and creations (%d beyond %d hops). Check for a method that sends to itself without end; continue long jobs with ctx.setTimer"
             .formatted(maxMessageCount, maxMessageCount / DEEP_MESSAGE_WEIGHT, DEEP_HOP_COUNT));
   }

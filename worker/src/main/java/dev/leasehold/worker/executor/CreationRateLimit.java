@@ -1,8 +1,8 @@
 package dev.leasehold.worker.executor;
 
 import dev.leasehold.protocol.TokenBucket;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.release.TypeManifest;
-import dev.leasehold.script.ScriptFailure;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,8 +76,8 @@ final class CreationRateLimit {
         && nowNanos - exhaustedUntilNanos < 0;
   }
 
-  ScriptFailure createFailure(long nowNanos) {
-    return ScriptFailure.createScriptError(
+  Failure createFailure(long nowNanos) {
+    return Failure.createScriptError(
         "Objects of type %s multiplied through ticks, timers or hooks beyond the limit. For %d min, or until a new release is deployed, those create no more of them, and the ones that they created run no tick or timer"
             .formatted(type.name(), Math.ceilDiv(exhaustedUntilNanos - nowNanos, MINUTE_NANOS)));
   }

@@ -11,7 +11,6 @@ import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.PlanResult;
-import dev.leasehold.script.ScriptFailure;
 import dev.leasehold.script.StepResult;
 import java.util.Arrays;
 import java.util.List;
@@ -74,7 +73,7 @@ final class ExchangeBridge implements ExchangeHost {
 
   @Override
   public boolean runCommit(OperationId operation) {
-    ScriptFailure failure = handlers.runCommit(operation);
+    Failure failure = handlers.runCommit(operation);
     if (failure != null) {
       rejectOperation(operation, failure);
     }
@@ -97,9 +96,7 @@ final class ExchangeBridge implements ExchangeHost {
     StepResult result =
         handlers.startRootHandler(
             function, leg, isSettled ? new ReplyAddress.SettlementHook(leg) : ReplyAddress.NONE);
-    return Arrays.equals(result.result(), JSON_FALSE)
-        ? HOOK_RETURNED_FALSE
-        : convertFailure(result.failure());
+    return Arrays.equals(result.result(), JSON_FALSE) ? HOOK_RETURNED_FALSE : result.failure();
   }
 
   @Override
@@ -123,16 +120,15 @@ final class ExchangeBridge implements ExchangeHost {
   @Override
   public @Nullable Failure initObject(String creator, byte[] initRequest) {
     ObjectMessage.Request request = (ObjectMessage.Request) ObjectMessage.CODEC.decode(initRequest);
-    ScriptFailure failure = checkCreation(request.chain());
-    return convertFailure(
-        failure != null
-            ? failure
-            : handlers.initObject(request.arguments(), creator, request.chain()));
+    Failure failure = checkCreation(request.chain());
+    return failure != null
+        ? failure
+        : handlers.initObject(request.arguments(), creator, request.chain());
   }
 
-  private @Nullable ScriptFailure checkCreation(Chain chain) {
+  private @Nullable Failure checkCreation(Chain chain) {
     Activation activation = turn.getActivation();
-    ScriptFailure failure =
+    Failure failure =
         activation.getType() == null
             ? RequestFailures.createUnknownType(activation)
             : activation.getBlockingFailure();
@@ -151,15 +147,14 @@ final class ExchangeBridge implements ExchangeHost {
       String creator, String argumentsJson, byte[] origin, Consumer<byte[]> effectSink) {
     Chain chain = CHAIN_CODEC.decode(origin);
     chainBudget.countMessages(chain, 1);
-    ScriptFailure failure = checkCreation(chain);
-    return convertFailure(
-        failure != null
-            ? failure
-            : handlers.prepareObject(
-                argumentsJson.getBytes(UTF_8),
-                creator,
-                chain,
-                effect -> effectSink.accept(InitEffect.CODEC.encode(effect))));
+    Failure failure = checkCreation(chain);
+    return failure != null
+        ? failure
+        : handlers.prepareObject(
+            argumentsJson.getBytes(UTF_8),
+            creator,
+            chain,
+            effect -> effectSink.accept(InitEffect.CODEC.encode(effect)));
   }
 
   @Override
@@ -234,13 +229,6 @@ final class ExchangeBridge implements ExchangeHost {
 
   @Override
   public void rejectOperation(OperationId operation, Failure failure) {
-
-    rejectOperation(
-        operation,
-        new ScriptFailure(failure.code(), failure.message(), failure.reason(), failure.details()));
-  }
-
-  private void rejectOperation(OperationId operation, ScriptFailure failure) {
     if (turn.getActivation().canResumeHandlers()) {
       turn.defer(() -> handlers.rejectOperation(operation, failure));
     } else {
@@ -258,12 +246,5 @@ final class ExchangeBridge implements ExchangeHost {
   private @Nullable MethodBinding findHook(Hook hook) {
     TypeBinding type = turn.getActivation().getType();
     return type == null ? null : type.findHook(hook.getScriptName());
-  }
-
-  private static @Nullable Failure convertFailure(@Nullable ScriptFailure failure) {
-    if (failure == null) {
-      return null;
-    }
-    return new Failure(failure.code(), failure.message(), failure.reason(), failure.details());
   }
 }

@@ -8,10 +8,10 @@ import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.Invocation;
 import dev.leasehold.script.PlanResult;
-import dev.leasehold.script.ScriptFailure;
 import dev.leasehold.script.ScriptInstance;
 import dev.leasehold.script.StepResult;
 import dev.leasehold.script.SuspendedHandler;
@@ -93,7 +93,7 @@ final class HandlerRunner {
     currentHandlerId = 0;
     turn.chargeTo(method);
     StepResult result;
-    ScriptFailure failure = method.overruns.checkBudget(activation.objectId, clock.getNanoTime());
+    Failure failure = method.overruns.checkBudget(activation.objectId, clock.getNanoTime());
     if (failure != null) {
       result = new StepResult(0, null, null, failure, true, false);
     } else {
@@ -139,8 +139,8 @@ final class HandlerRunner {
   }
 
   /** Creates the object by running {@code init}. Returns null on success. */
-  @Nullable ScriptFailure initObject(byte[] arguments, @Nullable String caller, Chain chain) {
-    ScriptFailure failure = runInit(arguments, caller, chain);
+  @Nullable Failure initObject(byte[] arguments, @Nullable String caller, Chain chain) {
+    Failure failure = runInit(arguments, caller, chain);
     if (failure == null) {
       completeCreation();
     }
@@ -148,18 +148,18 @@ final class HandlerRunner {
   }
 
   /** Runs {@code init} without {@link #completeCreation}. Returns null on success. */
-  @Nullable ScriptFailure prepareObject(
+  @Nullable Failure prepareObject(
       byte[] arguments, String caller, Chain chain, Consumer<InitEffect> effectSink) {
     return host.divertEffects(effectSink, () -> runInit(arguments, caller, chain));
   }
 
-  private @Nullable ScriptFailure runInit(byte[] arguments, @Nullable String caller, Chain chain) {
+  private @Nullable Failure runInit(byte[] arguments, @Nullable String caller, Chain chain) {
     Activation activation = turn.getActivation();
     TypeBinding type = requireNonNull(activation.getType());
     if (type.creationLimit.isExhausted(chain.creatorTypes(), clock.getNanoTime())) {
       return type.creationLimit.createFailure(clock.getNanoTime());
     }
-    ScriptFailure failure =
+    Failure failure =
         startHandler(type.init, arguments, caller, chain, ReplyAddress.NONE).failure();
     if (failure == null) {
       activation.getSchedule().setCreatorTypes(chain.creatorTypes());
@@ -212,7 +212,7 @@ final class HandlerRunner {
     }
   }
 
-  void rejectOperation(OperationId operation, ScriptFailure failure) {
+  void rejectOperation(OperationId operation, Failure failure) {
     HandlerContext handler = enterHandler(operation.handlerId());
     if (handler != null) {
       completeResumedStep(
@@ -226,22 +226,22 @@ final class HandlerRunner {
   PlanResult runPlan(OperationId operation) {
     if (enterHandler(operation.handlerId()) == null) {
       return new PlanResult(
-          null, ScriptFailure.createScriptError("The handler of the exchange has ended"));
+          null, Failure.createScriptError("The handler of the exchange has ended"));
     }
     host.markPlan();
     return turn.getActivation().getScript().runPlan(operation.handlerId(), operation.index(), host);
   }
 
-  @Nullable ScriptFailure runCommit(OperationId operation) {
+  @Nullable Failure runCommit(OperationId operation) {
     enterHandler(operation.handlerId());
-    ScriptFailure failure =
+    Failure failure =
         turn.getActivation().getScript().runCommit(operation.handlerId(), operation.index(), host);
     host.endStep();
     return failure;
   }
 
   /** Fails a suspended handler without running script. Returns false if it is gone. */
-  boolean cancelHandler(long handlerId, ScriptFailure failure) {
+  boolean cancelHandler(long handlerId, Failure failure) {
     HandlerContext handler = enterHandler(handlerId);
     if (handler != null) {
       completeResumedStep(
@@ -257,8 +257,8 @@ final class HandlerRunner {
   void expireOldestHandler() {
     Activation activation = turn.getActivation();
     SuspendedHandler oldest = activation.getScript().listHandlers().getFirst();
-    ScriptFailure failure =
-        ScriptFailure.createScriptError(
+    Failure failure =
+        Failure.createScriptError(
             "The handler %s exceeded its limit: other handlers of %s logged more than %d KiB while it was suspended. Continue long jobs with ctx.setTimer"
                 .formatted(
                     oldest.invocation().name(),
@@ -295,22 +295,18 @@ final class HandlerRunner {
     }
   }
 
-  void sendFailure(
-      ReplyAddress address, String method, @Nullable String callId, ScriptFailure failure) {
-    ObjectReply.Failure reply =
-        new ObjectReply.Failure(
-            failure.code(), failure.message(), failure.reason(), failure.details());
+  void sendFailure(ReplyAddress address, String method, @Nullable String callId, Failure failure) {
     switch (address) {
       case ReplyAddress.ObjectCall call ->
           turn.sendInScriptOrder(
               List.of(call.caller()), new ObjectMessage.Rejection(call.operation(), failure));
-      case ReplyAddress.ClientCall call -> turn.replyToCall(call.key(), reply);
-      case ReplyAddress.ClientRead read -> replyToRead(read, reply);
+      case ReplyAddress.ClientCall call -> turn.replyToCall(call.key(), failure);
+      case ReplyAddress.ClientRead read -> replyToRead(read, failure);
       case ReplyAddress.OneWay send ->
           addDeadLetter(
-              send.sender(), method, send.arguments(), callId, reply, /* isHook= */ false);
+              send.sender(), method, send.arguments(), callId, failure, /* isHook= */ false);
       case ReplyAddress.SettlementHook hook ->
-          addDeadLetter(null, method, hook.leg(), callId, reply, /* isHook= */ true);
+          addDeadLetter(null, method, hook.leg(), callId, failure, /* isHook= */ true);
       case ReplyAddress.None _, ReplyAddress.Tick _ -> {}
     }
   }
@@ -320,7 +316,7 @@ final class HandlerRunner {
       String name,
       byte[] arguments,
       @Nullable String callId,
-      ObjectReply.Failure failure,
+      Failure failure,
       boolean isHook) {
     int releaseNumber = turn.getActivation().getBoundReleaseNumber();
     turn.addDeadLetter(
@@ -385,7 +381,7 @@ final class HandlerRunner {
   private void completeStep(HandlerContext handler, StepResult result) {
     host.endStep();
     Activation activation = turn.getActivation();
-    ScriptFailure failure = result.failure();
+    Failure failure = result.failure();
     if (failure != null) {
       reportFailure(handler, failure);
       sendFailure(handler.replyAddress(), handler.method(), handler.chain().callId(), failure);
@@ -406,7 +402,7 @@ final class HandlerRunner {
   }
 
   /** Logs errors, and refusals that no caller would see. */
-  private void reportFailure(HandlerContext handler, ScriptFailure failure) {
+  private void reportFailure(HandlerContext handler, Failure failure) {
     if (failure.code() == ErrorCode.SCRIPT_ERROR) {
       host.log(ScriptLogEntry.SCRIPT_ERROR, failure.message());
     } else if (handler.replyAddress() instanceof ReplyAddress.Tick) {

@@ -3,8 +3,8 @@ package dev.leasehold.worker.executor;
 import dev.leasehold.object.exchange.OperationId;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.shard.ChainRoot;
-import dev.leasehold.script.ScriptFailure;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,7 @@ sealed interface ObjectMessage {
   record Result(OperationId operation, byte[] result) implements ObjectMessage {}
 
   @Tag(ChainRoot.REJECTION)
-  record Rejection(OperationId operation, ScriptFailure failure) implements ObjectMessage {}
+  record Rejection(OperationId operation, Failure failure) implements ObjectMessage {}
 
   @Tag(3)
   record ExchangeMessage(int releaseNumber, byte[] step) implements ObjectMessage {}

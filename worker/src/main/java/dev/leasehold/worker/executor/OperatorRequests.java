@@ -8,8 +8,8 @@ import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.object.schedule.ObjectTimer;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.asset.MoveRecord;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.object.ObjectRequest;
-import dev.leasehold.script.ScriptFailure;
 import dev.leasehold.script.SuspendedHandler;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -36,11 +36,11 @@ final class OperatorRequests {
   }
 
   void runRequest(Activation activation, ObjectRequest request, ReplyAddress replyAddress) {
-    ScriptFailure failure = null;
+    Failure failure = null;
     byte[] result = JSON_NULL;
     if (activation.isLogUnusable()) {
       failure =
-          ScriptFailure.createScriptError(
+          Failure.createScriptError(
               "The log of "
                   + activation.objectId
                   + " cannot be read; the log file of "
@@ -69,7 +69,7 @@ final class OperatorRequests {
     }
   }
 
-  private @Nullable ScriptFailure editState(Activation activation, ObjectRequest.Edit edit) {
+  private @Nullable Failure editState(Activation activation, ObjectRequest.Edit edit) {
     if (edit.expectedVersion() != activation.getLog().getVersion()) {
       return RequestFailures.createRefusal(
           "version_mismatch",
@@ -86,18 +86,17 @@ final class OperatorRequests {
     try {
       handlers.replaceState(edit.state());
     } catch (IllegalArgumentException error) {
-      return new ScriptFailure(
-          ErrorCode.INVALID_REQUEST, String.valueOf(error.getMessage()), null, null);
+      return new Failure(ErrorCode.INVALID_REQUEST, String.valueOf(error.getMessage()), null, null);
     }
     // A migration that failed on the old state may succeed now.
     activation.invalidateBinding();
     return null;
   }
 
-  private @Nullable ScriptFailure cancelHandler(Activation activation, long handlerId) {
+  private @Nullable Failure cancelHandler(Activation activation, long handlerId) {
     activation.mailbox.restoreHeld();
     return handlers.cancelHandler(
-            handlerId, ScriptFailure.createScriptError("An operator cancelled the handler"))
+            handlerId, Failure.createScriptError("An operator cancelled the handler"))
         ? null
         : RequestFailures.createNotFound(
             activation.objectId + " has no suspended handler " + handlerId);

@@ -1,8 +1,8 @@
 package dev.leasehold.worker.executor;
 
 import dev.leasehold.protocol.TokenBucket;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.HandlerKind;
-import dev.leasehold.script.ScriptFailure;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -67,11 +67,11 @@ final class OverrunBudget {
   }
 
   /** Returns why the function may not run on the object, or null. */
-  @Nullable ScriptFailure checkBudget(String objectId, long nowNanos) {
+  @Nullable Failure checkBudget(String objectId, long nowNanos) {
     long waitNanos = getWaitNanos(objectId, nowNanos);
     return waitNanos == 0
         ? null
-        : ScriptFailure.createScriptError(
+        : Failure.createScriptError(
             "%s repeatedly passed its CPU or allocation limit, so it is not run on %s for %d s, or until a new release is deployed"
                 .formatted(functionName, objectId, Math.ceilDiv(waitNanos, SECOND_NANOS)));
   }

@@ -8,9 +8,9 @@ import dev.leasehold.object.schedule.Schedule;
 import dev.leasehold.object.schedule.SleepTable;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.protocol.object.ObjectEvent;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.CustodyView;
 import dev.leasehold.script.LoadedRelease;
-import dev.leasehold.script.ScriptFailure;
 import dev.leasehold.script.ScriptHost;
 import java.util.List;
 import java.util.function.Consumer;
@@ -75,8 +75,7 @@ final class ScriptBridge implements ScriptHost {
   }
 
   /** Runs {@code init}, and passes its messages and events to {@code sink} and not to the turn. */
-  @Nullable ScriptFailure divertEffects(
-      Consumer<InitEffect> sink, Supplier<@Nullable ScriptFailure> init) {
+  @Nullable Failure divertEffects(Consumer<InitEffect> sink, Supplier<@Nullable Failure> init) {
     initEffectSink = sink;
     try {
       return init.get();

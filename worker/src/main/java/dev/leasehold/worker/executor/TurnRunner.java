@@ -9,13 +9,12 @@ import dev.leasehold.object.schedule.ObjectTimer;
 import dev.leasehold.object.schedule.Schedule;
 import dev.leasehold.object.schedule.SleepTable;
 import dev.leasehold.protocol.object.DeadLetterContent;
-import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.script.HandlerKind;
-import dev.leasehold.script.ScriptFailure;
 import dev.leasehold.script.StepResult;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -161,7 +160,7 @@ final class TurnRunner {
       Chain chain,
       ReplyAddress replyAddress) {
     MethodBinding method = findFunction(name, /* isHook= */ false);
-    ScriptFailure failure = prepareHandler(name, method, caller, queryOnly, chain);
+    Failure failure = prepareHandler(name, method, caller, queryOnly, chain);
     if (failure == null) {
       handlers.startHandler(requireNonNull(method), arguments, caller, chain, replyAddress);
     } else {
@@ -180,16 +179,12 @@ final class TurnRunner {
     turn.setRoot(new ChainRoot("", ChainRoot.hashMethod(name)));
     Chain chain = handlers.createChain(callId);
     MethodBinding method = findFunction(name, isHook);
-    ScriptFailure failure = prepareHandler(name, method, caller, input.call() == null, chain);
+    Failure failure = prepareHandler(name, method, caller, input.call() == null, chain);
     if (failure == null) {
       handlers.startHandler(
           requireNonNull(method), arguments, caller, chain, consumeRequest(input));
     } else {
-      turn.replyToRead(
-          input.deliveryId(),
-          new ObjectReply.Failure(
-                  failure.code(), failure.message(), failure.reason(), failure.details())
-              .withRetrySafe(true));
+      turn.replyToRead(input.deliveryId(), failure.withRetrySafe(true));
     }
   }
 
@@ -205,14 +200,14 @@ final class TurnRunner {
    * Creates the object if that is needed and allowed. Returns why {@code method} cannot start, or
    * null.
    */
-  private @Nullable ScriptFailure prepareHandler(
+  private @Nullable Failure prepareHandler(
       String name,
       @Nullable MethodBinding method,
       @Nullable String caller,
       boolean queryOnly,
       Chain chain) {
     Activation activation = turn.getActivation();
-    ScriptFailure failure = checkInvocation(activation, name, method, queryOnly);
+    Failure failure = checkInvocation(activation, name, method, queryOnly);
     if (failure == null) {
       failure = chainBudget.checkLimits(chain);
     }
@@ -222,7 +217,7 @@ final class TurnRunner {
     return failure;
   }
 
-  private @Nullable ScriptFailure checkInvocation(
+  private @Nullable Failure checkInvocation(
       Activation activation, String name, @Nullable MethodBinding method, boolean queryOnly) {
     TypeBinding type = activation.getType();
     if (activation.getBlockingFailure() != null) {
@@ -251,7 +246,7 @@ final class TurnRunner {
       return RequestFailures.createPendingDestruction(activation);
     }
     if (queryOnly && !isQuery) {
-      return ScriptFailure.createScriptError(
+      return Failure.createScriptError(
           "A query can call only queries, but " + method.qualifiedName + " is a method");
     }
     if (activation.registration.getSettings().disabledMethods().contains(method.qualifiedName)) {
@@ -541,9 +536,9 @@ final class TurnRunner {
   void migrateState(Activation activation, TypeBinding type) {
     int stateVersion = activation.getScript().getStateVersion();
     turn.begin(activation);
-    ScriptFailure failure =
+    Failure failure =
         stateVersion > type.manifest.stateVersion()
-            ? ScriptFailure.createScriptError("The stored stateVersion is the higher one")
+            ? Failure.createScriptError("The stored stateVersion is the higher one")
             : handlers
                 .startRootHandler(type.migration, HandlerRunner.NO_ARGUMENTS, ReplyAddress.NONE)
                 .failure();
@@ -553,7 +548,7 @@ final class TurnRunner {
     turn.finish();
     if (failure != null) {
       activation.blockScripts(
-          ScriptFailure.createScriptError(
+          Failure.createScriptError(
               "%s cannot be migrated from stateVersion %d to %d, and keeps its state until a corrected release is deployed: %s"
                   .formatted(
                       activation.objectId,
