@@ -28,9 +28,19 @@ export class Cluster {
     return JSON.parse(await this.runCommand("cluster", "status", "--json"));
   }
 
-  /** Starts `count` workers and `count` store nodes on free ports, and returns their client. @param {number} count @param {string[]} options */
-  async startNodes(count, ...options) {
-    await this.runCommand("cluster", "up", "--workers", `${count}`, "--stores", `${count}`, "--port", "0", ...options);
+  /** Starts nodes on free ports, and returns their client. @param {number} workerCount @param {number} storeCount @param {string[]} options */
+  async startNodes(workerCount, storeCount, ...options) {
+    await this.runCommand(
+      "cluster",
+      "up",
+      "--workers",
+      `${workerCount}`,
+      "--stores",
+      `${storeCount}`,
+      "--port",
+      "0",
+      ...options,
+    );
     const workers = (await this.getStatus()).nodes.filter((node) => node.role === "worker");
     const token = await readFile(`${this.dataDirectory}/admin.token`, "utf8");
     return new Client(workers, token.trim());

@@ -1,4 +1,4 @@
-// The faults and operator actions of a run. Each ends with all six nodes running.
+// The faults and operator actions of a run. Each ends with all nodes running.
 import { rm, writeFile } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 import { getTimeMs } from "./client.js";
@@ -10,7 +10,7 @@ import { createRandom } from "./workload.js";
 /** @import { RunRecord } from "./record.js" */
 /** @import { Workload } from "./workload.js" */
 
-const SHORT_RUN_FAULTS = ["worker-and-leader-kill", "short-worker-pause", "hot-swap"];
+const SHORT_RUN_FAULTS = ["short-worker-pause", "worker-and-leader-kill", "hot-swap"];
 
 /** @param {string} name @param {() => Promise<unknown>} action */
 export async function measureInterval(name, action) {
@@ -22,7 +22,7 @@ export async function measureInterval(name, action) {
 }
 
 /**
- * Injects each fault of the run once, in an order that the seed selects.
+ * Injects each fault of the run once. In a full run, the seed selects the order.
  * @param {Cluster} cluster @param {Workload} workload @param {string} worldDirectory @param {RunRecord} record
  */
 export async function injectFaults(cluster, workload, worldDirectory, record) {
@@ -95,11 +95,11 @@ export async function injectFaults(cluster, workload, worldDirectory, record) {
 
   /** @type {string[]} */
   const order = [];
-  for (const name of record.isShort ? SHORT_RUN_FAULTS : Object.keys(faults)) {
+  for (const name of Object.keys(faults)) {
     // kill-all is among the first three, so that ticks catch up during the other faults.
     order.splice(drawInteger(name === "kill-all" ? 3 : order.length + 1), 0, name);
   }
-  for (const name of order) {
+  for (const name of record.isShort ? SHORT_RUN_FAULTS : order) {
     record.faults.push(await measureInterval(name, faults[name]));
   }
   // Throws if a node exited during the last fault.

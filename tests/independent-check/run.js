@@ -116,7 +116,7 @@ async function probeCallIds(client, record) {
 /** @param {Cluster} cluster @param {string} worldDirectory @param {RunRecord} record */
 async function recordFaults(cluster, worldDirectory, record) {
   await cp(resolvePath("world"), worldDirectory, { recursive: true });
-  const client = await cluster.startNodes(3, "--world", worldDirectory, "--shards", "3");
+  const client = await cluster.startNodes(record.isShort ? 2 : 3, 3, "--world", worldDirectory, "--shards", "3");
   const workload = new Workload(client, record.operations, record.seed);
   await workload.createObjects();
   const [loadController, eventController] = [new AbortController(), new AbortController()];
@@ -144,14 +144,15 @@ async function recordFaults(cluster, worldDirectory, record) {
   await waitUntil(async () => record.events.at(-1)?.id === record.final.ledgers[LEDGERS[0]].entries.length, 10_000);
   eventController.abort();
   await subscription;
-  if (!record.isShort) await cluster.runCommand("export", getExportFile(cluster));
+  if (record.isShort) return killNodes((await cluster.getStatus()).nodes);
+  await cluster.runCommand("export", getExportFile(cluster));
   await cluster.runCommand("cluster", "down");
 }
 
 /** @param {Cluster} cluster a new one @param {string} backupDirectory @param {RunRecord} record */
 async function recordRestore(cluster, backupDirectory, record) {
   await cluster.runCommand("restore", backupDirectory);
-  const client = await cluster.startNodes(3);
+  const client = await cluster.startNodes(3, 3);
   // The snapshot precedes the retries, which would execute a lost call again and hide the loss.
   record.restored = await readSnapshot(cluster, client, []);
   record.restoredRetries = await repeatOperations(
@@ -163,7 +164,7 @@ async function recordRestore(cluster, backupDirectory, record) {
 
 /** @param {Cluster} cluster a new one @param {string} worldDirectory @param {string} exportFile @param {RunRecord} record */
 async function recordImport(cluster, worldDirectory, exportFile, record) {
-  const client = await cluster.startNodes(1, "--world", worldDirectory, "--shards", "2");
+  const client = await cluster.startNodes(1, 1, "--world", worldDirectory, "--shards", "2");
   await cluster.runCommand("import", exportFile);
   const snapshot = await readSnapshot(cluster, client, record.rounds);
   const retries = await repeatOperations(client, sampleCompletedWrites(record.operations, Infinity));

@@ -4,6 +4,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPac
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -107,6 +108,18 @@ class ArchitectureTest {
     classes()
         .should()
         .resideInAnyPackage(toPackagePatterns(DEPENDENCIES_BY_MODULE.keySet()))
+        .check(CLASSES);
+  }
+
+  @Test
+  void replicatedStateDoesNotDependOnLeaderState() {
+    assertThat(CLASSES.containPackage("dev.leasehold.store.shard.leader")).isTrue();
+    noClasses()
+        .that()
+        .resideInAPackage("dev.leasehold.store.shard.state..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("dev.leasehold.store.shard.leader..")
         .check(CLASSES);
   }
 

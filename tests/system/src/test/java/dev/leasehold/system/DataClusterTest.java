@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.cluster.ClusterSize;
+import dev.leasehold.admin.cluster.JvmOptions;
 import dev.leasehold.admin.cluster.LocalCluster;
+import dev.leasehold.admin.cluster.NodeCommandLines;
 import dev.leasehold.admin.data.DataClient;
 import dev.leasehold.admin.data.DataRoute;
 import dev.leasehold.admin.data.ImportSession;
@@ -15,6 +17,7 @@ import dev.leasehold.admin.data.ImportSource;
 import dev.leasehold.admin.data.RuntimeFile;
 import dev.leasehold.object.bulk.ImportBatch;
 import dev.leasehold.object.bulk.ObjectHistory;
+import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.testkit.chaos.CheckedLoad;
 import dev.leasehold.testkit.chaos.LoadOptions;
 import dev.leasehold.testkit.history.CheckReport;
@@ -65,7 +68,16 @@ final class DataClusterTest {
     for (String script : List.of("scripts/vault.js", "scripts/clock.js")) {
       Files.copy(DATA_WORLD.resolve(script), world.resolve(script));
     }
-    cluster = LocalCluster.start(directory.resolve("original"), new ClusterSize(1, 1, 3), world);
+    cluster = LocalCluster.create(directory.resolve("original"), new ClusterSize(1, 1, 3), 0);
+    // The only cluster of the tests with C2 and the production thread layout: several executors and
+    // gateway threads, a thread per shard, and a separate one for the store's clients.
+    NodeCommandLines commandLines = cluster.getCommandLines();
+    commandLines.assumeMachine(new JvmOptions(/* coreCount= */ 15, /* memoryMebibytes= */ 12_288));
+    commandLines.setExtraArguments(
+        node -> node.role() == NodeRole.WORKER ? List.of("--gateway-threads=2") : List.of());
+    commandLines.setExtraJvmOptions(
+        _ -> List.of("-XX:CICompilerCount=2", "-XX:ParallelGCThreads=2"));
+    cluster.startWorld(world);
     client = cluster.createAdminClient();
   }
 

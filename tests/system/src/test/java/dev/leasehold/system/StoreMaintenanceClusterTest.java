@@ -3,7 +3,6 @@ package dev.leasehold.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.admin.cluster.ClusterSize;
-import dev.leasehold.admin.cluster.JvmOptions;
 import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.cli.Main;
 import dev.leasehold.protocol.control.NodeRole;
@@ -12,7 +11,6 @@ import dev.leasehold.testkit.chaos.LoadOptions;
 import dev.leasehold.testkit.history.CheckReport;
 import dev.leasehold.testkit.history.TestWorld;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,7 +22,11 @@ class StoreMaintenanceClusterTest {
   @Test
   void replacesAddsRemovesAndRestartsStoreNodesWithoutFailedCall(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
-    try (LocalCluster cluster = startCluster(directory);
+    try (LocalCluster cluster =
+            LocalCluster.start(
+                directory.resolve("cluster"),
+                new ClusterSize(1, 3, 2),
+                TestWorld.writeTo(directory.resolve("world"), 1));
         CheckedLoad load =
             CheckedLoad.start(
                 cluster, LoadOptions.createSmall("stores"), directory.resolve("history.jsonl"))) {
@@ -61,26 +63,6 @@ class StoreMaintenanceClusterTest {
       report.requirePassed();
       assertThat(report.errorCounts()).doesNotContainKeys("unavailable", "outcome_unknown");
     }
-  }
-
-  /**
-   * Starts nodes with the options of a 15-core machine: C2, several executors and gateway threads,
-   * and separate threads for each shard and for the store's clients.
-   */
-  private static LocalCluster startCluster(Path directory) throws Exception {
-    LocalCluster cluster =
-        LocalCluster.create(directory.resolve("cluster"), new ClusterSize(1, 3, 2), 0);
-    cluster
-        .getCommandLines()
-        .assumeMachine(new JvmOptions(/* coreCount= */ 15, /* memoryMebibytes= */ 12_288));
-    cluster
-        .getCommandLines()
-        .setExtraArguments(
-            node -> node.role() == NodeRole.WORKER ? List.of("--gateway-threads=2") : List.of());
-    cluster
-        .getCommandLines()
-        .setExtraJvmOptions(_ -> List.of("-XX:CICompilerCount=2", "-XX:ParallelGCThreads=2"));
-    return cluster.startWorld(TestWorld.writeTo(directory.resolve("world"), 1));
   }
 
   private static int runNodeCommand(LocalCluster cluster, String command, String name) {
