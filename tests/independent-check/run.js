@@ -8,7 +8,7 @@ import { fileURLToPath, URL } from "node:url";
 import { parseArgs } from "node:util";
 import { CHECKS, countEvidence, countLoadEvidence, isApplicable } from "./checker.js";
 import { createUuidV7, getTimeMs, requireSuccess } from "./client.js";
-import { Cluster } from "./cluster.js";
+import { Cluster, killNodes } from "./cluster.js";
 import { CORRUPTIONS } from "./corruptions.js";
 import { getBackupDirectory, injectFaults, measureInterval } from "./faults.js";
 import {

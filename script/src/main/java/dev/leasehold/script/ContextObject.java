@@ -68,7 +68,7 @@ final class ContextObject {
     realm.defineFunction(context, "cancelTimer", arguments -> cancelTimer(steps.get(), arguments));
     realm.defineFunction(context, "startTicks", _ -> setTicking(steps.get(), true));
     realm.defineFunction(context, "stopTicks", _ -> setTicking(steps.get(), false));
-    CustodyFunctions.define(realm, context, steps);
+    LedgerFunctions.define(realm, context, steps);
     realm.shareObject(context);
     return context;
   }

@@ -75,13 +75,13 @@ final class HostAccess {
     return ((Observation.Numeric) observation).value();
   }
 
-  List<String> observeIds(Function<CustodyView, List<String>> getter) {
+  List<String> observeIds(Function<LedgerView, List<String>> getter) {
     Observation observation;
     try {
       observation =
           host == null
               ? replayObservation()
-              : recordObservation(new Observation.Ids(getter.apply(host.getCustody())));
+              : recordObservation(new Observation.Ids(getter.apply(host.getLedger())));
     } catch (IllegalArgumentException error) {
       observation =
           recordObservation(new Observation.InvalidArgument(String.valueOf(error.getMessage())));
@@ -114,7 +114,7 @@ final class HostAccess {
         1,
         0,
         currency.hashCode() + Long.hashCode(difference),
-        target -> target.getCustody().adjustBalance(currency, difference));
+        target -> target.getLedger().adjustBalance(currency, difference));
     if (balanceChanges == null) {
       balanceChanges = new HashMap<>();
     }
@@ -170,7 +170,7 @@ final class HostAccess {
   /** Applies the mints and burns, instead of {@link #applyEffects}. */
   void applyBalanceChanges() {
     if (balanceChanges != null) {
-      balanceChanges.forEach(requireNonNull(host).getCustody()::adjustBalance);
+      balanceChanges.forEach(requireNonNull(host).getLedger()::adjustBalance);
     }
   }
 

@@ -127,7 +127,7 @@ final class LegsReader {
           "amount must be a non-negative safe integer, but is " + Values.describe(amount));
     }
     return new Transfer(
-        CustodyFunctions.requireCurrency(Values.getProperty(leg, CURRENCY)),
+        LedgerFunctions.requireCurrency(Values.getProperty(leg, CURRENCY)),
         ((Number) amount).longValue(),
         readId(leg, FROM),
         readId(leg, TO),
@@ -154,6 +154,6 @@ final class LegsReader {
   }
 
   private RuntimeException createRefusal(String message) {
-    return CustodyFunctions.createRefusal(step, "invalid_move", message);
+    return LedgerFunctions.createRefusal(step, "invalid_move", message);
   }
 }

@@ -33,7 +33,7 @@ public interface ScriptHost {
   /** Returns {@code ctx.version}. */
   long getObjectVersion();
 
-  CustodyView getCustody();
+  LedgerView getLedger();
 
   /**
    * Called at the end of a step that may have made the object larger. {@link

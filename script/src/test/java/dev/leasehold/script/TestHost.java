@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 
 /** A host that queues operations and lists the other effects as text. */
-class TestHost implements ScriptHost, CustodyView {
+class TestHost implements ScriptHost, LedgerView {
   /** {@code arguments} is null for an exchange. */
   record Operation(long handlerId, int index, String target, byte[] arguments) {}
 
@@ -47,7 +47,7 @@ class TestHost implements ScriptHost, CustodyView {
   }
 
   @Override
-  public CustodyView getCustody() {
+  public LedgerView getLedger() {
     return this;
   }
 

@@ -104,8 +104,7 @@ final class ExistingObjects {
             Entry item = items.get(header.objectId());
             if (item != null
                 && (header.flags() & ObjectFlags.EXISTS) != 0
-                && Objects.equals(
-                    log.getExchanges().getCustody().getHolder(), item.line.holder())) {
+                && Objects.equals(log.getExchanges().getLedger().getHolder(), item.line.holder())) {
               verifiedItems.add(header.objectId());
             }
           });

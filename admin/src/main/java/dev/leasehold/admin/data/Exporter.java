@@ -96,7 +96,7 @@ public final class Exporter {
     String objectId = image.header().objectId();
     boolean exists = (image.header().flags() & ObjectFlags.EXISTS) != 0;
     ObjectLog log = ObjectLog.load(objectId, image.log());
-    AssetLedger ledger = log.getExchanges().getCustody();
+    AssetLedger ledger = log.getExchanges().getLedger();
     audit.addObject(objectId, exists, log.getExchanges());
     if (!exists && !log.getExchanges().isLocked()) {
       return;

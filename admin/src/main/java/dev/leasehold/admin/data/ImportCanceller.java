@@ -24,7 +24,7 @@ public final class ImportCanceller {
         client,
         progressListener,
         (header, log) -> {
-          String holder = log.getExchanges().getCustody().getHolder();
+          String holder = log.getExchanges().getLedger().getHolder();
           if ((header.flags() & ObjectFlags.IMPORT_RESERVED) != 0) {
             reservedIds.add(header.objectId());
           } else if (holder != null) {

@@ -40,7 +40,7 @@ public final class AssetAudit {
 
   /** Adds one object. A destroyed one matters too, because its destruction may be unsettled. */
   public void addObject(String objectId, boolean exists, ExchangeAgent agent) {
-    AssetLedger ledger = agent.getCustody();
+    AssetLedger ledger = agent.getLedger();
     if (exists) {
       addExistingObject(objectId, ledger);
     }
@@ -135,7 +135,7 @@ public final class AssetAudit {
               public void onExistenceChanged(String objectId, boolean exists) {
                 if (exists) {
                   addExistingObject(
-                      objectId, Objects.requireNonNull(openAgents.get(objectId)).getCustody());
+                      objectId, Objects.requireNonNull(openAgents.get(objectId)).getLedger());
                 } else {
                   existingObjects.remove(objectId);
                   itemPositions.remove(objectId);
@@ -148,7 +148,7 @@ public final class AssetAudit {
           (_, known) ->
               moved.getValue().moveCount() > known.moveCount() ? moved.getValue() : known);
     }
-    openAgents.forEach((objectId, agent) -> addHoldings(objectId, agent.getCustody()));
+    openAgents.forEach((objectId, agent) -> addHoldings(objectId, agent.getLedger()));
     arrivingItems.forEach(listedPositions::putIfAbsent);
     return exchangeCount;
   }

@@ -77,7 +77,7 @@ public record ObjectLine(
     log.getScript()
         .setStateJson(
             state, type != null && stateVersion == 0 ? type.stateVersion() : stateVersion);
-    AssetLedger custody = log.getExchanges().getCustody();
+    AssetLedger custody = log.getExchanges().getLedger();
     balances.forEach(custody::adjustBalance);
     inventory.forEach(item -> custody.addItem(item.id(), item.moveCount()));
     if (!inventory.isEmpty()) {

@@ -41,7 +41,7 @@ public final class CutSettlement {
     for (Map.Entry<String, ExchangeAgent> entry : agents.entrySet()) {
       ExchangeState state = requireNonNull(entry.getValue().getState());
       if (state.isImportPending()) {
-        AssetLedger ledger = entry.getValue().getCustody();
+        AssetLedger ledger = entry.getValue().getLedger();
         listener.onItemArriving(
             entry.getKey(), requireNonNull(ledger.getHolder()), ledger.getMoveCount());
       }
@@ -61,7 +61,7 @@ public final class CutSettlement {
       ExchangeState state = requireNonNull(agent.getState());
       ExchangeMessage.Reserve lock = state.getLock();
       if (lock != null && Plans.findCreation(lock.legs()) != null) {
-        agent.getCustody().clearHolderAndBalances();
+        agent.getLedger().clearHolderAndBalances();
       }
       List.copyOf(state.getReservingExchanges())
           .forEach(id -> state.applyChange(new EndReservations(id)));
@@ -87,7 +87,7 @@ public final class CutSettlement {
                   }
                 }
                 state.applyChange(new EndReservations(id));
-                Participant.applyLegs(target, agent.getCustody(), settlement);
+                Participant.applyLegs(target, agent.getLedger(), settlement);
               }
             });
     for (DecidedMove decided : exchange.decidedMoves) {

@@ -46,7 +46,7 @@ public final class ExchangeAgent {
     this.objectId = objectId;
   }
 
-  public AssetLedger getCustody() {
+  public AssetLedger getLedger() {
     return ledger;
   }
 

@@ -62,7 +62,7 @@ final class HookChecker {
             || (hasRunHook && (host.hasHook(Hook.ON_GIVEN) || host.hasHook(Hook.ON_RECEIVED)));
     ExchangeId blocker =
         dependsOnOthers
-            ? state.findOldestReservation(request.id(), HookChecker::changesCustody)
+            ? state.findOldestReservation(request.id(), HookChecker::changesLedger)
             : null;
     if (blocker != null) {
       return new Blocked(blocker);
@@ -70,7 +70,7 @@ final class HookChecker {
     return failure == null ? new Available() : new Impossible(failure);
   }
 
-  private static boolean changesCustody(ExchangeMessage.Reserve reservation) {
+  private static boolean changesLedger(ExchangeMessage.Reserve reservation) {
     return !reservation.legs().moves().isEmpty() || !reservation.legs().transfers().isEmpty();
   }
 

@@ -11,7 +11,7 @@ import dev.leasehold.object.inventory.LedgerChange.SetHolder;
 import dev.leasehold.protocol.asset.MoveRecord;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
-import dev.leasehold.script.CustodyView;
+import dev.leasehold.script.LedgerView;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Which items and amounts are reserved is not stored here. The owner of the reservations derives
  * it when it loads them.
  */
-public final class AssetLedger implements CustodyView {
+public final class AssetLedger implements LedgerView {
   /** JavaScript's {@code Number.MAX_SAFE_INTEGER}. */
   public static final long MAX_BALANCE = (1L << 53) - 1;
 
@@ -72,7 +72,7 @@ public final class AssetLedger implements CustodyView {
   }
 
   /** Returns this object for one access by a script. */
-  public CustodyView getScriptView() {
+  public LedgerView getScriptView() {
     scriptReadCount++;
     return this;
   }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ObjectLog {
   private static final int SCHEDULE_SECTION = 1;
-  private static final int CUSTODY_SECTION = 2;
+  private static final int LEDGER_SECTION = 2;
   private static final int SCRIPT_SECTION = 3;
   private static final int VERSION_SECTION = 4;
 
@@ -43,7 +43,7 @@ public final class ObjectLog {
   private static final int MIN_DELTA_BYTES = 1 << 10;
   private static final int ESTIMATED_ITEM_BYTES = 32;
   private static final int ACTIVATION_HEAP_BYTES = 1 << 10;
-  private static final int CUSTODY_ENTRY_HEAP_BYTES = 256;
+  private static final int LEDGER_ENTRY_HEAP_BYTES = 256;
 
   private final ScriptInstance script;
   private final ExchangeAgent exchanges;
@@ -71,7 +71,7 @@ public final class ObjectLog {
     long startOffset;
     long chunkBytes;
     boolean isScriptComplete;
-    boolean isCustodyComplete;
+    boolean isLedgerComplete;
   }
 
   private ObjectLog(ScriptInstance script, ExchangeAgent exchanges, Schedule schedule) {
@@ -112,7 +112,7 @@ public final class ObjectLog {
         int tag = input.readByte();
         switch (tag) {
           case SCHEDULE_SECTION -> schedule.applyChange(ScheduleChange.CODEC.read(input));
-          case CUSTODY_SECTION -> exchanges.loadChanges(input);
+          case LEDGER_SECTION -> exchanges.loadChanges(input);
           case VERSION_SECTION -> {
             version = input.readLong();
             contentVersion = version;
@@ -144,7 +144,7 @@ public final class ObjectLog {
     loaded.version = version;
     loaded.contentVersion = contentVersion;
     loaded.sleeps = sleeps == null || sleeps.size() == 0 ? null : sleeps;
-    loaded.compactedBytes = (long) exchanges.getCustody().getItemCount() * ESTIMATED_ITEM_BYTES;
+    loaded.compactedBytes = (long) exchanges.getLedger().getItemCount() * ESTIMATED_ITEM_BYTES;
     return loaded;
   }
 
@@ -214,7 +214,7 @@ public final class ObjectLog {
   }
 
   private boolean hasContentChanges() {
-    return script.hasStateDelta() || exchanges.getCustody().hasAssetChanges();
+    return script.hasStateDelta() || exchanges.getLedger().hasAssetChanges();
   }
 
   public long getLogBytes() {
@@ -223,11 +223,11 @@ public final class ObjectLog {
 
   /** Returns a high estimate of the heap that the active object occupies, in constant time. */
   public long estimateHeapBytes() {
-    AssetLedger ledger = exchanges.getCustody();
+    AssetLedger ledger = exchanges.getLedger();
     return ACTIVATION_HEAP_BYTES
         + script.estimateHeapBytes()
         + getTimerBytes()
-        + (long) CUSTODY_ENTRY_HEAP_BYTES * (ledger.getItemCount() + ledger.getCurrencyCount());
+        + (long) LEDGER_ENTRY_HEAP_BYTES * (ledger.getItemCount() + ledger.getCurrencyCount());
   }
 
   /** Returns the header's wake time: the due time of the earliest timer, or 0. */
@@ -276,7 +276,7 @@ public final class ObjectLog {
 
   /** Returns whether an unfinished snapshot can proceed. */
   public boolean hasSnapshotChunk() {
-    return snapshot != null && (!snapshot.isCustodyComplete || !script.isSnapshotBlocked());
+    return snapshot != null && (!snapshot.isLedgerComplete || !script.isSnapshotBlocked());
   }
 
   /**
@@ -318,7 +318,7 @@ public final class ObjectLog {
     if (snapshot != null && (flags != 0 || continuesSnapshot)) {
       snapshot.chunkBytes += output.size();
     }
-    if (snapshot != null && snapshot.isScriptComplete && snapshot.isCustodyComplete) {
+    if (snapshot != null && snapshot.isScriptComplete && snapshot.isLedgerComplete) {
       flags |= ObjectFlags.END_SNAPSHOT;
       logBytes -= snapshot.startOffset;
       compactedBytes = snapshot.chunkBytes;
@@ -339,8 +339,8 @@ public final class ObjectLog {
       progress.isScriptComplete = script.writeSnapshotChunk(scratch, SNAPSHOT_CHUNK_BYTES);
       moveScriptSection(scratch, output);
     }
-    if (!progress.isCustodyComplete) {
-      progress.isCustodyComplete = exchanges.continueSnapshot(SNAPSHOT_CHUNK_BYTES);
+    if (!progress.isLedgerComplete) {
+      progress.isLedgerComplete = exchanges.continueSnapshot(SNAPSHOT_CHUNK_BYTES);
     }
   }
 
@@ -358,7 +358,7 @@ public final class ObjectLog {
       sleeps = sleeps.size() == 0 ? null : sleeps;
     }
     if (exchanges.hasChanges()) {
-      output.writeByte(CUSTODY_SECTION);
+      output.writeByte(LEDGER_SECTION);
       exchanges.writeChanges(output);
     }
   }

@@ -35,7 +35,7 @@ final class ExchangeAgentTest {
   @Test
   void doesNotRepeatHolderNotificationSentInFirstRecordOfUnfinishedSnapshot() {
     TestWorld.TestObject item = world.getObject("item/imported");
-    item.getCustody().setInitialHolder("player/holder", 0);
+    item.getLedger().setInitialHolder("player/holder", 0);
     item.agent.scheduleHolderNotification();
     ByteWriter log = new ByteWriter();
     item.agent.writeChanges(log);
@@ -62,7 +62,7 @@ final class ExchangeAgentTest {
         {"exchangeId":"shop/1#0-2",\
         "moves":[{"item":"sword/1","from":"shop/1","to":"player/1","data":[1],"moveCount":1}],\
         "transfers":[{"currency":"gold","amount":7,"from":"player/1","to":"shop/1"}]}""");
-    assertThat(world.getObject("sword/1").getCustody().getMoveRecords())
+    assertThat(world.getObject("sword/1").getLedger().getMoveRecords())
         .extracting(MoveRecord::to)
         .containsExactly(shop.id, buyer.id);
   }
@@ -166,7 +166,7 @@ final class ExchangeAgentTest {
     }
     world.runUntilIdle();
 
-    assertThat(shop.getCustody().getBalance("gold")).isEqualTo(3);
+    assertThat(shop.getLedger().getBalance("gold")).isEqualTo(3);
   }
 
   @Test
@@ -176,7 +176,7 @@ final class ExchangeAgentTest {
     sale.plan = () -> createSale("sword/1", 7);
     sale.commit =
         () -> {
-          shop.getCustody().adjustBalance("gold", -7);
+          shop.getLedger().adjustBalance("gold", -7);
           return false;
         };
     world.startExchange(shop.id, sale);
@@ -184,8 +184,8 @@ final class ExchangeAgentTest {
 
     assertThat(sale.outcome).isEqualTo("error");
     assertThat(world.listItems(shop.id)).containsExactly("sword/1", "sword/2");
-    assertThat(shop.getCustody().getBalances()).isEmpty();
-    assertThat(buyer.getCustody().getBalance("gold")).isEqualTo(10);
+    assertThat(shop.getLedger().getBalances()).isEmpty();
+    assertThat(buyer.getLedger().getBalance("gold")).isEqualTo(10);
   }
 
   @Test
@@ -195,8 +195,8 @@ final class ExchangeAgentTest {
     world.deliverStep(other.id, buyer.id);
     Operation second = world.startExchange(shop.id, () -> createSale("sword/1", 10));
     world.deliverStep(shop.id, buyer.id);
-    assertThat(buyer.getCustody().getReservedBalance("gold")).isEqualTo(10);
-    assertThat(buyer.getCustody().getBalance("gold")).isZero();
+    assertThat(buyer.getLedger().getReservedBalance("gold")).isEqualTo(10);
+    assertThat(buyer.getLedger().getBalance("gold")).isZero();
 
     other.agent.abortExchanges(other, first.handlerId);
     other.writeRecord();
@@ -321,10 +321,10 @@ final class ExchangeAgentTest {
     world.addItem("ring/1", shop.id);
     assertThat(world.runAudit().ok()).isTrue();
 
-    buyer.getCustody().addItem("sword/1", 0);
-    buyer.getCustody().addItem("sword/absent", 0);
-    shop.getCustody().removeItem("ring/1");
-    world.getObject("bag/1").getCustody().setInitialHolder("bag/2", 0);
+    buyer.getLedger().addItem("sword/1", 0);
+    buyer.getLedger().addItem("sword/absent", 0);
+    shop.getLedger().removeItem("ring/1");
+    world.getObject("bag/1").getLedger().setInitialHolder("bag/2", 0);
     world.objects.values().forEach(TestObject::writeRecord);
 
     assertThat(world.runAudit().violations())
@@ -339,7 +339,7 @@ final class ExchangeAgentTest {
 
   private static void limitItemCount(TestObject holder, int capacity) {
     holder.hooks.put(
-        Hook.CAN_RECEIVE, _ -> holder.getCustody().getScriptView().getItemCount() < capacity);
+        Hook.CAN_RECEIVE, _ -> holder.getLedger().getScriptView().getItemCount() < capacity);
   }
 
   private static Legs createMoves(Move... moves) {

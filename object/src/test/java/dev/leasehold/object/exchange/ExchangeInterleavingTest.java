@@ -99,10 +99,10 @@ final class ExchangeInterleavingTest {
       world.getObject("player/1").hooks.put(Hook.CAN_RECEIVE, _ -> random.nextInt(8) > 0);
       for (String holder : List.of("player/2", "bag/0")) {
         TestObject object = world.getObject(holder);
-        int capacity = Math.max(1, object.getCustody().getItemCount());
+        int capacity = Math.max(1, object.getLedger().getItemCount());
         capacities.put(holder, capacity);
         object.hooks.put(
-            Hook.CAN_RECEIVE, _ -> object.getCustody().getScriptView().getItemCount() < capacity);
+            Hook.CAN_RECEIVE, _ -> object.getLedger().getScriptView().getItemCount() < capacity);
       }
       int maxStepsBetweenStarts = 2 + random.nextInt(30);
       for (int index = 0; index < 250; index++) {
@@ -190,7 +190,7 @@ final class ExchangeInterleavingTest {
         case 1 ->
             () ->
                 new Legs(
-                    initiator.getCustody().listItems("bag", 0, 1).stream()
+                    initiator.getLedger().listItems("bag", 0, 1).stream()
                         .map(item -> new Move(item, initiator.id, receiver, null))
                         .toList(),
                     transfers,
@@ -286,7 +286,7 @@ final class ExchangeInterleavingTest {
 
     void applyLifecycleChange(TestObject object) {
       if (object.exists) {
-        assertThat(setExpectedHolder(object.id, object.getCustody().getHolder())).isNull();
+        assertThat(setExpectedHolder(object.id, object.getLedger().getHolder())).isNull();
         checkCapacities();
       } else {
         assertThat(expectedHolders).doesNotContainValue(object.id);
@@ -320,11 +320,11 @@ final class ExchangeInterleavingTest {
         assertThat(object.agent.hasOpenWork() || object.isPrepared).isFalse();
         assertThat(object.exists)
             .isEqualTo(roots.contains(object.id) || expectedHolders.containsKey(object.id));
-        assertThat(object.getCustody().getBalance("gold"))
+        assertThat(object.getLedger().getBalance("gold"))
             .isEqualTo(expectedGold.getOrDefault(object.id, 0L));
         if (object.exists) {
-          assertThat(object.getCustody().getHolder()).isEqualTo(expectedHolders.get(object.id));
-          assertThat(object.getCustody().getMoveCount())
+          assertThat(object.getLedger().getHolder()).isEqualTo(expectedHolders.get(object.id));
+          assertThat(object.getLedger().getMoveCount())
               .isEqualTo(expectedMoveCounts.getOrDefault(object.id, 0L));
         }
       }

@@ -60,8 +60,8 @@ final class TestWorld {
       this.agent = new ExchangeAgent(id);
     }
 
-    AssetLedger getCustody() {
-      return agent.getCustody();
+    AssetLedger getLedger() {
+      return agent.getLedger();
     }
 
     ExchangeAgent loadAgent() {
@@ -86,15 +86,15 @@ final class TestWorld {
         log.add(output.toByteArray());
       }
       if (random.nextInt(5) == 0) {
-        List<Object> expected = describeCustody();
+        List<Object> expected = describeLedger();
         agent = loadAgent();
         snapshotStartIndex = null;
-        assertThat(describeCustody()).isEqualTo(expected);
+        assertThat(describeLedger()).isEqualTo(expected);
       }
     }
 
-    private List<Object> describeCustody() {
-      AssetLedger ledger = getCustody();
+    private List<Object> describeLedger() {
+      AssetLedger ledger = getLedger();
       return Arrays.asList(
           listItems(id),
           ledger.listReservedItems(),
@@ -270,7 +270,7 @@ final class TestWorld {
   TestObject addRoot(String id, long gold) {
     TestObject object = getObject(id);
     object.exists = true;
-    object.getCustody().adjustBalance("gold", gold);
+    object.getLedger().adjustBalance("gold", gold);
     object.writeRecord();
     return object;
   }
@@ -282,7 +282,7 @@ final class TestWorld {
   }
 
   List<String> listItems(String holder) {
-    return getObject(holder).getCustody().listItems(null, 0, Integer.MAX_VALUE);
+    return getObject(holder).getLedger().listItems(null, 0, Integer.MAX_VALUE);
   }
 
   Operation startExchange(String initiator, Supplier<Legs> plan) {

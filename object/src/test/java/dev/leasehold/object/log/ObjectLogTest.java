@@ -28,7 +28,7 @@ class ObjectLogTest {
   @BeforeEach
   void fillInventory() {
     for (int index = 0; index < ITEM_COUNT; index++) {
-      log.getExchanges().getCustody().addItem("item/" + index, 0);
+      log.getExchanges().getLedger().addItem("item/" + index, 0);
     }
     writeRecord(false);
   }
@@ -88,7 +88,7 @@ class ObjectLogTest {
 
   private void applyRandomChange(SplittableRandom random, long nowMillis) {
     Schedule schedule = log.getSchedule();
-    AssetLedger ledger = log.getExchanges().getCustody();
+    AssetLedger ledger = log.getExchanges().getLedger();
     String name = "item/" + random.nextInt(2);
     switch (random.nextInt(7)) {
       case 0 -> schedule.setTimer(new ObjectTimer(name, nowMillis, "run", new byte[0]));
@@ -112,7 +112,7 @@ class ObjectLogTest {
 
   private static List<Object> describeContent(ObjectLog log) {
     Schedule schedule = log.getSchedule();
-    AssetLedger ledger = log.getExchanges().getCustody();
+    AssetLedger ledger = log.getExchanges().getLedger();
     return List.of(
         log.getVersion(),
         schedule.listTimers().stream()

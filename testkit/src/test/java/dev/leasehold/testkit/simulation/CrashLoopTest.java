@@ -42,9 +42,7 @@ class CrashLoopTest {
   @Test
   void onlyTheObjectThatKeepsKillingItsWorkerIsQuarantined() {
     try (SimulatedWorld world = new SimulatedWorld(List.of(Map.of("scripts/orc.js", SCRIPT)))) {
-      SimulatedCluster cluster =
-          new SimulatedCluster(
-              1, world, new SimulatedCluster.Options(3, 3, 1, 500_000, ExecutorLimits.DEFAULT));
+      SimulatedCluster cluster = startCluster(world, /* shardCount= */ 3);
       IntStream.range(0, 300)
           .mapToObj(index -> cluster.submitCall("orc/" + index, "touch", "{}"))
           .toList()
@@ -87,9 +85,7 @@ class CrashLoopTest {
             List.of(
                 Map.of("scripts/orc.js", script),
                 Map.of("scripts/orc.js", script.replace("console.log", "String"))))) {
-      SimulatedCluster cluster =
-          new SimulatedCluster(
-              1, world, new SimulatedCluster.Options(3, 1, 1, 500_000, ExecutorLimits.DEFAULT));
+      SimulatedCluster cluster = startCluster(world, /* shardCount= */ 1);
       cluster.waitFor(cluster.submitCall("orc/7", "touch", "{}"));
       cluster.waitFor(cluster.drainWorker("worker-0"));
       startWorker(
@@ -118,9 +114,7 @@ class CrashLoopTest {
   @Test
   void releaseDuringAProbeDoesNotCountAsADeath() {
     try (SimulatedWorld world = new SimulatedWorld(List.of(Map.of("scripts/orc.js", SCRIPT)))) {
-      SimulatedCluster cluster =
-          new SimulatedCluster(
-              1, world, new SimulatedCluster.Options(3, 1, 1, 500_000, ExecutorLimits.DEFAULT));
+      SimulatedCluster cluster = startCluster(world, /* shardCount= */ 1);
       cluster.waitFor(cluster.submitCall("orc/1", "touch", "{}"));
       cluster.killNode("worker-0");
       SimulatedWorker first = startWorker(cluster, world, _ -> {});
@@ -142,9 +136,7 @@ class CrashLoopTest {
   @Test
   void partitionsDuringEveryProbeQuarantineNothing() {
     try (SimulatedWorld world = new SimulatedWorld(List.of(Map.of("scripts/orc.js", SCRIPT)))) {
-      SimulatedCluster cluster =
-          new SimulatedCluster(
-              1, world, new SimulatedCluster.Options(3, 1, 1, 500_000, ExecutorLimits.DEFAULT));
+      SimulatedCluster cluster = startCluster(world, /* shardCount= */ 1);
       cluster.waitFor(cluster.submitCall("orc/7", "touch", "{}"));
       cluster.waitFor(cluster.drainWorker("worker-0"));
       List<SimulatedNetwork.Direction> outbound =
@@ -175,9 +167,7 @@ class CrashLoopTest {
   @Test
   void ordinaryFailoverWritesNoRecordOfItsOwn() {
     try (SimulatedWorld world = new SimulatedWorld(List.of(Map.of("scripts/orc.js", SCRIPT)))) {
-      SimulatedCluster cluster =
-          new SimulatedCluster(
-              1, world, new SimulatedCluster.Options(3, 1, 1, 500_000, ExecutorLimits.DEFAULT));
+      SimulatedCluster cluster = startCluster(world, /* shardCount= */ 1);
       cluster.waitFor(cluster.submitCall("orc/1", "touch", "{}"));
 
       for (int index = 0; index < 3; index++) {
@@ -195,9 +185,7 @@ class CrashLoopTest {
   @Test
   void jobThatMakesProgressIsNotBlamedForDeathsDuringItsTurns() {
     try (SimulatedWorld world = new SimulatedWorld(List.of(Map.of("scripts/orc.js", SCRIPT)))) {
-      SimulatedCluster cluster =
-          new SimulatedCluster(
-              1, world, new SimulatedCluster.Options(3, 1, 1, 500_000, ExecutorLimits.DEFAULT));
+      SimulatedCluster cluster = startCluster(world, /* shardCount= */ 1);
       cluster.waitFor(cluster.drainWorker("worker-0"));
       startCrashingWorker(cluster, world, /* fatalLineNumber= */ 10);
       cluster.waitFor(cluster.submitCall("orc/job", "runJob", "{}"));
@@ -211,9 +199,7 @@ class CrashLoopTest {
   @Test
   void workerThatEndsItselfQuarantinesTheCauseFirst() {
     try (SimulatedWorld world = new SimulatedWorld(List.of(Map.of("scripts/orc.js", SCRIPT)))) {
-      SimulatedCluster cluster =
-          new SimulatedCluster(
-              1, world, new SimulatedCluster.Options(3, 3, 1, 500_000, ExecutorLimits.DEFAULT));
+      SimulatedCluster cluster = startCluster(world, /* shardCount= */ 3);
       cluster.waitFor(cluster.submitCall("orc/1", "touch", "{}"));
       SimulatedWorker worker = cluster.workers.get("worker-0");
       ClusterRouter router = new ClusterRouter(worker.process, cluster.network, cluster.storeNames);
@@ -267,5 +253,10 @@ class CrashLoopTest {
             onConsoleOutput.accept(process);
           }
         });
+  }
+
+  private static SimulatedCluster startCluster(SimulatedWorld world, int shardCount) {
+    return new SimulatedCluster(
+        1, world, new SimulatedCluster.Options(3, shardCount, 1, 500_000, ExecutorLimits.DEFAULT));
   }
 }

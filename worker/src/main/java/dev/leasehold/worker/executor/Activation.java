@@ -148,7 +148,7 @@ final class Activation extends SchedulerEntry {
               + (log.getExchanges().hasOpenWork() ? 1 : 0)
               + log.getScript().prefetch(0);
       case 3 -> log.getScript().prefetch(1) + (log.getExchanges().hasChanges() ? 1L : 0L);
-      case 4 -> (long) log.getScript().prefetch(2) + log.getExchanges().getCustody().getItemCount();
+      case 4 -> (long) log.getScript().prefetch(2) + log.getExchanges().getLedger().getItemCount();
       default -> log.getScript().prefetch(depth - 2);
     };
   }

@@ -103,7 +103,7 @@ final class OperatorRequests {
   }
 
   private void writeObject(Activation activation, JsonGenerator json) throws IOException {
-    AssetLedger custody = activation.getLog().getExchanges().getCustody();
+    AssetLedger custody = activation.getLog().getExchanges().getLedger();
     json.writeStartObject();
     json.writeStringField("id", activation.objectId);
     json.writeNumberField("version", activation.getLog().getVersion());
@@ -155,7 +155,7 @@ final class OperatorRequests {
   }
 
   private static void writeHistory(Activation activation, JsonGenerator json) throws IOException {
-    AssetLedger custody = activation.getLog().getExchanges().getCustody();
+    AssetLedger custody = activation.getLog().getExchanges().getLedger();
     json.writeStartObject();
     json.writeStringField("item", activation.objectId);
     json.writeStringField("holder", custody.getHolder());

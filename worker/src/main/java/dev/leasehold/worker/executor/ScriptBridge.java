@@ -9,7 +9,7 @@ import dev.leasehold.object.schedule.SleepTable;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
-import dev.leasehold.script.CustodyView;
+import dev.leasehold.script.LedgerView;
 import dev.leasehold.script.LoadedRelease;
 import dev.leasehold.script.ScriptHost;
 import java.util.List;
@@ -136,8 +136,8 @@ final class ScriptBridge implements ScriptHost {
   }
 
   @Override
-  public CustodyView getCustody() {
-    return getAgent().getCustody().getScriptView();
+  public LedgerView getLedger() {
+    return getAgent().getLedger().getScriptView();
   }
 
   @Override

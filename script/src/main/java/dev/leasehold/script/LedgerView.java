@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An object's inventory, holder and balances, as {@code ctx} shows them. */
-public interface CustodyView {
+public interface LedgerView {
   @Nullable String getHolder();
 
   boolean hasItem(String item);

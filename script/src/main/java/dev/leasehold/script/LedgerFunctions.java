@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds {@code ctx.holder}, {@code ctx.inventory} and {@code ctx.balances}. */
-final class CustodyFunctions {
+final class LedgerFunctions {
   private static final int MAX_CURRENCY_LENGTH = 64;
   private static final Pattern CURSOR_SYNTAX = Pattern.compile("[0-9a-f]{8}([0-9a-f]{1,15})");
   private static final PropertyKey TYPE = new PropertyKey("type");
@@ -26,7 +26,7 @@ final class CustodyFunctions {
   private static final PropertyKey LIMIT = new PropertyKey("limit");
   private static final PropertyKey OBJECT = new PropertyKey("object");
 
-  private CustodyFunctions() {}
+  private LedgerFunctions() {}
 
   static void define(Realm realm, JSObject context, Supplier<Step> steps) {
     Realm.defineComputed(
@@ -63,7 +63,7 @@ final class CustodyFunctions {
         "size",
         () ->
             Values.fromLong(
-                steps.get().hostAccess.observeNumber(host -> host.getCustody().getItemCount())),
+                steps.get().hostAccess.observeNumber(host -> host.getLedger().getItemCount())),
         null);
     realm.defineFunction(
         inventory,
@@ -74,7 +74,7 @@ final class CustodyFunctions {
               && steps
                       .get()
                       .hostAccess
-                      .observeNumber(host -> host.getCustody().hasItem(item) ? 1 : 0)
+                      .observeNumber(host -> host.getLedger().hasItem(item) ? 1 : 0)
                   == 1;
         });
     realm.defineFunction(
@@ -95,8 +95,7 @@ final class CustodyFunctions {
         inventory,
         "listReserved",
         _ ->
-            createIdArray(
-                realm, steps.get().hostAccess.observeIds(CustodyView::listReservedItems)));
+            createIdArray(realm, steps.get().hostAccess.observeIds(LedgerView::listReservedItems)));
     realm.shareObject(inventory);
     return inventory;
   }
@@ -135,12 +134,12 @@ final class CustodyFunctions {
   }
 
   private static long observeSequence(Step step, String item) {
-    return step.hostAccess.observeNumber(host -> host.getCustody().getItemSequence(item));
+    return step.hostAccess.observeNumber(host -> host.getLedger().getItemSequence(item));
   }
 
   /** The checksum exposes a cursor whose sequence would mean another position in this inventory. */
   private static String formatCursor(Step step, long sequence) {
-    long key = step.hostAccess.observeNumber(host -> host.getCustody().getCursorKey());
+    long key = step.hostAccess.observeNumber(host -> host.getLedger().getCursorKey());
     return "%08x%x".formatted(Objects.hash(step.instance.objectId, key, sequence), sequence);
   }
 
@@ -181,7 +180,7 @@ final class CustodyFunctions {
   }
 
   private static long findLegacySequence(
-      CustodyView custody, Map<String, Long> pageEnds, String after) {
+      LedgerView custody, Map<String, Long> pageEnds, String after) {
     Long sequence = pageEnds.get(after);
     if (sequence != null) {
       return sequence;
@@ -215,7 +214,7 @@ final class CustodyFunctions {
               steps
                   .get()
                   .hostAccess
-                  .observeNumber(host -> host.getCustody().getReservedBalance(currency)));
+                  .observeNumber(host -> host.getLedger().getReservedBalance(currency)));
         });
     realm.defineFunction(
         balances,
@@ -238,14 +237,14 @@ final class CustodyFunctions {
   }
 
   private static long getBalance(Step step, String currency) {
-    return step.hostAccess.observeNumber(host -> host.getCustody().getBalance(currency))
+    return step.hostAccess.observeNumber(host -> host.getLedger().getBalance(currency))
         + step.hostAccess.getBalanceChange(currency);
   }
 
   private static Object mintAmount(Step step, String currency, long amount) {
     step.requireWritable("ctx.balances.mint");
     long capacity =
-        step.hostAccess.observeNumber(host -> host.getCustody().getBalanceCapacity(currency));
+        step.hostAccess.observeNumber(host -> host.getLedger().getBalanceCapacity(currency));
     if (amount > capacity - step.hostAccess.getBalanceChange(currency)) {
       throw Values.createRangeError(
           "Minting "
