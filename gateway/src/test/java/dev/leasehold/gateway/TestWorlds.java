@@ -30,4 +30,13 @@ public final class TestWorlds {
                 new TypeManifest(
                     "orc", methods, List.of("get"), 1, 0, true, playerAccess, List.of()))));
   }
+
+  public static WorldView createRestoredWorld(long version, long eventNumberOffset) {
+    TypeManifest type =
+        new TypeManifest(
+            "orc", List.of(), List.of(), 1, 0, true, Map.of("events", PlayerAccess.ANY), List.of());
+    return new WorldView(
+        new WorldSettings(version, 1, false, List.of(), eventNumberOffset, 0),
+        new ReleaseManifest(List.of(type)));
+  }
 }

@@ -51,7 +51,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--keep-keys",
       description =
-          "Keep the backup's token keys, so that existing tokens and login servers work with the new cluster. By default it gets a new key.")
+          "Keep the backup's token keys, so that existing tokens and login servers work with the new cluster. By default it has only a new key.")
   private boolean keepsTokenKeys;
 
   @Mixin private final OutputOptions output = new OutputOptions();

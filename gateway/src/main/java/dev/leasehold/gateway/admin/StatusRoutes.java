@@ -76,6 +76,7 @@ final class StatusRoutes {
         JsonNodeFactory.instance
             .objectNode()
             .put("activeRelease", settings.activeRelease())
+            .put("formatVersion", settings.getFormatVersion())
             .put("ticksPaused", settings.ticksPaused());
     settings.disabledMethods().forEach(status.putArray("disabledMethods")::add);
     if (!hasControlLeader) {
@@ -148,6 +149,7 @@ final class StatusRoutes {
             .put("address", node.address())
             .put("dataDirectory", node.dataDirectory())
             .put("zone", node.zone())
+            .put("latestFormatVersion", node.latestFormatVersion())
             .put("activeObjectCount", leaseCount);
     NodeStatistics statistics = status.statistics();
     if (isUp && statistics != null) {

@@ -36,6 +36,9 @@ public final class Tokens {
   /** How far an issuer's clock may be ahead of ours before its {@code nbf} claim is refused. */
   private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(60);
 
+  /** The only audience that a token signed with a shared key may name. */
+  private static final String AUDIENCE = "leasehold";
+
   private static final String ROLE_CLAIM = "role";
 
   private Tokens() {}
@@ -125,6 +128,9 @@ public final class Tokens {
 
   private static Principal readClaims(JWTClaimsSet claims, TokenKey key, Instant now)
       throws ParseException {
+    if (!claims.getAudience().isEmpty() && !claims.getAudience().contains(AUDIENCE)) {
+      throw createError("token claim aud must be absent or include \"" + AUDIENCE + "\"");
+    }
     String subject = claims.getSubject();
     String roleName = claims.getStringClaim(ROLE_CLAIM);
     if (subject == null || roleName == null || claims.getExpirationTime() == null) {

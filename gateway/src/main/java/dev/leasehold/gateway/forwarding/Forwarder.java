@@ -155,6 +155,7 @@ public final class Forwarder implements Link.Listener {
 
   private void addSubscription(Subscription subscription) {
     if (!subscription.isEnded()) {
+      subscription.setNumberOffset(world.getEventNumberOffset());
       shardSubscriptions.get(getShardId(subscription.objectId)).addSubscription(subscription);
     }
   }

@@ -107,6 +107,19 @@ final class ShardSubscriptions {
   }
 
   private void sendRequest(String objectId, List<Subscription> subscriptions) {
+    if (subscriptions.size() > 1 && subscriptions.stream().anyMatch(Subscription::isStarting)) {
+      // The shard must see each starting position, to confirm its leadership if that is ahead.
+      // Started subscriptions go first, because a live event before their replay would cause a gap.
+      List<Subscription> started =
+          subscriptions.stream().filter(next -> !next.isStarting()).toList();
+      if (!started.isEmpty()) {
+        sendRequest(objectId, started);
+      }
+      subscriptions.stream()
+          .filter(Subscription::isStarting)
+          .forEach(next -> sendRequest(objectId, List.of(next)));
+      return;
+    }
     long afterNumber =
         subscriptions.stream().mapToLong(Subscription::getPosition).min().orElseThrow();
     requests.put(++lastRequestId, subscriptions);

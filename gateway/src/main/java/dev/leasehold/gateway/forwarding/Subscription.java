@@ -28,6 +28,11 @@ public final class Subscription {
   private Phase phase = Phase.STARTING;
   private @Nullable IntConsumer replayObserver;
 
+  /**
+   * A subscriber's event number minus the shard's. Fields hold the former, parameters the latter.
+   */
+  private long numberOffset;
+
   /** The last number reported, or the starting position. */
   private long position;
 
@@ -73,8 +78,17 @@ public final class Subscription {
     return phase == Phase.ENDED;
   }
 
+  void setNumberOffset(long offset) {
+    numberOffset = offset;
+  }
+
+  boolean isStarting() {
+    return phase == Phase.STARTING;
+  }
+
+  /** Returns the position in the shard's numbering. */
   long getPosition() {
-    return position;
+    return position == FROM_NOW ? FROM_NOW : Math.max(0, position - numberOffset);
   }
 
   ObjectReply.@Nullable Failure findRefusal(WorldView world) {
@@ -89,12 +103,21 @@ public final class Subscription {
     }
     if (phase == Phase.STARTING) {
       phase = Phase.STARTED;
-      position = position == FROM_NOW ? eventCount : position;
-      subscriber.onStarted(position);
+      long lastNumber = eventCount + numberOffset;
+      position = position == FROM_NOW ? lastNumber : position;
+      if (position <= lastNumber) {
+        subscriber.onStarted(position);
+      } else {
+        // The position belongs to another history of the object, so the subscriber must reload.
+        position = 0;
+        subscriber.onStarted(position);
+        reportGap(lastNumber);
+      }
     }
   }
 
-  void offerEvent(long number, ObjectEvent event) {
+  void offerEvent(long shardNumber, ObjectEvent event) {
+    long number = shardNumber + numberOffset;
     if (phase != Phase.STARTED || number <= position) {
       return;
     }
@@ -108,9 +131,9 @@ public final class Subscription {
     }
   }
 
-  /** Records that no event up to {@code number} will be offered any more. */
-  void skipTo(long number) {
-    latestNumber = Math.max(latestNumber, number);
+  /** Records that no event up to {@code shardNumber} will be offered any more. */
+  void skipTo(long shardNumber) {
+    latestNumber = Math.max(latestNumber, shardNumber + numberOffset);
     resume();
   }
 

@@ -32,6 +32,10 @@ public final class WorldView {
     return settings.version();
   }
 
+  long getEventNumberOffset() {
+    return settings.eventNumberOffset();
+  }
+
   CallPlan planCall(Role role, String subject, String objectId, String method) {
     TypeManifest type = types.get(ObjectIds.getType(objectId));
     if (type == null) {

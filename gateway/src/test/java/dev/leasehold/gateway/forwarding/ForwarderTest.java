@@ -373,6 +373,29 @@ class ForwarderTest {
             List.of()));
   }
 
+  @Test
+  void reportsGapToSubscriberThatIsAheadOfTheObject() {
+    RecordingSubscriber subscriber = subscribe(8);
+    answerSubscription(3);
+    publishEvent(4);
+
+    assertThat(subscriber.log).containsExactly("after 0", "gap 1-3", "4");
+  }
+
+  @Test
+  void reusesNoEventNumberAfterRestore() {
+    forwarder.updateWorld(TestWorlds.createRestoredWorld(2, 1000));
+    RecordingSubscriber earlier = subscribe(8);
+    answerSubscription(9, 8, 9);
+    RecordingSubscriber later = subscribe(1008);
+    assertThat(((GatewayMessage.Subscribe) subscriptionMessages.getLast()).afterNumber())
+        .isEqualTo(8);
+    answerSubscription(9, 9);
+
+    assertThat(earlier.log).containsExactly("after 8", "gap 9-1007", "1008", "1009");
+    assertThat(later.log).containsExactly("after 1008", "1009");
+  }
+
   private RecordingSubscriber subscribe(long afterNumber) {
     RecordingSubscriber subscriber = new RecordingSubscriber();
     subscriber.subscription =

@@ -178,9 +178,12 @@ final class ControlState {
     return replaceConfiguration(configuration.settings(), keys);
   }
 
-  /** Leaves one new admin key, so that no token of this cluster is valid on another. */
-  void replaceTokenKeys() {
-    replaceConfiguration(configuration.settings(), List.of(TokenKey.generate(Role.ADMIN)));
+  /** Adds a new signing key, so that no other cluster accepts the tokens that this one issues. */
+  void renewTokenKeys(boolean keepsExistingKeys) {
+    List<TokenKey> keys =
+        new ArrayList<>(keepsExistingKeys ? configuration.tokenKeys() : List.of());
+    keys.add(TokenKey.generate(Role.ADMIN));
+    replaceConfiguration(configuration.settings(), keys);
   }
 
   /**

@@ -72,9 +72,7 @@ public final class ControlStateMachine implements StateMachine {
     }
     ControlState restored = ControlState.decode(value);
     restored.skipEventNumbers(nowMillis);
-    if (!keepsTokenKeys) {
-      restored.replaceTokenKeys();
-    }
+    restored.renewTokenKeys(keepsTokenKeys);
     return restored.encode();
   }
 

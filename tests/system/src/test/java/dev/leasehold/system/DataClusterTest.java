@@ -262,6 +262,7 @@ final class DataClusterTest {
                     .inspect("vault/bank"))
         .hasMessageContaining("unauthenticated");
 
+    assertThat(readEventPosition()).as("above the event that followed the backup").isGreaterThan(1);
     Path unsettled = directory.resolve("unsettled.jsonl");
     assertThat(runCommand("export", unsettled).requireFailure()).contains("would lose them");
     runCommand("export", unsettled, "--omit-open-work").requireSuccess();

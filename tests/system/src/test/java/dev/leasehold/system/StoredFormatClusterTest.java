@@ -60,6 +60,7 @@ final class StoredFormatClusterTest {
       CommandResult.execute("audit", "--data-dir", directory).requireSuccess();
       CommandResult.execute("export", export, "--data-dir", directory).requireSuccess();
       assertThat(Files.readAllLines(export))
+          .map(line -> line.replace(",\"needsRuntimeFile\":true", ""))
           .containsAll(Files.readAllLines(RESOURCES.resolve("data-world/objects.jsonl")));
     }
   }
@@ -159,8 +160,11 @@ final class StoredFormatClusterTest {
     String prefix = "account/" + phase;
     assertThat(client.inspect(prefix + "-store").at("/state/purse/gold").asInt()).isEqualTo(70);
     assertThat(client.inspect(prefix + "-frozen").at("/state/purses/0/gold").asInt()).isEqualTo(40);
-    assertThat(client.inspect(prefix + "-cleanup").path("state"))
-        .hasToString("{\"count\":0,\"isBusy\":false}");
+    for (String suffix : List.of("-cleanup", "-rethrow")) {
+      assertThat(client.inspect(prefix + suffix).path("state"))
+          .as(prefix + suffix)
+          .hasToString("{\"count\":0,\"isBusy\":false}");
+    }
     assertThat(client.inspect(prefix + "-trader").at("/balances/gold").asInt()).isEqualTo(40);
     assertThat(client.inspect(prefix + "-sword").path("holder").asText()).isEqualTo("gate/7");
   }
