@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 /** One replica of a shard: it stores objects, grants their leases and routes their messages. */
 public final class Shard implements StateMachine {
   /** Every checkpoint rewrites the messages in memory, so a large heap keeps no more of them. */
-  private static final long MAX_MESSAGE_BYTES = 64 << 20;
+  private static final long MAX_MESSAGE_BYTES = 256 << 20;
 
-  private static final int MESSAGE_HEAP_DIVISOR = 32;
-  private static final double UNSAVED_HEAP_DIVISOR = 6;
+  private static final int MESSAGE_HEAP_DIVISOR = 16;
+  private static final double UNSAVED_HEAP_DIVISOR = 5;
 
   private final ShardContext context;
   private final ShardState state;

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Roots send without end to a receiver that consumes nothing, on shards with a heap of 8 MiB. */
+/** Roots send without end to a receiver that consumes nothing, on shards with a heap of 4 MiB. */
 class BacklogTest {
   private static final String SCRIPT =
       """
@@ -59,7 +59,7 @@ class BacklogTest {
         },
       });
       """;
-  private static final long HEAP_BYTES = 8 << 20;
+  private static final long HEAP_BYTES = 4 << 20;
   private static final String SINK = "box/sink";
   private static final List<String> ROOTS =
       IntStream.range(0, 10).mapToObj(index -> "box/root-" + index).toList();
@@ -95,7 +95,7 @@ class BacklogTest {
     long sentCount = sumCounts(ROOTS);
     assertThat(sentCount * (1000 + MessageTable.MESSAGE_OVERHEAD_BYTES))
         .as("bytes, against the memory for messages")
-        .isGreaterThan(HEAP_BYTES / 32);
+        .isGreaterThan(HEAP_BYTES / 16);
 
     startRoots(List.of("box/other"), "tick", "['box/a', 'box/healthy']");
     runLoad(trigger, 6);
@@ -127,7 +127,7 @@ class BacklogTest {
     runLoad("timer", 4);
     long sentCount = sumCounts(roots);
     runLoad("timer", 4);
-    assertThat(sumCounts(roots)).isEqualTo(sentCount).isGreaterThan(HEAP_BYTES / 64 / 1000);
+    assertThat(sumCounts(roots)).isEqualTo(sentCount).isGreaterThan(HEAP_BYTES / 32 / 1000);
 
     startRoots(roots, "none", "[]");
     restartStores();

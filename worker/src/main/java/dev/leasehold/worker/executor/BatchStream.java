@@ -14,6 +14,9 @@ final class BatchStream {
   /** Turns stop while this much is uncommitted, which bounds memory when the store is slow. */
   private static final int MAX_UNCOMMITTED_BYTES = 8 << 20;
 
+  /** Several times what a busy executor writes during one commit. */
+  private static final int LAGGING_BYTES = 256 << 10;
+
   private final WorkerMetrics metrics;
   private final ArrayDeque<WorkerMessage.Batch> uncommitted = new ArrayDeque<>();
   private ByteWriter openBatch = new ByteWriter();
@@ -79,6 +82,10 @@ final class BatchStream {
       uncommittedBytes -= batch.records().length;
       committedNumber = batch.batchNumber();
     }
+  }
+
+  boolean isLagging() {
+    return uncommittedBytes >= LAGGING_BYTES;
   }
 
   boolean isFull() {

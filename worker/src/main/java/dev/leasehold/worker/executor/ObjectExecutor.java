@@ -89,7 +89,10 @@ public final class ObjectExecutor implements AutoCloseable {
   public void start() {
     loop.execute(
         () -> {
-          scheduler.start(driver, () -> registrations.forEach(ShardRegistration::flush));
+          scheduler.start(
+              driver,
+              () -> registrations.forEach(ShardRegistration::flush),
+              () -> registrations.stream().anyMatch(ShardRegistration::isShardLagging));
           publishStatus(loop.getNanoTime(), 0);
           evictUnusedEntries();
         });

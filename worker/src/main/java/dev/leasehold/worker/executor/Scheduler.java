@@ -3,6 +3,7 @@ package dev.leasehold.worker.executor;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Pacer;
 import dev.leasehold.transport.Tuning;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,14 @@ final class Scheduler {
   private final Runnable slice = this::runSlice;
   private @Nullable Tasks tasks;
   private Runnable flushOutput = () -> {};
+  private BooleanSupplier isStoreLagging = () -> false;
+
+  /**
+   * Whether ticks and timers may use idle time. Overdue ones would otherwise flood a store that is
+   * behind.
+   */
+  private boolean mayFillIdleTime = true;
+
   private boolean isSliceRequested;
   private long sliceEndNanos;
   private long alarmTimeMillis = TimerWheel.NEVER;
@@ -62,7 +71,8 @@ final class Scheduler {
     alarms = new Pacer(Tuning.alarmNanos, BURST_ALARM_COUNT, loop.getNanoTime());
   }
 
-  void start(Tasks tasks, Runnable flushOutput) {
+  void start(Tasks tasks, Runnable flushOutput, BooleanSupplier isStoreLagging) {
+    this.isStoreLagging = isStoreLagging;
     this.tasks = tasks;
     this.flushOutput = flushOutput;
   }
@@ -128,6 +138,7 @@ final class Scheduler {
     }
     clock.refresh();
     sliceEndNanos = clock.getNanoTime() + Tuning.sliceNanos;
+    mayFillIdleTime = !isStoreLagging.getAsBoolean();
     wheel.advanceTo(clock.getUptimeMillis(), this::wakeNow);
     for (int count = 0; count < MAX_VISITS_PER_SLICE && hasWork() && !isSliceOver(); count++) {
       runRound(current);
@@ -175,7 +186,7 @@ final class Scheduler {
     }
     boolean isLate =
         clock.getNanoTime() - wakeQueue.getFirst().getWokenAtNanos() > MAX_WAKE_DELAY_NANOS;
-    wakeCreditNanos += isLate ? inputNanos : inputNanos / INPUT_TO_WAKE_TIME_RATIO;
+    wakeCreditNanos += isLate && mayFillIdleTime ? inputNanos : inputNanos / INPUT_TO_WAKE_TIME_RATIO;
     wakeCreditNanos = runQueueFor(wakeQueue, wakeCreditNanos, current);
   }
 
@@ -199,11 +210,13 @@ final class Scheduler {
   }
 
   private boolean hasWork() {
-    return !inputQueue.isEmpty() || !wakeQueue.isEmpty() || !recoveryQueue.isEmpty();
+    return !inputQueue.isEmpty()
+        || (mayFillIdleTime && !wakeQueue.isEmpty())
+        || !recoveryQueue.isEmpty();
   }
 
   private void setAlarm() {
-    long timeMillis = wheel.getNextTimeMillis();
+    long timeMillis = wakeQueue.isEmpty() ? wheel.getNextTimeMillis() : clock.getUptimeMillis() + 1;
     if (timeMillis < alarmTimeMillis) {
       alarmTimeMillis = timeMillis;
       loop.schedule(

@@ -117,6 +117,11 @@ final class ShardRegistration {
         && !batches.isFull();
   }
 
+  /** Returns whether the shard accepts records, but more slowly than they are written. */
+  boolean isShardLagging() {
+    return batches.isLagging() && canRunTurns();
+  }
+
   /** Wakes {@code activation} once {@link #canRunTurns} holds again. */
   void blockActivation(Activation activation) {
     blockedActivations.add(activation);

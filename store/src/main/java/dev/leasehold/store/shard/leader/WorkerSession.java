@@ -30,7 +30,7 @@ final class WorkerSession extends FramePacer.Output {
   private static final long WINDOW_BYTES = 64 << 20;
 
   /** Below this, committed batches are acknowledged with the next deliveries, or by a timer. */
-  private static final int MAX_UNACKNOWLEDGED_BYTES = 1 << 20;
+  private static final int MAX_UNACKNOWLEDGED_BYTES = 64 << 10;
 
   final Registration registration;
 

@@ -9,7 +9,7 @@ import java.util.List;
  * An append-only buffer of fragments, each of which points to an earlier one.
  *
  * <p>It holds the data that lives from one checkpoint to the next. As heap objects, that data would
- * be copied by every young collection; the arena's pages are recycled and contain no references.
+ * be copied by every young collection; the arena's pages are off the heap, and recycled.
  */
 final class Arena {
   /** A position that no fragment has. */
@@ -19,9 +19,10 @@ final class Arena {
   private static final int HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
   private static final int CACHE_LINE_BYTES = 64;
+  private static final int RELEASED_PAGE_DIVISOR = 8;
 
-  private final List<byte[]> pages = new ArrayList<>();
-  private final ArrayDeque<byte[]> freePages = new ArrayDeque<>();
+  private final List<ByteBuffer> pages = new ArrayList<>();
+  private final ArrayDeque<ByteBuffer> freePages = new ArrayDeque<>();
   private final byte[] headerBytes = new byte[HEADER_BYTES];
   private final ByteBuffer header = ByteBuffer.wrap(headerBytes);
   private long start = 1;
@@ -84,10 +85,10 @@ final class Arena {
         long position = positions[index];
         int offset = (int) (position % PAGE_BYTES);
         if (contains(position) && offset <= PAGE_BYTES - 2 * CACHE_LINE_BYTES) {
-          byte[] page = pages.get(getPageIndex(position));
-          positions[index] = ByteBuffer.wrap(page).getLong(offset);
+          ByteBuffer page = pages.get(getPageIndex(position));
+          positions[index] = page.getLong(offset);
           // A typical fragment extends into the next two cache lines.
-          sink += page[offset + CACHE_LINE_BYTES] + page[offset + 2 * CACHE_LINE_BYTES - 1];
+          sink += page.get(offset + CACHE_LINE_BYTES) + page.get(offset + 2 * CACHE_LINE_BYTES - 1);
           hasMore = true;
         }
       }
@@ -127,9 +128,11 @@ final class Arena {
     }
     int pageCount = getPageIndex(position);
     if (pageCount > 0) {
-      List<byte[]> discarded = pages.subList(0, pageCount);
-      // Pages that stayed free since the previous discard are left to the garbage collector.
-      freePages.clear();
+      List<ByteBuffer> discarded = pages.subList(0, pageCount);
+      // Some of the pages that stayed free since the previous discard are left to the collector.
+      for (int count = Math.ceilDiv(freePages.size(), RELEASED_PAGE_DIVISOR); count > 0; count--) {
+        freePages.remove();
+      }
       freePages.addAll(discarded);
       discarded.clear();
     }
@@ -144,11 +147,11 @@ final class Arena {
     int copied = sourceStart;
     while (copied < sourceEnd) {
       if (getPageIndex(end) == pages.size()) {
-        pages.add(freePages.isEmpty() ? new byte[PAGE_BYTES] : freePages.remove());
+        pages.add(freePages.isEmpty() ? ByteBuffer.allocateDirect(PAGE_BYTES) : freePages.remove());
       }
       int offset = (int) (end % PAGE_BYTES);
       int length = Math.min(sourceEnd - copied, PAGE_BYTES - offset);
-      System.arraycopy(source, copied, pages.getLast(), offset, length);
+      pages.getLast().put(offset, source, copied, length);
       copied += length;
       end += length;
     }
@@ -159,7 +162,7 @@ final class Arena {
     while (copied < target.length) {
       int offset = (int) ((position + copied) % PAGE_BYTES);
       int length = Math.min(target.length - copied, PAGE_BYTES - offset);
-      System.arraycopy(pages.get(getPageIndex(position + copied)), offset, target, copied, length);
+      pages.get(getPageIndex(position + copied)).get(offset, target, copied, length);
       copied += length;
     }
   }
