@@ -53,7 +53,7 @@ public final class NodeResources implements AutoCloseable {
     clientLoops =
         processorCount < 4
             ? groupLoops
-            : IntStream.range(0, Math.clamp(processorCount / 4, 1, 8))
+            : IntStream.range(0, Math.clamp(processorCount / 2, 1, 4))
                 .mapToObj(
                     index ->
                         new NettyEventLoop(

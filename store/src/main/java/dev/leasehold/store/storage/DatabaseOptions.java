@@ -59,7 +59,14 @@ public final class DatabaseOptions implements AutoCloseable {
         .setMaxOpenFiles(512)
         // A checkpoint touches the whole key range, so each level-0 compaction rewrites the base
         // level.
-        .setLevel0FileNumCompactionTrigger(8)
+        .setLevel0FileNumCompactionTrigger(16)
+        .setLevel0SlowdownWritesTrigger(48)
+        .setLevel0StopWritesTrigger(64)
+        .setMaxBytesForLevelBase(2L << 30)
+        .setWriteBufferSize(192 << 20)
+        .setMaxWriteBufferNumber(3)
+        // One sync of a whole file would delay the syncs of the Raft log.
+        .setBytesPerSync(1 << 20)
         // Preallocation would reserve megabytes per group in a small cluster.
         .setAllowFAllocate(false)
         // Every snapshot copies the manifest.

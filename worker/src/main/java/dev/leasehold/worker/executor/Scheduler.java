@@ -186,7 +186,8 @@ final class Scheduler {
     }
     boolean isLate =
         clock.getNanoTime() - wakeQueue.getFirst().getWokenAtNanos() > MAX_WAKE_DELAY_NANOS;
-    wakeCreditNanos += isLate && mayFillIdleTime ? inputNanos : inputNanos / INPUT_TO_WAKE_TIME_RATIO;
+    wakeCreditNanos +=
+        isLate && mayFillIdleTime ? inputNanos : inputNanos / INPUT_TO_WAKE_TIME_RATIO;
     wakeCreditNanos = runQueueFor(wakeQueue, wakeCreditNanos, current);
   }
 

@@ -101,7 +101,7 @@ final class EarlyDelivery {
       resumeNanos = term.loop.getNanoTime() + MISPREDICTION_PAUSE_NANOS;
       oldest.prepared.messages.stream()
           .filter(message -> !message.isCommitted())
-          .forEach(message -> router.removeMessage(message.id));
+          .forEach(router::removeMessage);
     }
     return response;
   }
@@ -130,10 +130,10 @@ final class EarlyDelivery {
     int routedCount = 0;
     int startIndex = 0;
     for (int index = 0; index < prepared.records.size(); index++) {
-      state.objects.prefetchObjects(prepared.recordKeys, index);
+      state.objects.prefetchObjects(prepared.records, index);
       ParsedRecord record = prepared.records.get(index);
       if (record.messageEndIndex > startIndex) {
-        StoredObject sender = state.objects.getCached(record.key);
+        StoredObject sender = state.objects.getCached(record);
         if (sender != null && sender.isLeasedTo(registration, record.epoch)) {
           routedCount += routeMessages(prepared, startIndex, record.messageEndIndex);
         }
@@ -145,7 +145,7 @@ final class EarlyDelivery {
 
   private int routeMessages(PreparedCommand prepared, int startIndex, int endIndex) {
     for (int index = startIndex; index < endIndex; index++) {
-      state.objects.prefetchObjects(prepared.targetKeys, index);
+      state.objects.prefetchObjects(prepared.messages, index);
       InboxMessage message = prepared.messages.get(index);
       if (!message.isRemoved()) {
         router.routeMessage(message);

@@ -55,7 +55,11 @@ final class LeaderTerm {
 
   /** Callable from any thread. */
   PreparedCommand prepareCommand(Command command) {
-    return PreparedCommand.prepare(command, context.shardId(), context.shardCount());
+    PreparedCommand prepared =
+        PreparedCommand.prepare(command, context.shardId(), context.shardCount());
+    state.objects.guessObjects(prepared.records);
+    state.objects.guessObjects(prepared.messages);
+    return prepared;
   }
 
   boolean isStopped() {

@@ -7,6 +7,7 @@ import dev.leasehold.store.shard.state.InboxMessage;
 import dev.leasehold.store.shard.state.MessageMap;
 import dev.leasehold.store.shard.state.ObjectTable;
 import dev.leasehold.store.shard.state.StoredMessages;
+import org.jspecify.annotations.Nullable;
 
 /** Queues each message at its target, from its append until its consumption is committed. */
 final class MessageRouter {
@@ -16,8 +17,8 @@ final class MessageRouter {
   private final Placement placement;
   private final Backpressure backpressure;
 
-  /** The messages in delivery windows. Those in a {@link Backlog} need no entry. */
-  private final MessageMap<QueuedMessage> queuedMessages = new MessageMap<>();
+  /** The stored messages in delivery windows. Others are found by their attachment. */
+  private final MessageMap<QueuedMessage> storedInWindows = new MessageMap<>();
 
   MessageRouter(LeaderTerm term, Placement placement, Backpressure backpressure) {
     objects = term.state.objects;
@@ -35,7 +36,7 @@ final class MessageRouter {
   }
 
   void routeMessage(InboxMessage message) {
-    ObjectQueue queue = queues.getQueue(objects.load(message.target));
+    ObjectQueue queue = queues.getQueue(objects.load(message));
     if (queue.findBacklog(message.isRequest) == null && queue.hasRoom(message.isRequest)) {
       addToWindow(queue, message);
     } else {
@@ -47,8 +48,15 @@ final class MessageRouter {
   }
 
   /** Forgets a message that was consumed, or whose sender's record was rejected. */
-  void removeMessage(TurnInput.MessageId id) {
-    QueuedMessage message = queuedMessages.remove(id);
+  void removeMessage(InboxMessage message) {
+    removeFromWindow((QueuedMessage) message.attachment);
+  }
+
+  void removeStoredMessage(TurnInput.MessageId id) {
+    removeFromWindow(storedInWindows.remove(id));
+  }
+
+  private void removeFromWindow(@Nullable QueuedMessage message) {
     if (message != null) {
       ObjectQueue queue = requireNonNull(message.queue);
       queue.remove(message);
@@ -61,25 +69,25 @@ final class MessageRouter {
 
   /** Drops the references to the content of a message that has moved to storage. */
   void markStored(InboxMessage message) {
-    ObjectQueue queue = queues.getQueue(objects.load(message.target));
-    QueuedMessage queued = queuedMessages.get(message.id);
-    if (queued == null) {
+    ObjectQueue queue = queues.getQueue(objects.load(message));
+    if (message.attachment == null) {
       queue.getBacklog(message.isRequest).markStored();
     } else {
-      markStored(queue, queued);
+      markStored(queue, message);
     }
   }
 
-  private static void markStored(ObjectQueue queue, QueuedMessage message) {
-    message.markStored();
+  private void markStored(ObjectQueue queue, InboxMessage message) {
+    QueuedMessage queued = (QueuedMessage) requireNonNull(message.attachment);
+    storedInWindows.put(message.id, queued);
+    queued.markStored();
     queue.storedCount++;
   }
 
-  private QueuedMessage addToWindow(ObjectQueue queue, InboxMessage message) {
+  private void addToWindow(ObjectQueue queue, InboxMessage message) {
     QueuedMessage queued = new QueuedMessage(message);
-    queuedMessages.put(message.id, queued);
+    message.attachment = queued;
     placement.addInput(queue, queued);
-    return queued;
   }
 
   private void refillWindows(ObjectQueue queue) {
@@ -100,8 +108,10 @@ final class MessageRouter {
           isRequest,
           id -> {
             boolean hasRoom = queue.hasRoom(isRequest);
-            if (hasRoom && queuedMessages.get(id) == null) {
-              markStored(queue, addToWindow(queue, stored.readMessage(id)));
+            if (hasRoom && storedInWindows.get(id) == null) {
+              InboxMessage message = stored.readMessage(id);
+              addToWindow(queue, message);
+              markStored(queue, message);
             }
             return hasRoom;
           });

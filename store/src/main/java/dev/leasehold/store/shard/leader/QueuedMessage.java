@@ -8,7 +8,7 @@ import dev.leasehold.store.shard.state.StoredMessages;
 import org.jspecify.annotations.Nullable;
 
 /** A message within the delivery window of its target. */
-final class QueuedMessage extends QueuedInput {
+final class QueuedMessage extends QueuedInput implements InboxMessage.Attachment {
   final boolean isRequest;
   private final TurnInput.MessageId id;
   private final int byteCount;
@@ -23,6 +23,11 @@ final class QueuedMessage extends QueuedInput {
     byteCount = MessageTable.MESSAGE_OVERHEAD_BYTES + message.contentLength;
   }
 
+  @Override
+  public int readCacheLines() {
+    return queue == null ? 0 : queue.size;
+  }
+
   boolean isStored() {
     return message == null;
   }
@@ -35,7 +40,7 @@ final class QueuedMessage extends QueuedInput {
   void deliverTo(WorkerSession session, long epoch, StoredMessages stored) {
     InboxMessage sent = message == null ? stored.readMessage(id) : message;
     session.addDelivery(
-        () -> new Delivery.ObjectMessage(sent.target.toObjectId(), epoch, sent.id, sent.content),
+        () -> new Delivery.ObjectMessage(sent.toObjectId(), epoch, sent.id, sent.content),
         byteCount);
   }
 

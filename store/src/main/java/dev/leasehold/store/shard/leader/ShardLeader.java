@@ -161,8 +161,13 @@ public final class ShardLeader implements Leader, ShardObserver {
   }
 
   @Override
-  public void onMessageConsumed(TurnInput.MessageId message) {
+  public void onMessageConsumed(InboxMessage message) {
     messages.removeMessage(message);
+  }
+
+  @Override
+  public void onStoredMessageConsumed(TurnInput.MessageId id) {
+    messages.removeStoredMessage(id);
   }
 
   @Override

@@ -15,7 +15,7 @@ final class Arena {
   /** A position that no fragment has. */
   static final long NO_POSITION = 0;
 
-  private static final int PAGE_BYTES = 1 << 16;
+  private static final int PAGE_BYTES = 1 << 18;
   private static final int HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
   private static final int CACHE_LINE_BYTES = 64;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.TurnInput;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,9 @@ final class BatchApplier {
   private final ShardState state;
   private final LeaseApplier leases;
   private final ShardObserver observer;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the JIT from removing prefetching reads.
+  private long sink;
 
   BatchApplier(ShardState state, LeaseApplier leases, ShardObserver observer) {
     this.state = state;
@@ -42,7 +46,7 @@ final class BatchApplier {
     boolean acceptsCalls = !batch.isResent() || batch.settingsVersion() == state.settings.version();
     int messageIndex = 0;
     for (int index = 0; index < prepared.records.size(); index++) {
-      state.objects.prefetchObjects(prepared.recordKeys, index);
+      prefetchGroup(prepared, batch.records(), index, messageIndex);
       ParsedRecord record = prepared.records.get(index);
       boolean isAccepted = tryApplyRecord(registration, record, batch.records(), acceptsCalls);
       state.rejectedRecordCount += isAccepted ? 0 : 1;
@@ -61,12 +65,38 @@ final class BatchApplier {
     }
   }
 
+  /**
+   * Other threads wrote the batch, and its objects are cold. Independent reads overlap the misses.
+   */
+  private void prefetchGroup(PreparedCommand prepared, byte[] buffer, int index, int messageIndex) {
+    if (index % ObjectTable.PREFETCHED_OBJECT_COUNT != 0) {
+      return;
+    }
+    List<ParsedRecord> group =
+        prepared.records.subList(
+            index, Math.min(prepared.records.size(), index + ObjectTable.PREFETCHED_OBJECT_COUNT));
+    state.objects.prefetchObjects(prepared.records, index);
+    long sum = 0;
+    for (int offset = 0; offset < group.size(); offset++) {
+      ParsedRecord record = group.get(offset);
+      sum +=
+          (long) buffer[record.dataOffset]
+              + buffer[record.dataOffset + record.dataLength]
+              + (record.input instanceof TurnInput.Tick ? 1 : 0);
+    }
+    for (int next = messageIndex; next < group.getLast().messageEndIndex; next++) {
+      sum += prepared.messages.get(next).getPosition() + prepared.messages.get(next).id.index();
+    }
+    sink = sum;
+    state.messages.prefetchInputs(group);
+  }
+
   private boolean tryApplyRecord(
       @Nullable Registration registration,
       ParsedRecord record,
       byte[] buffer,
       boolean acceptsCalls) {
-    StoredObject object = state.objects.getCached(record.key);
+    StoredObject object = state.objects.getCached(record);
     if (object == null || !object.isLeasedTo(registration, record.epoch)) {
       return false;
     }
@@ -96,10 +126,7 @@ final class BatchApplier {
   /** Returns false, and changes nothing, if the input is not available. */
   private boolean tryConsumeInput(StoredObject object, ParsedRecord record, boolean acceptsCalls) {
     if (record.input instanceof TurnInput.MessageId id) {
-      if (!state.messages.consumeMessage(id, object)) {
-        return false;
-      }
-      observer.onMessageConsumed(id);
+      return state.messages.consumeMessage(id, object, observer);
     } else if (record.input instanceof TurnInput.Tick tick) {
       return tick.tickNumber() == object.tickNumber + 1;
     } else if (record.input instanceof TurnInput.Call call) {

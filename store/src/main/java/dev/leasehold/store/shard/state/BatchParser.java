@@ -79,7 +79,7 @@ final class BatchParser {
                   .remoteMessages
                   .add(
                       new ParsedRecord.RemoteMessage(
-                          shardId, record.key.toObjectId(), objectIds, payload)));
+                          shardId, record.toObjectId(), objectIds, payload)));
     }
   }
 }

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -161,13 +162,16 @@ public final class CallTable {
       @Override
       public void writeTo(StorageWriter writer) {
         long[] positions = index.values().toLongArray();
-        // Arrival order is close to key order, which makes the writes cheaper.
         Arrays.sort(positions);
+        List<Arena.Fragment> keys = new ArrayList<>(positions.length);
         for (long position : positions) {
-          for (Arena.Fragment key : fragments.readChain(position, 0)) {
-            writer.put(key.data(), fragments.read(key.tag()).data());
-            StoredCallFilter.collectFingerprint(key.data(), boundMillis, fingerprints);
-          }
+          keys.addAll(fragments.readChain(position, 0));
+        }
+        // Arrival order is close to key order, in which RocksDB inserts without a search.
+        keys.sort(Comparator.comparing(Arena.Fragment::data, Arrays::compareUnsigned));
+        for (Arena.Fragment key : keys) {
+          writer.put(key.data(), fragments.read(key.tag()).data());
+          StoredCallFilter.collectFingerprint(key.data(), boundMillis, fingerprints);
         }
         if (deletesExpired) {
           writer.deleteRange(

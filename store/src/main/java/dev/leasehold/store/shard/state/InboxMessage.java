@@ -3,14 +3,14 @@ package dev.leasehold.store.shard.state;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.TurnInput;
+import org.jspecify.annotations.Nullable;
 
-/** A message to one object of this shard. Any thread may read its final fields. */
-public final class InboxMessage {
+/** A message to the object of this shard with this key. Any thread may read its final fields. */
+public final class InboxMessage extends ObjectKey {
   private static final long UNCOMMITTED = 0;
   private static final long REMOVED = -1;
 
   public final TurnInput.MessageId id;
-  public final ObjectKey target;
 
   /**
    * See {@link dev.leasehold.protocol.shard.Delivery.ObjectMessage}. Targets of one send share it.
@@ -26,12 +26,20 @@ public final class InboxMessage {
   /** The {@code index} of the first message that shares {@link #content}. */
   final int contentIndex;
 
+  /** Not replicated: the leader's entry for the message, which saves it a second lookup. */
+  public @Nullable Attachment attachment;
+
   /** The rank among the shard's messages while this instance is in the {@link MessageTable}. */
   private long position = UNCOMMITTED;
 
+  public interface Attachment {
+    /** Reads what the message's consumption will need. The result has no meaning. */
+    int readCacheLines();
+  }
+
   InboxMessage(TurnInput.MessageId id, ObjectKey target, byte[] content, int contentIndex) {
+    super(target);
     this.id = id;
-    this.target = target;
     this.content = content;
     this.contentIndex = contentIndex;
     contentLength = content.length;

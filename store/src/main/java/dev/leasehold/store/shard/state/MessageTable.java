@@ -29,6 +29,9 @@ public final class MessageTable {
   private long recentBytes;
   private long lastPosition;
 
+  @SuppressWarnings("UnusedVariable") // Keeps the JIT from removing prefetching reads.
+  private long sink;
+
   private record Row(long lastPosition, StoredMessages.Totals stored, List<MessageRow> recent) {
     static final Codec<Row> CODEC = Codec.of(Row.class);
   }
@@ -79,16 +82,34 @@ public final class MessageTable {
   }
 
   /** Returns false, and changes nothing, unless {@code id} is a message to {@code target}. */
-  boolean consumeMessage(TurnInput.MessageId id, StoredObject target) {
+  boolean consumeMessage(TurnInput.MessageId id, StoredObject target, ShardObserver observer) {
     InboxMessage message = recent.get(id);
     if (message == null) {
-      return stored.removeMessage(id, target.id);
+      boolean wasStored = stored.removeMessage(id, target.id);
+      if (wasStored) {
+        observer.onStoredMessageConsumed(id);
+      }
+      return wasStored;
     }
-    if (!target.hasKey(message.target)) {
+    if (!target.hasKey(message)) {
       return false;
     }
     removeRecent(message);
+    observer.onMessageConsumed(message);
     return true;
+  }
+
+  /** Brings the messages that {@code records} consume into the processor's cache. */
+  void prefetchInputs(List<ParsedRecord> records) {
+    long sum = 0;
+    for (int index = 0; index < records.size(); index++) {
+      InboxMessage message =
+          records.get(index).input instanceof TurnInput.MessageId id ? recent.get(id) : null;
+      if (message != null) {
+        sum += message.low + (message.attachment == null ? 0 : message.attachment.readCacheLines());
+      }
+    }
+    sink = sum;
   }
 
   /** Moves the oldest messages to storage until the others are within the memory limit. */
@@ -129,7 +150,7 @@ public final class MessageTable {
           rows.add(
               new MessageRow(
                   message.id,
-                  message.target.toObjectId(),
+                  message.toObjectId(),
                   positions[rows.size()],
                   message.contentIndex,
                   Arrays.equals(message.content, previousContent)

@@ -47,8 +47,8 @@ final class ObjectCapture {
 
   void copyObject(StoredObject object) {
     ObjectKey key = object.toKey();
-    columns[0][copiedCount] = Long.reverseBytes(key.low());
-    columns[1][copiedCount] = Long.reverseBytes(key.high());
+    columns[0][copiedCount] = Long.reverseBytes(key.low);
+    columns[1][copiedCount] = Long.reverseBytes(key.high);
     columns[2][copiedCount++] =
         arena.append(Arena.NO_POSITION, 0, ObjectChange.CODEC.encode(object.captureChange()));
     if (!object.isResident()) {
@@ -77,15 +77,19 @@ final class ObjectCapture {
     Arena source = requireNonNull(fragments, "The capture is incomplete");
     // Ordered keys save RocksDB more than the sort costs.
     LongArrays.radixSort(columns);
-    forEachGroup(source, group -> group.forEach(change -> change.writeHeader(writer)));
+    List<ObjectChange> indexChanges = new ArrayList<>();
+    forEachGroup(
+        source,
+        group -> {
+          group.forEach(change -> change.writeHeader(writer));
+          group.stream().filter(ObjectChange::changesIndexes).forEach(indexChanges::add);
+        });
+    indexChanges.forEach(change -> change.writeIndexes(writer));
     forEachGroup(
         source,
         group -> {
           source.prefetchChains(group.stream().mapToLong(ObjectChange::lastFragment).toArray());
-          for (ObjectChange change : group) {
-            change.writeLog(writer, source);
-            change.writeIndexes(writer);
-          }
+          group.forEach(change -> change.writeLog(writer, source));
         });
   }
 

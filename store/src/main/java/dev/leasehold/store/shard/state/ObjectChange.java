@@ -43,6 +43,10 @@ record ObjectChange(
     }
   }
 
+  boolean changesIndexes() {
+    return isResident != wasResident || timerMillis != previousTimerMillis;
+  }
+
   void writeIndexes(StorageWriter writer) {
     if (isResident && !wasResident) {
       writer.put(StorageKeys.encodeObjectKey(StorageKeys.RESIDENT, objectId), StorageKeys.EMPTY);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ObjectIndex {
   private static final int SLOTS_PER_OBJECT = 2;
+  private static final int MAX_GUESS_DISTANCE = 8;
 
   /** 0 in an empty slot. */
   private int[] hashes = new int[64];
@@ -23,6 +24,9 @@ final class ObjectIndex {
   private long sink;
 
   @Nullable StoredObject findObject(ObjectKey key) {
+    if (key.guess != null && key.guess.isIndexed && key.guess.hasKey(key)) {
+      return key.guess;
+    }
     int hash = key.computeHash();
     for (int slot = findSlot(hash, hash); ; slot = findSlot(hash, slot + 1)) {
       StoredObject object = objects[slot];
@@ -32,15 +36,42 @@ final class ObjectIndex {
     }
   }
 
-  void prefetchObjects(List<ObjectKey> keys, int startIndex, int endIndex) {
+  /**
+   * Sets the {@link ObjectKey#guess} of each key to the object with its hash, without reading that
+   * object. Another thread may do this while the table changes, because a lookup verifies the
+   * guess.
+   */
+  void guessObjects(List<? extends ObjectKey> keys, int startIndex, int endIndex) {
+    int[] currentHashes = hashes;
+    @Nullable StoredObject[] currentObjects = objects;
+    int mask = Math.min(currentHashes.length, currentObjects.length) - 1;
+    int sum = 0;
+    for (int index = startIndex; index < endIndex; index++) {
+      ObjectKey key = keys.get(index);
+      int slot = key.computeHash() & mask;
+      sum += currentHashes[slot];
+      key.guess = currentObjects[slot];
+    }
+    // The first loop has no branch, so its cache misses overlap. It has also loaded the hashes.
+    for (int index = startIndex; index < endIndex && sum != 0; index++) {
+      ObjectKey key = keys.get(index);
+      int hash = key.computeHash();
+      for (int distance = 0; distance < MAX_GUESS_DISTANCE; distance++) {
+        if (currentHashes[(hash + distance) & mask] == hash) {
+          key.guess = currentObjects[(hash + distance) & mask];
+          break;
+        }
+      }
+    }
+  }
+
+  void prefetchObjects(List<? extends ObjectKey> keys, int startIndex, int endIndex) {
+    if (keys.get(startIndex).guess == null) {
+      guessObjects(keys, startIndex, endIndex);
+    }
     long sum = 0;
     for (int index = startIndex; index < endIndex; index++) {
-      int slot = keys.get(index).computeHash() & (hashes.length - 1);
-      sum += hashes[slot] + (objects[slot] == null ? 0L : 1L);
-    }
-    for (int index = startIndex; index < endIndex; index++) {
-      int hash = keys.get(index).computeHash();
-      StoredObject object = objects[findSlot(hash, hash)];
+      StoredObject object = keys.get(index).guess;
       if (object != null) {
         sum += object.readCacheLines();
       }
@@ -50,6 +81,7 @@ final class ObjectIndex {
 
   /** Adds an object whose key is absent. */
   void addObject(StoredObject object) {
+    object.isIndexed = true;
     if (++size * SLOTS_PER_OBJECT > hashes.length) {
       int[] oldHashes = hashes;
       @Nullable StoredObject[] oldObjects = objects;
@@ -75,6 +107,7 @@ final class ObjectIndex {
       slot = findSlot(hash, slot + 1);
     }
     size--;
+    object.isIndexed = false;
     int mask = hashes.length - 1;
     // Moves back each later entry of the run whose probe sequence passes the emptied slot.
     for (int next = (slot + 1) & mask; hashes[next] != 0; next = (next + 1) & mask) {

@@ -13,15 +13,35 @@ import org.jspecify.annotations.Nullable;
  * An object ID in a form that is compared without following a pointer. An ASCII ID of up to 15
  * characters is held in two words; any other ID is held as a string.
  *
- * @param low the first 8 characters, little-endian; or the string's hash
- * @param high the other characters, and the length in the top byte; or -1
+ * <p>Records and messages extend this class, so that their key shares their cache line.
  */
-public record ObjectKey(long low, long high, @Nullable String text) {
+public class ObjectKey {
   private static final int MAX_INLINE_LENGTH = 15;
   private static final int LENGTH_SHIFT = 56;
   private static final long NON_ASCII_BITS = 0x8080808080808080L;
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** The first 8 characters, little-endian; or the hash of {@link #text}. */
+  final long low;
+
+  /** The other characters, and the length in the top byte; or -1. */
+  final long high;
+
+  final @Nullable String text;
+
+  /** The likely result of a lookup; see {@link ObjectIndex#guessObjects}. */
+  @Nullable StoredObject guess;
+
+  ObjectKey(long low, long high, @Nullable String text) {
+    this.low = low;
+    this.high = high;
+    this.text = text;
+  }
+
+  ObjectKey(ObjectKey key) {
+    this(key.low, key.high, key.text);
+  }
 
   public static ObjectKey of(String objectId) {
     byte[] bytes = objectId.getBytes(UTF_8);
@@ -48,12 +68,12 @@ public record ObjectKey(long low, long high, @Nullable String text) {
   }
 
   /** Returns a well-mixed hash that is never 0. */
-  int computeHash() {
+  final int computeHash() {
     long hash = (low * 0x9E3779B97F4A7C15L) ^ Long.rotateLeft(high * 0xC2B2AE3D27D4EB4FL, 29);
     return (int) (((hash ^ (hash >>> 32)) * 0xD6E8FEB86659FD93L) >>> 32) | Integer.MIN_VALUE;
   }
 
-  public String toObjectId() {
+  public final String toObjectId() {
     if (text != null) {
       return text;
     }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * active set.
  */
 public final class ObjectTable {
-  private static final int PREFETCHED_OBJECT_COUNT = 32;
+  static final int PREFETCHED_OBJECT_COUNT = 32;
 
   private final ObjectIndex objects = new ObjectIndex();
   private final Arena arena = new Arena();
@@ -94,8 +94,13 @@ public final class ObjectTable {
     return value == null ? null : StoredObject.Row.CODEC.decode(value);
   }
 
+  /** Does the first half of the lookups of {@code keys}. Callable from any thread. */
+  public void guessObjects(List<? extends ObjectKey> keys) {
+    objects.guessObjects(keys, 0, keys.size());
+  }
+
   /** Call this for each {@code index} in order, before the lookup of that key. */
-  public void prefetchObjects(List<ObjectKey> keys, int index) {
+  public void prefetchObjects(List<? extends ObjectKey> keys, int index) {
     if (index % PREFETCHED_OBJECT_COUNT == 0) {
       objects.prefetchObjects(keys, index, Math.min(keys.size(), index + PREFETCHED_OBJECT_COUNT));
     }

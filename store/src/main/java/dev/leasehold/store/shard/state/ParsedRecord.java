@@ -9,15 +9,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link TurnRecord} as the sequencer needs it: keys are computed, messages are built, and the
- * data stays in the batch's buffer.
+ * A {@link TurnRecord} as the sequencer needs it, with the key of its object: call keys are
+ * computed, messages are built, and the data stays in the batch's buffer.
  */
-public final class ParsedRecord {
+public final class ParsedRecord extends ObjectKey {
   private static final Codec<TurnInput> INPUT_CODEC = Codec.of(TurnInput.class);
   private static final Codec<TurnRecord.CallReply> REPLY_CODEC =
       Codec.of(TurnRecord.CallReply.class);
 
-  public final ObjectKey key;
   public final long epoch;
 
   /** The end of this record's part of {@link PreparedCommand#messages}. */
@@ -50,7 +49,7 @@ public final class ParsedRecord {
   ParsedRecord(BatchParser parser) {
     ByteReader reader = parser.input;
     int idOffset = reader.getPosition();
-    key = parser.readKey();
+    super(parser.readKey());
     int idEnd = reader.getPosition();
     epoch = reader.readLong();
     version = reader.readLong();
@@ -66,7 +65,7 @@ public final class ParsedRecord {
     }
     messageEndIndex = parser.messages.size();
     if (input instanceof TurnInput.Call call) {
-      getExtras().consumedCall = new StoredCallKey(key.toObjectId(), call.key());
+      getExtras().consumedCall = new StoredCallKey(toObjectId(), call.key());
     }
     for (int count = reader.readLength(); count > 0; count--) {
       addReply(REPLY_CODEC.read(reader));
@@ -90,7 +89,7 @@ public final class ParsedRecord {
     StoredCallKey call =
         reply.key() == null
             ? getExtras().consumedCall
-            : new StoredCallKey(key.toObjectId(), reply.key());
+            : new StoredCallKey(toObjectId(), reply.key());
     if (call != null) {
       getExtras().replies.add(new Reply(call, reply.reply()));
     }

@@ -22,20 +22,11 @@ public final class PreparedCommand {
   /** The messages to this shard, if all of the command is accepted. */
   public final List<InboxMessage> messages;
 
-  /** The keys of {@link #records}, and the targets of {@link #messages}, for prefetching. */
-  public final List<ObjectKey> recordKeys;
-
-  public final List<ObjectKey> targetKeys;
-
   private PreparedCommand(
       Command command, List<ParsedRecord> records, List<InboxMessage> messages) {
     this.command = command;
     this.records = records;
     this.messages = messages;
-    recordKeys = new ArrayList<>(records.size());
-    records.forEach(record -> recordKeys.add(record.key));
-    targetKeys = new ArrayList<>(messages.size());
-    messages.forEach(message -> targetKeys.add(message.target));
   }
 
   public static PreparedCommand prepare(Command command, int shardId, int shardCount) {

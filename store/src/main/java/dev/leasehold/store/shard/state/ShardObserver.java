@@ -20,7 +20,9 @@ public interface ShardObserver {
 
   default void onCallFinished(StoredCallKey call, byte[] reply) {}
 
-  default void onMessageConsumed(TurnInput.MessageId message) {}
+  default void onMessageConsumed(InboxMessage message) {}
+
+  default void onStoredMessageConsumed(TurnInput.MessageId id) {}
 
   /** The message has moved from memory to {@link StoredMessages}. */
   default void onMessageSpilled(InboxMessage message) {}

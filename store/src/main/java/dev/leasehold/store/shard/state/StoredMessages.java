@@ -37,7 +37,7 @@ public final class StoredMessages {
   void addMessage(InboxMessage message) {
     Row row =
         new Row(
-            message.target.toObjectId(),
+            message.toObjectId(),
             message.isRequest,
             message.getPosition(),
             message.contentIndex,

@@ -46,6 +46,9 @@ public final class StoredObject {
   /** Whether that checkpoint has yet to copy the header. */
   boolean isUncaptured;
 
+  /** Whether {@link ObjectIndex} contains this instance. */
+  boolean isIndexed;
+
   /**
    * Not replicated: the leader's index for its own state of the object, or 0. Prevents eviction.
    */
@@ -74,8 +77,8 @@ public final class StoredObject {
 
   StoredObject(ObjectKey key) {
     id = key.toObjectId();
-    keyLow = key.low();
-    keyHigh = key.high();
+    keyLow = key.low;
+    keyHigh = key.high;
   }
 
   public StoredObject(Row row, @Nullable Registration owner) {
@@ -102,7 +105,7 @@ public final class StoredObject {
   }
 
   boolean hasKey(ObjectKey key) {
-    return keyLow == key.low() && keyHigh == key.high() && (keyHigh >= 0 || id.equals(key.text()));
+    return keyLow == key.low && keyHigh == key.high && (keyHigh >= 0 || id.equals(key.text));
   }
 
   ObjectKey toKey() {
@@ -111,7 +114,7 @@ public final class StoredObject {
 
   /** Reads a field in each of this object's cache lines. The result has no meaning. */
   long readCacheLines() {
-    return keyLow + firstSegment + capturedTimerMillis + (owner == null ? 0 : 1);
+    return keyLow + wakeTimeMillis + currentSegment + flags + (owner == null ? 0 : 1);
   }
 
   boolean isNextRecord(ParsedRecord record) {
