@@ -39,3 +39,63 @@ their majorities always intersect.
 Pausing a leader's process showed two stalls of about 1 s each instead of one. The logs had the new leader stepping down
 640 ms after its election. The paused node's last status was still within its 2 s lifetime and said that its replica was
 up to date, so balancing began a transfer that could only time out. A successor must now have reported the current term.
+
+## Second design: the replica starts its own elections
+
+### Problem
+
+With one shard, an election stops the whole world. Clients should be served 0.5 s after a leader's death and 1.5 s after
+it goes silent, and workers need about 200 ms of that. The design above notices a closed connection only at JRaft's next
+random timeout, up to 250 ms later, and silence after 1 to 1.25 s. Its tie-break covers two candidates and one voter. With
+five replicas, four survivors can split the vote two to two, which costs 4 s.
+
+### Options
+
+| Option | Assessment |
+|---|---|
+| Shorten JRaft's timeout to 20 ms | Its random order elects any replica, and the silence is still measured in time, so a follower that resumes from a pause suspects a healthy leader |
+| Call JRaft's private `preVote` by reflection | One more dependence on internals |
+| Give JRaft timers that expire only on request | Chosen. The timer factory is a public service interface |
+| Do not sync votes, since the recovery gate distrusts the disk anyway | Unsafe with five: after a power loss, four replicas that have forgotten a term can elect a second leader in it |
+
+### Decision
+
+The node checks every replica each 20 ms, on the loop that receives heartbeats.
+
+- `LeaderMonitor` gives up a leader whose connection has closed, or after 35 checks of silence. It counts checks, so the
+  timeout is 700 ms on a healthy machine and longer on a saturated one.
+- After 200 ms of silence the follower probes the leader over its own connection. An entry can have 160 MiB, and
+  heartbeats queue behind it. Without the probe, each new leader would be deposed while it replicates the resent entry.
+  This was found on paper.
+- Replicas start elections one check apart, in the order of `LeaderPolicy`, and retry every 60 ms.
+- A voter supports its candidate as if it already led, so slow disks cause no competing election. A candidate that has been
+  refused retries after 80 ms, doubling up to 4 s.
+- The vote file is overwritten in place. An election waited for six syncs with journal commits, and now for three data syncs.
+  This gain was not measured by itself.
+- A follower's lag now includes applying. Before, a restarted node counted as current, and could be handed leadership,
+  while it was still replaying its log.
+- A transfer submits its barrier before the state machine's leader stops, so the two overlap.
+- An unanswered ReadIndex round is repeated after 1 s instead of 250 ms. Its heartbeats had kept followers from replacing a leader
+  that could send but not receive, until it stepped down after 3 to 5 s. Also found on paper.
+
+### Results
+
+Single runs on two shared cores, at a load of at most 80 operations a second.
+
+| Fault | Setting | Time |
+|---|---|---|
+| All of a leader's connections reset | Three nodes in one JVM, until a client's change has committed in all three groups | 94, 248, 61 and 54 ms |
+| A leader goes silent | The same | 749 ms |
+| Planned transfer, from "stopped leading" to "leading" | Six processes | 12 to 55 ms once the code has run; 75 to 240 ms in a JVM that has just started or on saturated cores |
+
+The 248 ms came immediately after the previous fault had been repaired, probably while the third node was still
+reconnecting. No run logged an election without a fault.
+
+### Restart of everything
+
+The store's steps are: start the JVM, open the snapshot, read and verify the whole log (up to twice
+`--checkpoint-log-bytes`), pass the gate, elect, and replay up to `--checkpoint-log-bytes`. Gate and election now take about
+two rounds of 100 ms. Opening a log of 256 MiB took 440 to 570 ms from the page cache, which suggests at most 4 s for the default
+size. I guessed that allocating an array per segment was the cost. One reused native buffer gave 370 to 520 ms, so it was
+not kept. Reading every record takes only 120 to 210 ms; the rest is probably the bytewise scan of segment tails, which
+that test's 1 MiB batches exaggerate. Both the scan and the replay shrink with `--checkpoint-log-bytes`.
