@@ -2,6 +2,9 @@ package dev.leasehold.script;
 
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.script.engine.GraalEngine;
+import dev.leasehold.script.engine.ReleaseValidator;
+import dev.leasehold.script.limits.Watchdog;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -21,8 +24,7 @@ public interface ScriptEngine extends AutoCloseable {
    *     executor's thread
    */
   static ScriptEngine create(ScriptLimits limits, Consumer<String> onUnstoppableStep) {
-    return new GraalEngine(
-        new Watchdog(limits, onUnstoppableStep), GraalEngine.IS_COMPILER_ENABLED);
+    return new GraalEngine(new Watchdog(limits, onUnstoppableStep));
   }
 
   /**
@@ -30,7 +32,7 @@ public interface ScriptEngine extends AutoCloseable {
    * loads each {@link Release} instance once, and keeps it until the engine closes.
    */
   static ScriptEngine createDeterministic() {
-    return new GraalEngine(null, GraalEngine.IS_COMPILER_ENABLED);
+    return new GraalEngine(null);
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.leasehold.script;
 
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.script.engine.LoggedInstance;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A <b>step</b> is one atomic run of script code: it succeeds, or leaves no state change and no
  * effect. A turn record may hold several steps. A method that runs one may throw {@link
- * dev.leasehold.script.js.AbandonedStepError}, after which the instance must be discarded.
+ * dev.leasehold.script.AbandonedStepError}, after which the instance must be discarded.
  *
  * <p>The instance is saved as <b>sections</b> of the object log: the outputs of {@link #writeDelta}
  * and {@link #writeSnapshotChunk}, which the worker frames and need not tell apart. Every section
@@ -30,7 +31,7 @@ public interface ScriptInstance {
    * use.
    */
   static ScriptInstance load(String objectId, List<byte[]> sections) {
-    return new LoggedInstance(objectId, new SavedLog(sections));
+    return new LoggedInstance(objectId, sections);
   }
 
   /** Decodes as much of the state as needs no engine, which the first use would otherwise do. */

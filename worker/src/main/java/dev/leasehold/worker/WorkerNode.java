@@ -2,8 +2,8 @@ package dev.leasehold.worker;
 
 import dev.leasehold.protocol.control.CostReport;
 import dev.leasehold.protocol.control.ScriptLogEntry;
-import dev.leasehold.script.HeapUsage;
 import dev.leasehold.script.ScriptEngine;
+import dev.leasehold.script.limits.HeapUsage;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Network;
 import dev.leasehold.transport.netty.NettyEventLoop;

@@ -100,6 +100,7 @@ final class ScriptWatcher {
       output.println(e.getMessage());
       if (e.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
         activeSources = Map.of();
+        builtFiles = null;
         attemptedSources = Map.of();
       } else {
         printRunningRelease();

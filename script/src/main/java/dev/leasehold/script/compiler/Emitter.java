@@ -6,7 +6,7 @@ import com.oracle.js.parser.ir.Node;
 import com.oracle.truffle.api.exception.AbstractTruffleException;
 import com.oracle.truffle.api.source.Source;
 import dev.leasehold.script.compiler.Operand.Local;
-import dev.leasehold.script.runtime.CompiledCode;
+import dev.leasehold.script.compiler.runtime.CompiledCode;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;

@@ -1,9 +1,9 @@
 package dev.leasehold.script.compiler;
 
 import com.oracle.truffle.api.source.Source;
-import dev.leasehold.script.js.ScriptErrors;
-import dev.leasehold.script.runtime.ClosureFactory;
-import dev.leasehold.script.runtime.CompiledCode;
+import dev.leasehold.script.compiler.runtime.ClosureFactory;
+import dev.leasehold.script.compiler.runtime.CompiledCode;
+import dev.leasehold.script.graal.ScriptErrors;
 import java.util.Arrays;
 import java.util.List;
 

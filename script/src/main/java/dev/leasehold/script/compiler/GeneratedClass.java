@@ -2,9 +2,9 @@ package dev.leasehold.script.compiler;
 
 import static java.lang.invoke.MethodType.methodType;
 
-import dev.leasehold.script.js.ScriptErrors;
-import dev.leasehold.script.runtime.CompiledCode;
-import dev.leasehold.script.runtime.Operators;
+import dev.leasehold.script.compiler.runtime.CompiledCode;
+import dev.leasehold.script.compiler.runtime.Operators;
+import dev.leasehold.script.graal.ScriptErrors;
 import java.lang.constant.ClassDesc;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;

@@ -2,8 +2,8 @@ package dev.leasehold.script.compiler;
 
 import com.oracle.truffle.api.source.Source;
 import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
-import dev.leasehold.script.js.Realm;
-import dev.leasehold.script.runtime.Operators;
+import dev.leasehold.script.compiler.runtime.Operators;
+import dev.leasehold.script.graal.Realm;
 
 /**
  * What an instance of a generated class is bound to.

@@ -1,8 +1,8 @@
 package dev.leasehold.script.compiler;
 
-import dev.leasehold.script.js.Values;
-import dev.leasehold.script.runtime.CompiledCode;
-import dev.leasehold.script.runtime.Operators;
+import dev.leasehold.script.compiler.runtime.CompiledCode;
+import dev.leasehold.script.compiler.runtime.Operators;
+import dev.leasehold.script.graal.Values;
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ConstantDescs;
 

@@ -8,7 +8,7 @@ import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ShardRequest;
-import dev.leasehold.script.js.AbandonedStepError;
+import dev.leasehold.script.AbandonedStepError;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import dev.leasehold.worker.executor.WorkerMetrics;

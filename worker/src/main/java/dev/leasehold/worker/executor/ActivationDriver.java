@@ -4,7 +4,7 @@ import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.Quarantine;
-import dev.leasehold.script.js.AbandonedStepError;
+import dev.leasehold.script.AbandonedStepError;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

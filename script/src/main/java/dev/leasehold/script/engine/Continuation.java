@@ -1,0 +1,80 @@
+package dev.leasehold.script.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.script.graal.Values;
+import dev.leasehold.script.graal.ViewTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a {@link Handler} that exists only in a JavaScript context. Replay rebuilds it. */
+final class Continuation {
+  final GraalRelease release;
+  final ViewTable views;
+
+  /** By operation index; null once completed. */
+  final List<@Nullable Operation> operations = new ArrayList<>(0);
+
+  int outstandingCount;
+
+  /**
+   * What the script's function returned, usually a promise. Null once that has become the reply.
+   */
+  @Nullable Object returnedValue;
+
+  /** Rejected promises that the handler may still await. */
+  List<Object> unhandledRejections = List.of();
+
+  /** Where this handler's searches with module-level regular expressions continue. */
+  List<Object> patternIndexes = List.of();
+
+  /** The inventory sequence of each item that ended a full page of a legacy handler, or null. */
+  @Nullable Map<String, Long> pageEnds;
+
+  @Nullable SplittableRandom random;
+
+  /** A call, creation, destruction or exchange that the handler began. */
+  static final class Operation {
+    final Object promise;
+
+    /** The plan function; null unless this is an exchange. */
+    final @Nullable Object plan;
+
+    Object latestTerms = Values.UNDEFINED;
+    Object commitResult = Values.UNDEFINED;
+
+    /** What the latest plan or commit threw. */
+    @Nullable Object thrownValue;
+
+    Operation(Object promise, @Nullable Object plan) {
+      this.promise = promise;
+      this.plan = plan;
+    }
+  }
+
+  Continuation(GraalRelease release) {
+    this.release = release;
+    this.views = new ViewTable(release.viewFactory);
+  }
+
+  @Nullable Operation findOperation(int index) {
+    return index >= 0 && index < operations.size() ? operations.get(index) : null;
+  }
+
+  Operation completeOperation(int index) {
+    outstandingCount--;
+    return requireNonNull(operations.set(index, null));
+  }
+
+  /**
+   * Forgets the operations from {@code firstIndex} on, which an undone step began. Their promises
+   * never settle.
+   */
+  void discardOperations(int firstIndex) {
+    outstandingCount -= operations.size() - firstIndex;
+    operations.subList(firstIndex, operations.size()).clear();
+  }
+}

@@ -1,0 +1,300 @@
+package dev.leasehold.script.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import com.oracle.truffle.js.runtime.objects.JSObject;
+import dev.leasehold.protocol.release.ModulePaths;
+import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.release.ReleaseError;
+import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.script.AbandonedStepError;
+import dev.leasehold.script.InvalidReleaseException;
+import dev.leasehold.script.LoadedRelease;
+import dev.leasehold.script.compiler.ScriptCompiler;
+import dev.leasehold.script.graal.ContainerFunctions;
+import dev.leasehold.script.graal.Execution;
+import dev.leasehold.script.graal.ModuleLoader;
+import dev.leasehold.script.graal.Promises;
+import dev.leasehold.script.graal.PropertyKey;
+import dev.leasehold.script.graal.Realm;
+import dev.leasehold.script.graal.ReleaseSources;
+import dev.leasehold.script.graal.ScriptJson;
+import dev.leasehold.script.graal.SharedData;
+import dev.leasehold.script.graal.Values;
+import dev.leasehold.script.graal.ViewFactory;
+import dev.leasehold.script.limits.HeapUsage;
+import dev.leasehold.script.limits.Watchdog;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A release that is evaluated and frozen in its own realm. */
+final class GraalRelease implements LoadedRelease {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GraalRelease.class);
+  private static final int MAX_LOGGED_FUNCTION_COUNT = 50;
+
+  final Realm realm;
+  final ScriptJson json;
+  final Promises promises;
+  final ViewFactory viewFactory;
+  final Failures failures;
+  final SharedData sharedData;
+  final Object contextObject;
+  final SuspendedMemory suspendedMemory = new SuspendedMemory();
+  final ScriptCompiler compiler;
+  final HandlerTable.Ring handlerRing = new HandlerTable.Ring();
+  private final Release release;
+  private final @Nullable Watchdog watchdog;
+  private final Consumer<GraalRelease> onClose;
+  private final Map<String, ObjectType> types = new LinkedHashMap<>();
+  private @Nullable Step currentStep;
+  private DeltaBuffer deltaBuffer = new DeltaBuffer();
+
+  private @Nullable GraalRelease legacyRelease;
+
+  /** How a release runs its scripts. */
+  enum Mode {
+    COMPILED,
+    INTERPRETED,
+    /** Runs no step, and the watchdog limits the modules' top-level code. */
+    VALIDATED,
+    /** Interpreted, with the semantics of version 0.1.0, for the handlers that it suspended. */
+    LEGACY
+  }
+
+  GraalRelease(
+      Release release, Mode mode, @Nullable Watchdog watchdog, Consumer<GraalRelease> onClose) {
+    this.release = release;
+    this.watchdog = watchdog;
+    this.onClose = onClose;
+    try {
+      realm = new Realm(new ReleaseSources(release.sources()), mode == Mode.LEGACY);
+    } catch (ModuleLoader.ModuleException error) {
+      throw new InvalidReleaseException(List.of(error.getError()));
+    }
+    boolean loaded = false;
+    realm.enter();
+    try {
+      json = new ScriptJson(realm);
+      promises = new Promises(realm);
+      compiler = new ScriptCompiler(realm, promises);
+      viewFactory = new ViewFactory(realm);
+      realm.correctBuiltIns();
+      contextObject = ContextObject.create(realm, this::getCurrentStep);
+      List<Object> definitions = new ArrayList<>();
+      ModuleLoader loader = new ModuleLoader(realm, promises);
+      failures = new Failures(json, loader.evaluateRuntime(createNatives(definitions)));
+      evaluateModules(loader, definitions, mode == Mode.VALIDATED ? watchdog : null);
+      sharedData = loader.seal();
+      List<ReleaseError> errors =
+          mode == Mode.VALIDATED ? loader.checkModules(sharedData) : List.of();
+      if (!errors.isEmpty()) {
+        throw new InvalidReleaseException(errors);
+      } else if (mode == Mode.COMPILED) {
+        compiler.compileFunctions(sharedData.getFunctions());
+        logInterpretedFunctions();
+      }
+      sharedData.restore();
+      promises.endStep();
+      loaded = true;
+    } catch (ModuleLoader.ModuleException error) {
+      throw new InvalidReleaseException(List.of(error.getError()));
+    } finally {
+      realm.leave();
+      if (!loaded) {
+        realm.close();
+      }
+    }
+  }
+
+  private void logInterpretedFunctions() {
+    List<String> functions = compiler.listInterpretedFunctions();
+    if (!functions.isEmpty()) {
+      LOGGER
+          .atInfo()
+          .addKeyValue("release", release.number())
+          .addKeyValue("functions", functions.stream().limit(MAX_LOGGED_FUNCTION_COUNT).toList())
+          .log("{} functions are interpreted", functions.size());
+    }
+  }
+
+  private JSObject createNatives(List<Object> definitions) {
+    JSObject natives = realm.createObject();
+    ContainerFunctions.define(viewFactory, natives, () -> getCurrentStep().continuation.views);
+    RuntimeFunctions.define(
+        realm,
+        natives,
+        this::getCurrentStep,
+        () -> currentStep != null,
+        release.manifest().loadTimeMillis());
+    realm.defineFunction(
+        natives,
+        "registerDefinition",
+        arguments -> {
+          if (currentStep != null) {
+            throw Values.createTypeError(
+                "defineObject can be called only at the top level of a module");
+          }
+          definitions.add(arguments.get(0));
+          ((JSObject) arguments.get(0)).setIntegrityLevel(true, true);
+          return arguments.get(0);
+        });
+    return natives;
+  }
+
+  private void evaluateModules(
+      ModuleLoader loader, List<Object> definitions, @Nullable Watchdog loadWatchdog) {
+    Set<ReleaseError> errors = new LinkedHashSet<>();
+    for (String path : new TreeSet<>(release.sources().keySet())) {
+      if (!path.startsWith(ModulePaths.SCRIPT_DIRECTORY) || !ModulePaths.isModule(path)) {
+        continue;
+      }
+      if (loadWatchdog != null) {
+        loadWatchdog.beginWatch(realm, path, false);
+      }
+      try {
+        Object definition =
+            Values.getProperty(loader.evaluateModule(path), new PropertyKey("default"));
+        Matcher typePath = ObjectType.PATH.matcher(path);
+        if (typePath.matches() && definitions.contains(definition)) {
+          // Instances intern their type's name too, so a lookup compares no characters.
+          String name = typePath.group(1).intern();
+          types.put(name, new ObjectType(realm, name, path, definition));
+        } else if (typePath.matches()) {
+          errors.add(
+              new ReleaseError(
+                  path,
+                  0,
+                  "",
+                  "Expected \"export default defineObject({...})\"; modules that define no type belong in scripts/lib/"));
+        }
+      } catch (ModuleLoader.ModuleException error) {
+        errors.add(error.getError());
+      } catch (Execution.StoppedError
+          | AbandonedStepError
+          | OutOfMemoryError
+          | StackOverflowError error) {
+        errors.add(
+            new ReleaseError(
+                path,
+                0,
+                "",
+                "The module's top-level code was stopped: "
+                    + (error instanceof VirtualMachineError ? error : error.getMessage())));
+        break;
+      } finally {
+        if (loadWatchdog != null) {
+          loadWatchdog.endWatch();
+        }
+      }
+    }
+
+    if (!errors.isEmpty()) {
+      throw new InvalidReleaseException(List.copyOf(errors));
+    }
+  }
+
+  private Step getCurrentStep() {
+    if (currentStep == null) {
+      throw Values.createTypeError(
+          "SortedMap and ByteArray are available only inside a handler: top-level code runs separately on each worker");
+    }
+    return currentStep;
+  }
+
+  @Nullable ObjectType findType(String name) {
+    return types.get(name);
+  }
+
+  ReleaseManifest createManifest() {
+    return new ReleaseManifest(
+        types.values().stream().map(type -> type.manifest).toList(),
+        release.manifest().loadTimeMillis());
+  }
+
+  /** Returns these scripts in {@link Mode#LEGACY}, which are loaded at the first call. */
+  GraalRelease getLegacyRelease() {
+    if (legacyRelease == null) {
+      legacyRelease = new GraalRelease(release, Mode.LEGACY, watchdog, GraalRelease::closeRealms);
+    }
+    return legacyRelease;
+  }
+
+  boolean isDeterministic() {
+    return watchdog == null;
+  }
+
+  void closeRealms() {
+    realm.close();
+    if (legacyRelease != null) {
+      legacyRelease.close();
+    }
+  }
+
+  DeltaBuffer getEmptyDeltaBuffer() {
+    if (!deltaBuffer.isEmpty()) {
+      deltaBuffer.isShared = false;
+      deltaBuffer = new DeltaBuffer();
+    }
+    deltaBuffer.isShared = true;
+    return deltaBuffer;
+  }
+
+  void enter(Step step) {
+    if (currentStep != null) {
+      throw new IllegalStateException(
+          "A step of "
+              + step.instance.objectId
+              + " began during one of "
+              + currentStep.instance.objectId);
+    }
+    realm.enter();
+    currentStep = step;
+  }
+
+  void leave() {
+    if (requireNonNull(currentStep).undone) {
+      sharedData.restore();
+    }
+    currentStep = null;
+    promises.endStep();
+    realm.leave();
+  }
+
+  void beginWatch(String objectId, boolean hasExtendedLimits) {
+    if (watchdog != null) {
+      watchdog.beginWatch(realm, objectId, hasExtendedLimits);
+    }
+  }
+
+  /** Returns the total that the calling thread has allocated, or 0 in a deterministic engine. */
+  long getAllocatedBytes() {
+    return watchdog == null ? 0 : HeapUsage.getAllocatedBytes();
+  }
+
+  void endWatch() {
+    if (watchdog != null) {
+      watchdog.endWatch();
+    }
+  }
+
+  @Override
+  public Release getRelease() {
+    return release;
+  }
+
+  @Override
+  public void close() {
+    handlerRing.evictAll();
+    onClose.accept(this);
+  }
+}

@@ -1,0 +1,98 @@
+package dev.leasehold.script.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.script.Invocation;
+import dev.leasehold.script.SuspendedHandler;
+import dev.leasehold.script.replay.LogEntry;
+import dev.leasehold.script.replay.Observation;
+import dev.leasehold.script.replay.StepInput;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a method, query, tick or hook, from its first step until no operation of it is
+ * outstanding.
+ */
+final class Handler {
+  static final int MAX_STEP_COUNT = 200_000;
+  static final int MAX_REPLAY_BYTES = 256 << 20;
+
+  final int releaseNumber;
+  final Invocation invocation;
+
+  /** 0 until the handler suspends; negative if it is not logged. */
+  long id;
+
+  byte @Nullable [] attachment;
+
+  /** The position of the handler's first entry among the entries of its instance. */
+  long logOffset;
+
+  int stepCount;
+  long replayBytes;
+  boolean hasReplied;
+
+  /** Whether version 0.1.0 began this handler. */
+  boolean isLegacy;
+
+  /** Null before the first step, until replay after a load, and once stopped. */
+  @Nullable Continuation continuation;
+
+  private @Nullable Failure stopReason;
+
+  Handler(int releaseNumber, Invocation invocation) {
+    this.releaseNumber = releaseNumber;
+    this.invocation = invocation;
+  }
+
+  /** Counts a logged step toward the handler's limits. */
+  void countStep(LogEntry.HandlerStep step) {
+    stepCount++;
+    hasReplied = step.hasReplied();
+    replayBytes +=
+        step.changes().length
+            + (step.input() instanceof StepInput.Resolve resolve ? resolve.result().length : 0L);
+    for (Observation observation : step.observations()) {
+      replayBytes +=
+          observation instanceof Observation.Ids ids
+              ? ids.values().stream().mapToLong(String::length).sum()
+              : Long.BYTES;
+    }
+  }
+
+  void stop(Failure reason) {
+    stopReason = reason;
+    continuation = null;
+  }
+
+  /** Returns why the handler cannot take another step, or null. */
+  @Nullable Failure findStopReason() {
+    if (stopReason != null || (stepCount < MAX_STEP_COUNT && replayBytes <= MAX_REPLAY_BYTES)) {
+      return stopReason;
+    }
+    String limit =
+        stepCount >= MAX_STEP_COUNT
+            ? MAX_STEP_COUNT + " steps"
+            : MAX_REPLAY_BYTES + " bytes of responses and state changes";
+    return Failure.createScriptError(
+        "The handler " + invocation.name() + " exceeded its limit of " + limit);
+  }
+
+  /** See {@link ScriptInstance#prefetch}. */
+  int prefetch(int level) {
+    if (level == 0 || continuation == null) {
+      return stepCount;
+    }
+    return switch (level) {
+      case 1 -> continuation.outstandingCount + requireNonNull(attachment).length;
+      case 2 -> continuation.operations.size() + continuation.views.size();
+      default -> continuation.findOperation(continuation.operations.size() - 1) == null ? 0 : 1;
+    };
+  }
+
+  SuspendedHandler describe() {
+    return new SuspendedHandler(
+        id, releaseNumber, invocation, requireNonNull(attachment), stepCount, hasReplied);
+  }
+}

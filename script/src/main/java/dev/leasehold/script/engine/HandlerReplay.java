@@ -1,0 +1,65 @@
+package dev.leasehold.script.engine;
+
+import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.script.ScriptHost;
+import dev.leasehold.script.replay.LogEntry;
+import dev.leasehold.script.state.StateTree;
+import java.util.Arrays;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Restores suspended handlers, which are not saved as such. The log has the input of each of their
+ * steps, at the position where the step changed the state. The log is applied from the snapshot on,
+ * and those steps are run again in place of their deltas: each sees exactly the state that it saw
+ * before, so state reads need no record.
+ */
+final class HandlerReplay {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HandlerReplay.class);
+
+  private HandlerReplay() {}
+
+  /**
+   * Gives each handler of {@code instance} its continuation, and returns the state at the end of
+   * {@code log}.
+   */
+  static StateTree replayLog(LoggedInstance instance, SavedLog log, ScriptHost host) {
+    for (Handler handler : instance.listAllHandlers()) {
+      if (handler.findStopReason() == null) {
+        GraalRelease release = (GraalRelease) host.getRelease(handler.releaseNumber);
+        handler.continuation =
+            new Continuation(handler.isLegacy ? release.getLegacyRelease() : release);
+      }
+    }
+    return log.buildState((tree, entry) -> replayStep(instance, tree, entry));
+  }
+
+  private static boolean replayStep(
+      LoggedInstance instance, StateTree tree, LogEntry.HandlerStep entry) {
+    Handler handler = instance.findHandler(entry.handlerId());
+    if (handler == null || handler.continuation == null) {
+      return false;
+    }
+    Step step =
+        new Step(instance, tree, handler, entry.input(), new HostAccess(entry.observations()));
+    step.wasUndoneWhenLogged = (entry.fingerprint() & Step.UNDONE_BIT) != 0;
+    step.run();
+    if (!step.isHandlerFinished()
+        && step.getFingerprint() == entry.fingerprint()
+        && Arrays.equals(step.changes, entry.changes())) {
+      step.commit();
+      return true;
+    }
+    LOGGER
+        .atError()
+        .addKeyValue("object", instance.objectId)
+        .addKeyValue("method", handler.invocation.name())
+        .log("Replay of a suspended handler diverged; the handler will fail");
+    step.undo();
+    handler.stop(
+        Failure.createScriptError(
+            "The handler did not repeat its saved steps when it was replayed"
+                + step.describeLocation()));
+    return false;
+  }
+}

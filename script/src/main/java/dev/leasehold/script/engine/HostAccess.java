@@ -1,0 +1,202 @@
+package dev.leasehold.script.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.script.LedgerView;
+import dev.leasehold.script.ScriptHost;
+import dev.leasehold.script.graal.Values;
+import dev.leasehold.script.replay.Observation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One step's access to its {@link ScriptHost}. It records observations, or repeats them in replay,
+ * and holds effects back until the step has succeeded.
+ */
+final class HostAccess {
+  static final int MAX_EFFECT_COUNT = 100_000;
+  static final int MAX_EFFECT_BYTES = 32 << 20;
+  private static final int MAX_LOG_LINE_COUNT = 100;
+  private static final int MAX_LOG_LINE_LENGTH = 8192;
+
+  /** Null in replay. */
+  private final @Nullable ScriptHost host;
+
+  private List<Observation> observations;
+  private int replayedCount;
+  private List<Consumer<ScriptHost>> effects = List.of();
+  private @Nullable Map<String, Long> balanceChanges;
+  private long effectCount;
+  private long effectBytes;
+  private int timerCount;
+  private long timerBytes;
+  private int fingerprint;
+  private int logLineCount;
+  private @Nullable Long timeMillis;
+
+  HostAccess(ScriptHost host) {
+    this.host = host;
+    this.observations = List.of();
+  }
+
+  HostAccess(List<Observation> recordedObservations) {
+    this.host = null;
+    this.observations = recordedObservations;
+  }
+
+  boolean isReplay() {
+    return host == null;
+  }
+
+  List<Observation> getObservations() {
+    return observations;
+  }
+
+  int getFingerprint() {
+    return fingerprint;
+  }
+
+  /** Returns the time, which is constant during a step. */
+  long getTimeMillis() {
+    if (timeMillis == null) {
+      timeMillis = observeNumber(ScriptHost::getWallTimeMillis);
+    }
+    return timeMillis;
+  }
+
+  long observeNumber(ToLongFunction<ScriptHost> getter) {
+    Observation observation =
+        host == null
+            ? replayObservation()
+            : recordObservation(new Observation.Numeric(getter.applyAsLong(host)));
+    return ((Observation.Numeric) observation).value();
+  }
+
+  List<String> observeIds(Function<LedgerView, List<String>> getter) {
+    Observation observation;
+    try {
+      observation =
+          host == null
+              ? replayObservation()
+              : recordObservation(new Observation.Ids(getter.apply(host.getLedger())));
+    } catch (IllegalArgumentException error) {
+      observation =
+          recordObservation(new Observation.InvalidArgument(String.valueOf(error.getMessage())));
+    }
+    if (observation instanceof Observation.InvalidArgument invalid) {
+      throw Values.createTypeError(invalid.message());
+    }
+    return ((Observation.Ids) observation).values();
+  }
+
+  private Observation replayObservation() {
+    return observations.get(replayedCount++);
+  }
+
+  private Observation recordObservation(Observation observation) {
+    if (observations.isEmpty()) {
+      observations = new ArrayList<>(4);
+    }
+    observations.add(observation);
+    return observation;
+  }
+
+  /** Returns the sum of this step's mints and burns. */
+  long getBalanceChange(String currency) {
+    return balanceChanges == null ? 0 : balanceChanges.getOrDefault(currency, 0L);
+  }
+
+  void changeBalance(String currency, long difference) {
+    addEffect(
+        1,
+        0,
+        currency.hashCode() + Long.hashCode(difference),
+        target -> target.getLedger().adjustBalance(currency, difference));
+    if (balanceChanges == null) {
+      balanceChanges = new HashMap<>();
+    }
+    balanceChanges.merge(currency, difference, Long::sum);
+  }
+
+  /**
+   * Adds {@code count} effects of {@code byteCount} bytes each. {@code hash} must depend only on
+   * what the script did.
+   */
+  void addEffect(int count, int byteCount, int hash, Consumer<ScriptHost> effect) {
+    if (effectCount + count > MAX_EFFECT_COUNT) {
+      throw Values.createRangeError(
+          "A turn can have at most "
+              + MAX_EFFECT_COUNT
+              + " calls, messages, events and other effects");
+    } else if (effectBytes + (long) count * byteCount > MAX_EFFECT_BYTES) {
+      throw Values.createRangeError(
+          "The arguments and event data of a turn can have at most "
+              + MAX_EFFECT_BYTES
+              + " bytes, counted once per receiver");
+    }
+    effectCount += count;
+    effectBytes += (long) count * byteCount;
+    fingerprint = 31 * fingerprint + hash + count;
+    if (effects.isEmpty()) {
+      effects = new ArrayList<>(4);
+    }
+    effects.add(effect);
+  }
+
+  /** Counts a timer whose name, method and arguments have {@code byteCount} bytes. */
+  void countTimer(int byteCount) {
+    timerCount++;
+    timerBytes += byteCount;
+  }
+
+  /**
+   * Returns why the object may not keep the state, timers and balances that the step adds, or null.
+   */
+  @Nullable String checkGrowth(long stateGrowthBytes) {
+    return stateGrowthBytes > 0 || timerCount > 0 || balanceChanges != null
+        ? requireNonNull(host).checkGrowth(stateGrowthBytes, timerCount, timerBytes)
+        : null;
+  }
+
+  void applyEffects() {
+    for (int index = 0; index < effects.size(); index++) {
+      effects.get(index).accept(requireNonNull(host));
+    }
+  }
+
+  /** Applies the mints and burns, instead of {@link #applyEffects}. */
+  void applyBalanceChanges() {
+    if (balanceChanges != null) {
+      balanceChanges.forEach(requireNonNull(host).getLedger()::adjustBalance);
+    }
+  }
+
+  void suppressOutput() {
+    logLineCount = MAX_LOG_LINE_COUNT + 1;
+  }
+
+  void log(String level, String message) {
+    if (host == null || logLineCount > MAX_LOG_LINE_COUNT) {
+      return;
+    }
+    if (logLineCount++ == MAX_LOG_LINE_COUNT) {
+      host.log(
+          "warn",
+          "Further output of this turn is dropped; the limit is " + MAX_LOG_LINE_COUNT + " lines");
+    } else {
+      host.log(level, truncateMessage(message));
+    }
+  }
+
+  static String truncateMessage(String message) {
+    return message.length() > MAX_LOG_LINE_LENGTH
+        ? message.substring(0, MAX_LOG_LINE_LENGTH) + "..."
+        : message;
+  }
+}

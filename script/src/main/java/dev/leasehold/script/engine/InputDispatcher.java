@@ -1,0 +1,133 @@
+package dev.leasehold.script.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.script.HandlerKind;
+import dev.leasehold.script.Invocation;
+import dev.leasehold.script.graal.Promises;
+import dev.leasehold.script.graal.PropertyKey;
+import dev.leasehold.script.graal.Values;
+import dev.leasehold.script.replay.StepInput;
+import dev.leasehold.script.state.InvalidValueException;
+import java.util.ArrayList;
+
+/**
+ * Passes the input of a {@link Step} to the script: calls the function that it names, or settles a
+ * promise.
+ */
+@SuppressWarnings("ReferenceEquality") // Script values have identity.
+final class InputDispatcher {
+  private static final PropertyKey RESULT = new PropertyKey("result");
+  private static final PropertyKey COMMIT = new PropertyKey("commit");
+
+  private InputDispatcher() {}
+
+  static void dispatchInput(Step step, StepInput input) {
+    GraalRelease release = step.release;
+    Continuation continuation = step.continuation;
+    switch (input) {
+      case StepInput.Start _ -> continuation.returnedValue = startHandler(step);
+      case StepInput.Resolve(int index, byte[] json) -> {
+        Continuation.Operation operation = continuation.completeOperation(index);
+        Object value = release.json.parse(json);
+        if (operation.plan != null) {
+          Values.setProperty(value, RESULT, operation.commitResult);
+        }
+        release.promises.fulfill(operation.promise, value);
+      }
+      case StepInput.Reject(int index, Failure cause) -> {
+        Continuation.Operation operation = continuation.completeOperation(index);
+        release.promises.reject(
+            operation.promise,
+            operation.thrownValue != null
+                ? operation.thrownValue
+                : release.failures.toScriptValue(cause));
+      }
+      case StepInput.Plan _ -> runPlan(step, step.getExchange());
+      case StepInput.Commit _ -> runCommit(step, step.getExchange());
+    }
+  }
+
+  private static void runPlan(Step step, Continuation.Operation exchange) {
+    exchange.thrownValue = null;
+    exchange.latestTerms =
+        requireSynchronous(
+            "plan",
+            step.release.realm.callFunction(requireNonNull(exchange.plan), Values.UNDEFINED));
+    step.legs = new LegsReader(step).readLegs(exchange.latestTerms);
+  }
+
+  private static void runCommit(Step step, Continuation.Operation exchange) {
+    Object callback = Values.getProperty(exchange.latestTerms, COMMIT);
+    if (!Values.isAbsent(callback)) {
+      exchange.commitResult =
+          requireSynchronous(
+              "commit", step.release.realm.callFunction(callback, exchange.latestTerms));
+    }
+  }
+
+  /** Returns the handler's result, or a promise of it. */
+  private static Object startHandler(Step step) {
+    return switch (step.handler.invocation.kind()) {
+      case METHOD, QUERY, TICK -> callEntryPoint(step);
+      case HOOK ->
+          requireSynchronous(step.handler.invocation.name(), callEntryPoint(step))
+                  instanceof Boolean verdict
+              ? verdict
+              : Values.UNDEFINED;
+      case INIT -> runInit(step);
+      case MIGRATION -> runMigrations(step);
+    };
+  }
+
+  private static Object runInit(Step step) {
+    step.setState(step.release.realm.createObject());
+    Object state = requireSynchronous("init", callEntryPoint(step));
+    if (state != Values.UNDEFINED) {
+      step.setState(state);
+    }
+    return Values.UNDEFINED;
+  }
+
+  private static Object runMigrations(Step step) {
+    ObjectType type = step.getType();
+    step.migrationResults = new ArrayList<>();
+    for (int version = step.instance.getStateVersion() + 1;
+        version <= type.manifest.stateVersion();
+        version++) {
+      step.migrationResults.add(
+          requireSynchronous(
+              "A migration", type.getMigration(version).call(step.getState(), null)));
+    }
+    return Values.UNDEFINED;
+  }
+
+  /** Returns {@code undefined} for the {@code init} of a type that has none. */
+  private static Object callEntryPoint(Step step) {
+    Invocation invocation = step.handler.invocation;
+    ObjectType.EntryPoint entryPoint = step.getType().findEntryPoint(invocation);
+    return entryPoint == null
+        ? Values.UNDEFINED
+        : entryPoint.call(
+            step.release.contextObject,
+            invocation.kind() == HandlerKind.TICK
+                ? Values.UNDEFINED
+                : parseArguments(step, invocation.arguments()));
+  }
+
+  private static Object parseArguments(Step step, byte[] json) {
+    try {
+      return step.release.json.parse(json);
+    } catch (InvalidValueException error) {
+      throw error.prependPath("args");
+    }
+  }
+
+  private static Object requireSynchronous(String name, Object returned) {
+    if (Promises.isPromise(returned)) {
+      throw Values.createTypeError(name + " must be synchronous, but returned a promise");
+    }
+    return returned;
+  }
+}

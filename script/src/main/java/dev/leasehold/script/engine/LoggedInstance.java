@@ -1,0 +1,534 @@
+package dev.leasehold.script.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.script.HandlerKind;
+import dev.leasehold.script.Invocation;
+import dev.leasehold.script.LoadedRelease;
+import dev.leasehold.script.PlanResult;
+import dev.leasehold.script.ScriptHost;
+import dev.leasehold.script.ScriptInstance;
+import dev.leasehold.script.StepResult;
+import dev.leasehold.script.SuspendedHandler;
+import dev.leasehold.script.replay.LogEntry;
+import dev.leasehold.script.replay.StepInput;
+import dev.leasehold.script.state.InvalidValueException;
+import dev.leasehold.script.state.StateJsonReader;
+import dev.leasehold.script.state.StateJsonWriter;
+import dev.leasehold.script.state.StateTree;
+import dev.leasehold.script.state.Transaction;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Runs an object's steps and logs them, so that {@link HandlerReplay} can restore its handlers. */
+public final class LoggedInstance extends HandlerTable implements ScriptInstance {
+
+  final String objectId;
+  final String typeName;
+
+  /** Null after a load, until the state is needed. */
+  private @Nullable StateTree tree;
+
+  /**
+   * The loaded log, with later entries appended, until the state is built and the handlers are
+   * replayed.
+   */
+  private @Nullable SavedLog savedLog;
+
+  private int stateVersion;
+  private long nextHandlerId = 1;
+
+  /** Another instance may be using it, unless {@link #hasDelta}. */
+  private @Nullable DeltaBuffer delta;
+
+  private boolean hasDelta;
+  private boolean hasStateDelta;
+  private boolean hasLog;
+
+  /** The length of all entries that were loaded or appended. */
+  private long entryBytes;
+
+  private @Nullable PendingSnapshot snapshot;
+
+  /** The uncommitted steps of {@link #previewHook}, oldest first; null if there is none. */
+  private @Nullable List<Step> previews;
+
+  /** The suspended handlers of {@link #startUnloggedQuery} by ID; null if there is none. */
+  private @Nullable Long2ObjectMap<Handler> unloggedQueries;
+
+  public LoggedInstance(String objectId) {
+    this.objectId = objectId;
+    this.typeName = ObjectIds.getType(objectId).intern();
+  }
+
+  public LoggedInstance(String objectId, List<byte[]> sections) {
+    this(objectId);
+    SavedLog log = new SavedLog(sections);
+    stateVersion = log.stateVersion;
+    nextHandlerId = log.nextHandlerId;
+    hasLog = log.byteSize > 0;
+    savedLog = log;
+    entryBytes = log.entryBytes;
+    for (LogEntry entry : log.entries) {
+      switch (entry) {
+        case LogEntry.Change _ -> {}
+        case LogEntry.StateVersion(int version) -> stateVersion = version;
+        case LogEntry.Finish(long handlerId) -> deleteHandler(handlerId);
+        case LogEntry.Suspension suspension ->
+            addHandler(new Handler(suspension.release(), suspension.invocation()), suspension);
+        case LogEntry.Stop(long handlerId, Failure failure) -> {
+          Handler handler = findHandler(handlerId);
+          if (handler != null) {
+            handler.stop(failure);
+          }
+        }
+        case LogEntry.HandlerStep step -> {
+          // Unknown if it began before the snapshot; it has finished then.
+          Handler handler = findHandler(step.handlerId());
+          if (handler != null) {
+            handler.countStep(step);
+          }
+        }
+      }
+    }
+    for (Handler handler : listAllHandlers()) {
+      handler.logOffset = log.suspensionOffsets.get(handler.id);
+    }
+  }
+
+  private void addHandler(Handler handler, LogEntry.Suspension suspension) {
+    handler.id = suspension.handlerId();
+    handler.attachment = suspension.attachment();
+    handler.isLegacy = suspension.isLegacy();
+    handler.logOffset = entryBytes;
+    putHandler(handler);
+    nextHandlerId = handler.id + 1;
+  }
+
+  private StateTree getTree() {
+    if (tree == null) {
+      tree = savedLog == null ? new StateTree() : savedLog.buildState((_, _) -> false);
+    }
+    if (savedLog != null && getHandlerCount() == 0) {
+      savedLog = null;
+    }
+    return tree;
+  }
+
+  @Override
+  public void decodeState() {
+    if (getHandlerCount() == 0) {
+      getTree();
+    } else if (savedLog != null) {
+      savedLog.buildPrefix();
+    }
+  }
+
+  @Override
+  public void restoreHandlers(ScriptHost host) {
+    if (savedLog != null && getHandlerCount() > 0) {
+      tree = HandlerReplay.replayLog(this, savedLog, host);
+      savedLog = null;
+    }
+  }
+
+  @Override
+  public StepResult start(LoadedRelease release, Invocation invocation, ScriptHost host) {
+    return startHandler(release, invocation, 0, host);
+  }
+
+  @Override
+  public StepResult startUnloggedQuery(
+      LoadedRelease release, Invocation invocation, long handlerId, ScriptHost host) {
+    if (handlerId >= 0 || invocation.kind() != HandlerKind.QUERY) {
+      throw new IllegalArgumentException(
+          "Expected a query and a negative handlerId, but got "
+              + invocation.kind()
+              + " and "
+              + handlerId);
+    }
+    return startHandler(release, invocation, handlerId, host);
+  }
+
+  @Override
+  public List<SuspendedHandler> listUnloggedQueries() {
+    return unloggedQueries == null
+        ? List.of()
+        : unloggedQueries.values().stream().map(Handler::describe).toList();
+  }
+
+  private @Nullable Handler findAnyHandler(long handlerId) {
+    return handlerId < 0 && unloggedQueries != null
+        ? unloggedQueries.get(handlerId)
+        : findHandler(handlerId);
+  }
+
+  private void keepUnloggedQuery(Handler handler, ScriptHost host) {
+    if (unloggedQueries == null) {
+      unloggedQueries = new Long2ObjectLinkedOpenHashMap<>(1);
+    }
+    if (handler.stepCount++ == 0) {
+      handler.attachment = host.createAttachment();
+      unloggedQueries.put(handler.id, handler);
+    }
+  }
+
+  private StepResult startHandler(
+      LoadedRelease loadedRelease, Invocation invocation, long handlerId, ScriptHost host) {
+    GraalRelease release = (GraalRelease) loadedRelease;
+    ObjectType type = release.findType(typeName);
+    if (type == null || !type.canRun(invocation)) {
+      String message =
+          type == null
+              ? "There is no type " + typeName
+              : "The type " + typeName + " does not define " + invocation.name();
+      return new StepResult(
+          0, null, null, new Failure(ErrorCode.NOT_FOUND, message, null, null), true, false);
+    }
+    restoreHandlers(host);
+    Handler handler = new Handler(release.getRelease().number(), invocation);
+    handler.id = handlerId;
+    handler.continuation = new Continuation(release);
+    Step step = runStep(handler, StepInput.START, host);
+    if (!step.undone
+        && (invocation.kind() == HandlerKind.INIT || invocation.kind() == HandlerKind.MIGRATION)) {
+      int version = type.manifest.stateVersion();
+      setStateVersion(
+          invocation.kind() == HandlerKind.INIT ? version : Math.max(version, stateVersion));
+    }
+    return createResult(step);
+  }
+
+  @Override
+  public StepResult previewHook(LoadedRelease release, Invocation invocation, ScriptHost host) {
+    restoreHandlers(host);
+    Handler handler = new Handler(release.getRelease().number(), invocation);
+    handler.continuation = new Continuation((GraalRelease) release);
+    Step step = new Step(this, getTree(), handler, StepInput.START, new HostAccess(host));
+    step.hostAccess.suppressOutput();
+    step.run();
+    if (!step.undone) {
+      if (previews == null) {
+        previews = new ArrayList<>();
+      }
+      previews.add(step);
+      step.hostAccess.applyBalanceChanges();
+    }
+    return createResult(step);
+  }
+
+  @Override
+  public void undoPreviews() {
+    if (previews != null) {
+      previews.reversed().forEach(Step::undo);
+      previews = null;
+    }
+  }
+
+  @Override
+  public @Nullable StepResult resolve(
+      long handlerId, int operationIndex, byte[] result, ScriptHost host) {
+    return resumeHandler(
+        handlerId, operationIndex, new StepInput.Resolve(operationIndex, result), host);
+  }
+
+  @Override
+  public @Nullable StepResult reject(
+      long handlerId, int operationIndex, Failure failure, ScriptHost host) {
+    return resumeHandler(
+        handlerId, operationIndex, new StepInput.Reject(operationIndex, failure), host);
+  }
+
+  private @Nullable StepResult resumeHandler(
+      long handlerId, int operationIndex, StepInput input, ScriptHost host) {
+    Handler handler = findWaitingHandler(handlerId, operationIndex, host);
+    if (handler == null) {
+      return null;
+    }
+    boolean hadReplied = handler.hasReplied;
+    Failure stopReason = handler.findStopReason();
+    StepResult result =
+        stopReason == null
+            ? createResult(runStep(handler, input, host))
+            : finishHandler(handler, stopReason);
+    if (hadReplied && result.failure() != null) {
+      host.log("script_error", "After the handler had returned: " + result.failure().message());
+      return new StepResult(
+          handlerId, handler.attachment, null, null, result.finished(), result.limitExceeded());
+    }
+    return result;
+  }
+
+  private @Nullable Handler findWaitingHandler(
+      long handlerId, int operationIndex, ScriptHost host) {
+    restoreHandlers(host);
+    Handler handler = findAnyHandler(handlerId);
+    return (handler == null
+            || (handler.continuation != null
+                && handler.continuation.findOperation(operationIndex) == null))
+        ? null
+        : handler;
+  }
+
+  @Override
+  public PlanResult runPlan(long handlerId, int operationIndex, ScriptHost host) {
+    return runExchangeCallback(handlerId, operationIndex, new StepInput.Plan(operationIndex), host);
+  }
+
+  @Override
+  public @Nullable Failure runCommit(long handlerId, int operationIndex, ScriptHost host) {
+    return runExchangeCallback(
+            handlerId, operationIndex, new StepInput.Commit(operationIndex), host)
+        .failure();
+  }
+
+  private PlanResult runExchangeCallback(
+      long handlerId, int operationIndex, StepInput input, ScriptHost host) {
+    Handler handler = findWaitingHandler(handlerId, operationIndex, host);
+    if (handler == null) {
+      return new PlanResult(
+          null, Failure.createScriptError("The handler that began the exchange has ended"));
+    }
+    Failure stopReason = handler.findStopReason();
+    if (stopReason != null) {
+      return new PlanResult(null, stopReason);
+    }
+    Step step = new Step(this, getTree(), handler, input, new HostAccess(host));
+    step.run();
+    if (step.aborted) {
+      // The handler ends, and replies, when the worker rejects the exchange.
+      handler.stop(requireNonNull(step.failure));
+      appendEntry(new LogEntry.Stop(handlerId, step.failure));
+    } else {
+      commitStep(step, input, host);
+    }
+    return new PlanResult(step.legs, step.failure);
+  }
+
+  private Step runStep(Handler handler, StepInput input, ScriptHost host) {
+    Step step = new Step(this, getTree(), handler, input, new HostAccess(host));
+    step.run();
+    commitStep(step, input, host);
+    return step;
+  }
+
+  private void commitStep(Step step, StepInput input, ScriptHost host) {
+    Handler handler = step.handler;
+    step.commit();
+    hasStateDelta |= step.changes.length > 0;
+    if (step.isHandlerFinished()) {
+      if (step.changes.length > 0) {
+        appendEntry(step.continuation, new LogEntry.Change(step.changes));
+      }
+      removeHandler(handler);
+    } else if (handler.id < 0) {
+      keepUnloggedQuery(handler, host);
+    } else {
+      if (handler.id == 0) {
+        var suspension =
+            new LogEntry.Suspension(
+                nextHandlerId,
+                handler.releaseNumber,
+                handler.invocation,
+                host.createAttachment(),
+                false);
+        addHandler(handler, suspension);
+        appendEntry(step.continuation, suspension);
+      }
+      var entry =
+          new LogEntry.HandlerStep(
+              handler.id,
+              input,
+              step.hostAccess.getObservations(),
+              step.getFingerprint(),
+              step.continuation.returnedValue == null,
+              step.changes);
+      handler.countStep(entry);
+      appendEntry(step.continuation, entry);
+    }
+    if (!step.undone) {
+      step.hostAccess.applyEffects();
+    }
+  }
+
+  private static StepResult createResult(Step step) {
+    return new StepResult(
+        step.handler.id,
+        step.handler.attachment,
+        step.result,
+        step.failure,
+        step.isHandlerFinished(),
+        step.limitExceeded);
+  }
+
+  @Override
+  public @Nullable StepResult cancelHandler(long handlerId, Failure failure) {
+    Handler handler = findAnyHandler(handlerId);
+    return handler == null ? null : finishHandler(handler, handler.hasReplied ? null : failure);
+  }
+
+  private StepResult finishHandler(Handler handler, @Nullable Failure failure) {
+    removeHandler(handler);
+    return new StepResult(handler.id, handler.attachment, null, failure, true, false);
+  }
+
+  private void removeHandler(Handler handler) {
+    if (handler.id > 0) {
+      deleteHandler(handler.id);
+      appendEntry(handler.continuation, new LogEntry.Finish(handler.id));
+    } else if (unloggedQueries != null
+        && unloggedQueries.remove(handler.id) != null
+        && unloggedQueries.isEmpty()) {
+      unloggedQueries = null;
+    }
+  }
+
+  private void appendEntry(LogEntry entry) {
+    appendEntry(null, entry);
+  }
+
+  /** Uses the shared buffer of the release of {@code continuation}, if there is one. */
+  private void appendEntry(@Nullable Continuation continuation, LogEntry entry) {
+    if (!hasDelta) {
+      DeltaBuffer buffer =
+          continuation == null ? new DeltaBuffer() : continuation.release.getEmptyDeltaBuffer();
+      if (!buffer.equals(delta)) {
+        delta = buffer;
+      }
+      hasDelta = true;
+    }
+    entryBytes += requireNonNull(delta).appendEntry(entry);
+    if (savedLog != null) {
+      savedLog.entries.add(entry);
+    }
+  }
+
+  private void setStateVersion(int version) {
+    stateVersion = version;
+    appendEntry(new LogEntry.StateVersion(version));
+  }
+
+  @Override
+  public int getStateVersion() {
+    return stateVersion;
+  }
+
+  @Override
+  public long getStateBytes() {
+    if (tree == null && savedLog != null) {
+      return savedLog.snapshot.length > 0 ? savedLog.snapshot.length : savedLog.byteSize;
+    }
+    return getTree().getByteSize();
+  }
+
+  @Override
+  public long estimateHeapBytes() {
+    return (tree == null ? 0 : tree.estimateHeapBytes())
+        + (savedLog == null ? 0 : savedLog.estimateHeapBytes());
+  }
+
+  @Override
+  public byte[] getStateJson() {
+    return StateJsonWriter.toJson(getTree().getState());
+  }
+
+  @Override
+  public void setStateJson(byte[] json, int version) {
+    Transaction transaction = new Transaction(getTree());
+    getTree().setState(transaction, StateJsonReader.parse(json));
+    try {
+      appendEntry(new LogEntry.Change(transaction.prepare(UnaryOperator.identity())));
+    } catch (InvalidValueException error) {
+      transaction.rollBack();
+      throw new IllegalArgumentException(error.getMessage(), error);
+    }
+    transaction.commit();
+    hasStateDelta = true;
+    setStateVersion(version);
+  }
+
+  @Override
+  public int prefetch(int level) {
+    if (level == 0 || tree == null) {
+      return stateVersion + (snapshot == null ? 0 : 1);
+    }
+    Handler handler = findRingHandler();
+    return tree.prefetch(level - 1) + (handler == null ? 0 : handler.prefetch(level - 1));
+  }
+
+  @Override
+  public long getRetainedLogBytes() {
+    if (getHandlerCount() == 0) {
+      return 0;
+    }
+    Handler oldest = getOldestHandler();
+    return entryBytes - oldest.logOffset - oldest.replayBytes;
+  }
+
+  @Override
+  public List<SuspendedHandler> listHandlers() {
+    return getHandlerCount() == 0
+        ? List.of()
+        : listAllHandlers().stream().map(Handler::describe).toList();
+  }
+
+  @Override
+  public byte @Nullable [] getAttachment(long handlerId) {
+    Handler handler = findAnyHandler(handlerId);
+    return handler == null ? null : handler.attachment;
+  }
+
+  @Override
+  public boolean hasDelta() {
+    return hasDelta;
+  }
+
+  @Override
+  public boolean hasStateDelta() {
+    return hasStateDelta;
+  }
+
+  @Override
+  public void writeDelta(ByteWriter output) {
+    output.writeByte(hasLog ? SavedLog.DELTA : SavedLog.FIRST_DELTA);
+    hasLog = true;
+    if (hasDelta) {
+      requireNonNull(delta).moveTo(output);
+      hasDelta = false;
+      hasStateDelta = false;
+    }
+  }
+
+  @Override
+  public void beginSnapshot() {
+    if (hasDelta()) {
+      throw new IllegalStateException(
+          "The delta of " + objectId + " must be written before a snapshot begins");
+    }
+    snapshot = new PendingSnapshot(getTree().beginSnapshot(), nextHandlerId);
+  }
+
+  @Override
+  public boolean writeSnapshotChunk(ByteWriter output, int maxBytes) {
+    PendingSnapshot current = requireNonNull(snapshot, "No snapshot has begun");
+    hasLog = true;
+    if (!current.writeChunk(output, maxBytes, stateVersion) || isSnapshotBlocked()) {
+      return false;
+    }
+    snapshot = null;
+    return true;
+  }
+
+  @Override
+  public boolean isSnapshotBlocked() {
+    return snapshot != null && snapshot.isBlockedBy(this);
+  }
+}

@@ -1,0 +1,120 @@
+package dev.leasehold.script.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.release.ModulePaths;
+import dev.leasehold.protocol.release.PlayerAccess;
+import dev.leasehold.protocol.release.TypeManifest;
+import dev.leasehold.script.HandlerKind;
+import dev.leasehold.script.Invocation;
+import dev.leasehold.script.compiler.runtime.CallSite;
+import dev.leasehold.script.graal.PropertyKey;
+import dev.leasehold.script.graal.Realm;
+import dev.leasehold.script.graal.ScriptErrors;
+import dev.leasehold.script.graal.Values;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The functions and the manifest of one type, from a definition that {@code defineObject} has
+ * checked.
+ */
+final class ObjectType {
+  /** The path of a module that defines a type. The group is the type's name. */
+  static final Pattern PATH = Pattern.compile("scripts/([^/]*)" + ModulePaths.EXTENSION_REGEX);
+
+  private static final List<String> HOOKS =
+      List.of("canGive", "canReceive", "onGiven", "onReceived");
+
+  final TypeManifest manifest;
+  private final String path;
+  private final Map<String, EntryPoint> members;
+  private final Map<String, EntryPoint> methods;
+  private final Map<String, EntryPoint> queries;
+  private final Map<String, EntryPoint> migrations;
+  private final @Nullable EntryPoint tick;
+
+  /** A function and its {@code this}. */
+  record EntryPoint(CallSite site, Object function, Object owner) {
+    /** A null {@code second} is omitted. */
+    Object call(Object first, @Nullable Object second) {
+      return site.resolve(function).call(function, owner, first, second, null, null);
+    }
+  }
+
+  ObjectType(Realm realm, String name, String path, Object definition) {
+    this.path = path;
+    Function<String, Object> properties =
+        key -> Values.getProperty(definition, new PropertyKey(key));
+    members = readEntryPoints(realm, definition);
+    tick = members.get("tick");
+    methods = readEntryPoints(realm, properties.apply("methods"));
+    queries = readEntryPoints(realm, properties.apply("queries"));
+    migrations = readEntryPoints(realm, properties.apply("migrations"));
+    Map<String, PlayerAccess> playerAccess = new LinkedHashMap<>();
+    Values.getProperties(properties.apply("playerAccess"))
+        .forEach(
+            (key, access) ->
+                playerAccess.put(
+                    key, PlayerAccess.valueOf(access.toString().toUpperCase(Locale.ROOT))));
+    manifest =
+        new TypeManifest(
+            name,
+            List.copyOf(methods.keySet()),
+            List.copyOf(queries.keySet()),
+            ((Number) properties.apply("stateVersion")).intValue(),
+            members.containsKey("tick")
+                ? ((Number) properties.apply("tickIntervalMs")).intValue()
+                : 0,
+            (Boolean) properties.apply("autoCreate"),
+            playerAccess,
+            HOOKS.stream().filter(members::containsKey).toList());
+  }
+
+  private static Map<String, EntryPoint> readEntryPoints(Realm realm, Object owner) {
+    Map<String, EntryPoint> entryPoints = new LinkedHashMap<>();
+    Values.getProperties(owner)
+        .forEach(
+            (name, value) -> {
+              if (Values.isFunction(value)) {
+                entryPoints.put(name, new EntryPoint(new CallSite(realm, name), value, owner));
+              }
+            });
+    return entryPoints;
+  }
+
+  /** For a migration, returns the latest one. */
+  @Nullable EntryPoint findEntryPoint(Invocation invocation) {
+    return switch (invocation.kind()) {
+      case METHOD -> methods.get(invocation.name());
+      case QUERY -> queries.get(invocation.name());
+      case TICK -> tick;
+      case INIT -> members.get("init");
+      case HOOK -> members.get(invocation.name());
+      case MIGRATION -> migrations.get(Integer.toString(manifest.stateVersion()));
+    };
+  }
+
+  boolean canRun(Invocation invocation) {
+    return invocation.kind() == HandlerKind.INIT
+        || invocation.kind() == HandlerKind.MIGRATION
+        || findEntryPoint(invocation) != null;
+  }
+
+  EntryPoint getMigration(int version) {
+    return requireNonNull(
+        migrations.get(Integer.toString(version)), "The object has no state to migrate");
+  }
+
+  /** Names the function of {@code invocation}, in the form of a stack frame. */
+  String describeLocation(Invocation invocation) {
+    EntryPoint entryPoint = findEntryPoint(invocation);
+    String location = entryPoint == null ? null : ScriptErrors.findLocation(entryPoint.function);
+    return "\n    in " + invocation.name() + " (" + (location != null ? location : path) + ")";
+  }
+}

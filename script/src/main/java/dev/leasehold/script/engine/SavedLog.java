@@ -1,0 +1,144 @@
+package dev.leasehold.script.engine;
+
+import dev.leasehold.protocol.codec.ByteReader;
+import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.script.replay.LogEntry;
+import dev.leasehold.script.replay.LogEntryCodec;
+import dev.leasehold.script.state.StateTree;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An object's sections, parsed: the snapshot that the log starts from, and all entries after its
+ * beginning.
+ *
+ * <p>The first byte of a section is its type. The high four bits of the type are the format
+ * version.
+ */
+final class SavedLog {
+
+  /** The first delta of an object; it applies to an empty state. */
+  static final int FIRST_DELTA = 0x10;
+
+  static final int DELTA = 0x11;
+
+  /** The state version, the next handler ID, and the first bytes of a snapshot. */
+  static final int FIRST_CHUNK = 0x12;
+
+  static final int CHUNK = 0x13;
+
+  final List<LogEntry> entries = new ArrayList<>();
+  final byte[] snapshot;
+  int stateVersion;
+  long nextHandlerId = 1;
+  long byteSize;
+  long entryBytes;
+
+  /** The result of {@link #buildPrefix}, until {@link #buildState} takes it. */
+  private @Nullable StateTree prefixTree;
+
+  private int prefixEntryCount;
+
+  /** By ID, the length of the entries that precede each unfinished handler. */
+  final Long2LongOpenHashMap suspensionOffsets = new Long2LongOpenHashMap(1);
+
+  /**
+   * The log is cut only where a complete snapshot begins, so any snapshot after the first can be
+   * ignored.
+   */
+  SavedLog(List<byte[]> sections) {
+    ByteWriter chunks = new ByteWriter(0);
+    boolean hasBase = false;
+    boolean isInBaseSnapshot = false;
+    for (byte[] section : sections) {
+      ByteReader input = new ByteReader(section);
+      int type = input.readByte();
+      byteSize += section.length;
+      if (type == FIRST_DELTA || type == DELTA) {
+        hasBase |= type == FIRST_DELTA;
+        while (hasBase && input.hasRemaining()) {
+          readEntry(input);
+        }
+        continue;
+      } else if (type == FIRST_CHUNK) {
+        isInBaseSnapshot = !hasBase;
+        if (!hasBase) {
+          stateVersion = input.readInt();
+          nextHandlerId = input.readLong();
+          hasBase = true;
+        }
+      } else if (type != CHUNK) {
+        throw new DecodingException(
+            "Unknown script section type " + type + "; a newer version may have written it");
+      }
+      if (isInBaseSnapshot) {
+        chunks.writeRaw(section, input.getPosition(), section.length - input.getPosition());
+      }
+    }
+    if (!hasBase && !sections.isEmpty()) {
+      throw new DecodingException("The object log has neither a snapshot nor a first delta");
+    }
+    snapshot =
+        chunks.size() == chunks.getBuffer().length ? chunks.getBuffer() : chunks.toByteArray();
+  }
+
+  private void readEntry(ByteReader input) {
+    int startPosition = input.getPosition();
+    LogEntry entry = LogEntryCodec.readEntry(input);
+    if (entry instanceof LogEntry.Suspension suspension) {
+      suspensionOffsets.put(suspension.handlerId(), entryBytes);
+    } else if (entry instanceof LogEntry.Finish(long handlerId)) {
+      suspensionOffsets.remove(handlerId);
+    }
+    entries.add(entry);
+    entryBytes += input.getPosition() - startPosition;
+  }
+
+  /**
+   * Builds the state. {@code replayer} returns whether it has applied a step's changes by running
+   * the step again.
+   */
+  StateTree buildState(BiPredicate<StateTree, LogEntry.HandlerStep> replayer) {
+    StateTree tree = prefixTree == null ? StateTree.beginLoad(snapshot) : prefixTree;
+    int startIndex = prefixTree == null ? 0 : prefixEntryCount;
+    prefixTree = null;
+    applyEntries(tree, entries.subList(startIndex, entries.size()), replayer);
+    tree.endLoad();
+    return tree;
+  }
+
+  /** Does the part of {@link #buildState} that precedes the oldest unfinished handler. */
+  void buildPrefix() {
+    int count = 0;
+    while (count < entries.size()
+        && !(entries.get(count) instanceof LogEntry.Suspension suspension
+            && suspensionOffsets.containsKey(suspension.handlerId()))) {
+      count++;
+    }
+    StateTree tree = StateTree.beginLoad(snapshot);
+    applyEntries(tree, entries.subList(0, count), (_, _) -> false);
+    prefixTree = tree;
+    prefixEntryCount = count;
+  }
+
+  long estimateHeapBytes() {
+    return byteSize + (prefixTree == null ? 0 : prefixTree.estimateHeapBytes());
+  }
+
+  private static void applyEntries(
+      StateTree tree,
+      List<LogEntry> selected,
+      BiPredicate<StateTree, LogEntry.HandlerStep> replayer) {
+    for (LogEntry entry : selected) {
+      if (entry instanceof LogEntry.Change change) {
+        tree.applyDelta(change.changes());
+      } else if (entry instanceof LogEntry.HandlerStep step && !replayer.test(tree, step)) {
+        tree.applyDelta(step.changes());
+      }
+    }
+  }
+}

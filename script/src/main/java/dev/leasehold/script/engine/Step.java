@@ -1,0 +1,412 @@
+package dev.leasehold.script.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.asset.Legs;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.script.AbandonedStepError;
+import dev.leasehold.script.HandlerKind;
+import dev.leasehold.script.Invocation;
+import dev.leasehold.script.graal.Execution;
+import dev.leasehold.script.graal.Promises;
+import dev.leasehold.script.graal.ScriptErrors;
+import dev.leasehold.script.graal.StateImporter;
+import dev.leasehold.script.graal.Values;
+import dev.leasehold.script.limits.HeapUsage;
+import dev.leasehold.script.replay.StepInput;
+import dev.leasehold.script.state.InvalidValueException;
+import dev.leasehold.script.state.StateTree;
+import dev.leasehold.script.state.Transaction;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One atomic run of a handler's script code. Live steps and replayed steps take the same path:
+ * {@link #run}, then {@link #commit} unless the step was undone.
+ */
+@SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
+final class Step {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Step.class);
+  private static final int MAX_RESULT_BYTES = 16 << 20;
+
+  /** The bit of {@link #getFingerprint} that says whether the step was undone. */
+  static final int UNDONE_BIT = 2;
+
+  final LoggedInstance instance;
+  final Handler handler;
+  final Continuation continuation;
+  final GraalRelease release;
+  final HostAccess hostAccess;
+  private final StateTree tree;
+  private final StepInput input;
+  private final Transaction transaction;
+  private final int firstOperationIndex;
+  private final long startAllocatedBytes;
+
+  /** Names the running code if it may neither change the state nor have effects. */
+  private final @Nullable String readOnlyScope;
+
+  List<Object> migrationResults = List.of();
+
+  /** Set in replay. Version 0.1.0 undid every step that threw. */
+  boolean wasUndoneWhenLogged;
+
+  // The outcome. For a plan or commit, failure concerns the exchange; otherwise result or failure
+  // is the reply.
+  byte[] changes = Transaction.NO_CHANGES;
+  byte @Nullable [] result;
+  @Nullable Failure failure;
+  @Nullable Legs legs;
+  boolean undone;
+  boolean limitExceeded;
+
+  /** Whether the handler must end although it has outstanding operations. */
+  boolean aborted;
+
+  Step(
+      LoggedInstance instance,
+      StateTree tree,
+      Handler handler,
+      StepInput input,
+      HostAccess hostAccess) {
+    this.instance = instance;
+    this.tree = tree;
+    this.handler = handler;
+    this.input = input;
+    this.hostAccess = hostAccess;
+    continuation = requireNonNull(handler.continuation);
+    release = continuation.release;
+    transaction = new Transaction(tree);
+    firstOperationIndex = continuation.operations.size();
+    startAllocatedBytes = release.getAllocatedBytes();
+    Invocation invocation = handler.invocation;
+    if (input instanceof StepInput.Plan) {
+      readOnlyScope = "an exchange's plan";
+    } else if (invocation.kind() == HandlerKind.QUERY) {
+      readOnlyScope = "a query";
+    } else {
+      readOnlyScope =
+          invocation.kind() == HandlerKind.HOOK && invocation.name().startsWith("can")
+              ? invocation.name()
+              : null;
+    }
+  }
+
+  /**
+   * Runs the script and prepares the transaction. A step that fails is undone.
+   *
+   * @throws AbandonedStepError if it cannot be undone
+   */
+  void run() {
+    release.enter(this);
+    try {
+      continuation.views.beginStep(transaction, readOnlyScope);
+      release.sharedData.setPatternIndexes(continuation.patternIndexes);
+      runWatched();
+    } catch (Execution.StoppedError error) {
+      limitExceeded = true;
+      abort(error.getMessage());
+    } catch (AbandonedStepError error) {
+      undone = true;
+      release.handlerRing.evictAll();
+      // The error may have prevented the regular call.
+      release.endWatch();
+      throw new AbandonedStepError(error.getMessage() + describeLocation());
+    } catch (OutOfMemoryError error) {
+      undone = true;
+      release.handlerRing.evictAll();
+      if (getAllocatedBytes() < HeapUsage.MAX_BYTES / 32 && HeapUsage.isNearlyFull(0)) {
+        // Something else has filled the heap.
+        throw error;
+      }
+      throw new AbandonedStepError(
+          "The turn exceeded its memory limit in one allocation" + describeLocation());
+    } catch (MemoryLimitError error) {
+      abort(error.getMessage());
+    } catch (StackOverflowError _) {
+      abort("RangeError: Maximum call stack size exceeded");
+    } catch (InvalidValueException error) {
+      abort(error.getMessage());
+      aborted = !isExchangeCallback();
+    } catch (RuntimeException error) {
+      LOGGER
+          .atError()
+          .setCause(error)
+          .addKeyValue("object", instance.objectId)
+          .log("A step failed outside script code");
+      abort("Internal error: " + error);
+    } finally {
+      continuation.views.endStep();
+      release.leave();
+    }
+  }
+
+  void commit() {
+    transaction.commit();
+  }
+
+  void undo() {
+    undone = true;
+    result = null;
+    legs = null;
+    changes = Transaction.NO_CHANGES;
+    transaction.rollBack();
+    continuation.discardOperations(firstOperationIndex);
+  }
+
+  boolean isHandlerFinished() {
+    return aborted || continuation.outstandingCount == 0;
+  }
+
+  /** Returns 28 bits, which take four bytes in the log. */
+  int getFingerprint() {
+    return ((hostAccess.getFingerprint() << 2)
+            | (undone ? UNDONE_BIT : 0)
+            | (continuation.returnedValue == null ? 1 : 0))
+        & 0xFFFFFFF;
+  }
+
+  private boolean hasExtendedLimits() {
+    return hostAccess.isReplay() || handler.invocation.kind() == HandlerKind.MIGRATION;
+  }
+
+  private void runWatched() {
+    release.beginWatch(instance.objectId, hasExtendedLimits());
+    try {
+      runScript();
+      if (!undone) {
+        prepareChanges();
+      }
+    } catch (RuntimeException error) {
+      failWithException(error);
+      undo();
+    } finally {
+      release.endWatch();
+    }
+  }
+
+  private void runScript() {
+    try {
+      InputDispatcher.dispatchInput(this, input);
+      release.promises.runJobs();
+      Execution.checkStopped(release.realm);
+      if (!isExchangeCallback()) {
+        takeReply();
+      }
+      checkRejections();
+    } catch (RuntimeException error) {
+      failWithException(error);
+    }
+  }
+
+  private void failWithException(RuntimeException error) {
+    Execution.checkStopped(release.realm);
+    Object thrown = ScriptErrors.getThrownValue(error);
+    if (thrown == null) {
+      throw error;
+    }
+    fail(thrown, error);
+    // A handler cannot catch an error of its own end of step, so it must not continue.
+    aborted = !isExchangeCallback();
+  }
+
+  private boolean isExchangeCallback() {
+    return input instanceof StepInput.Plan || input instanceof StepInput.Commit;
+  }
+
+  /** Requires that the input is a plan or a commit. */
+  Continuation.Operation getExchange() {
+    int index =
+        input instanceof StepInput.Plan plan
+            ? plan.operationIndex()
+            : ((StepInput.Commit) input).operationIndex();
+    return requireNonNull(continuation.findOperation(index));
+  }
+
+  private void takeReply() {
+    Object returned = continuation.returnedValue;
+    if (returned == null) {
+      return;
+    } else if (Promises.isPending(returned)) {
+      if (continuation.outstandingCount == 0) {
+        throw Values.createTypeError("The handler awaits a promise that nothing can settle");
+      }
+      return;
+    }
+    continuation.returnedValue = null;
+    Object outcome = Promises.takeOutcome(returned);
+    if (Promises.isRejected(returned)) {
+      fail(outcome, outcome);
+    } else {
+      result =
+          stringify(
+              "result",
+              handler.invocation.kind() == HandlerKind.TICK ? Values.UNDEFINED : outcome,
+              MAX_RESULT_BYTES);
+    }
+  }
+
+  /**
+   * A rejection that nothing handles counts as a throw once the handler's function has returned.
+   * Until then the function may still await it, so it is only reported when the handler finishes.
+   */
+  private void checkRejections() {
+    List<?> rejections = release.promises.getUnhandledRejections();
+    if (!rejections.isEmpty() && failure == null) {
+      if (continuation.returnedValue == null || isExchangeCallback()) {
+        Object reason = Promises.takeOutcome(rejections.getFirst());
+        fail(reason, reason);
+      } else if (continuation.unhandledRejections.isEmpty()) {
+        continuation.unhandledRejections = new ArrayList<>(rejections);
+      } else {
+        continuation.unhandledRejections.addAll(rejections);
+      }
+    }
+    for (int index = 0;
+        isHandlerFinished() && index < continuation.unhandledRejections.size();
+        index++) {
+      Object promise = continuation.unhandledRejections.get(index);
+      if (!Promises.isHandled(promise)) {
+        Object reason = Promises.takeOutcome(promise);
+        hostAccess.log(
+            "script_error",
+            "Unhandled rejection: " + release.failures.toFailure(this, reason, reason).message());
+      }
+    }
+  }
+
+  private void prepareChanges() {
+    continuation.views.flush();
+    // No script code runs from here on, and the size limits bound the remaining work.
+    release.endWatch();
+    if (!isHandlerFinished()) {
+      continuation.patternIndexes = release.sharedData.listPatternIndexes();
+    }
+    InvalidValueException refusedWrite = release.sharedData.restore();
+    if (refusedWrite != null) {
+      throw refusedWrite;
+    }
+    long originalHeapBytes = tree.estimateHeapBytes();
+    changes = transaction.prepare(new StateImporter(continuation.views));
+    checkMemory(tree.estimateHeapBytes() - originalHeapBytes);
+    checkMigrationResults();
+  }
+
+  private void checkMigrationResults() {
+    for (int index = 0; index < migrationResults.size(); index++) {
+      if (StateImporter.isUnsavedObject(migrationResults.get(index))) {
+        throw Values.createTypeError(
+            "A migration must change its argument in place, but returned a new object");
+      }
+    }
+  }
+
+  /**
+   * Ends the handler if the worker cannot keep what the step adds. Replay therefore never sees this
+   * outcome.
+   */
+  private void checkMemory(long stateGrowthBytes) {
+    if (hostAccess.isReplay()) {
+      return;
+    }
+    String violation = hostAccess.checkGrowth(stateGrowthBytes);
+    if (violation == null
+        && !isHandlerFinished()
+        && !release.suspendedMemory.admitSuspension(continuation, getAllocatedBytes())) {
+      violation =
+          "The turn exceeded its memory limit, which is "
+              + (SuspendedMemory.MIN_COUNTED_BYTES >> 10)
+              + " KiB before an await while the worker's heap is nearly full";
+    }
+    if (violation != null) {
+      throw new MemoryLimitError(violation);
+    }
+  }
+
+  private long getAllocatedBytes() {
+    return release.getAllocatedBytes() - startAllocatedBytes;
+  }
+
+  /**
+   * Unlike {@link Execution.StoppedError}, it does not count as an overrun, because the step was
+   * short.
+   */
+  private static final class MemoryLimitError extends Error {
+    private static final long serialVersionUID = 1;
+
+    MemoryLimitError(String message) {
+      super(message, null, false, false);
+    }
+  }
+
+  /**
+   * Undoes the step because the script threw, unless it has cleaned up after an earlier step.
+   * {@code stackSource} is the value, or the exception that carried it.
+   */
+  private void fail(Object thrown, Object stackSource) {
+    failure = release.failures.toFailure(this, thrown, stackSource);
+    if (isExchangeCallback()) {
+      getExchange().thrownValue = thrown;
+    }
+    result = null;
+    if (isExchangeCallback()
+        || wasUndoneWhenLogged
+        || !release.realm.cleanups.hasEnteredCleanup()) {
+      undo();
+    }
+  }
+
+  /** Undoes the step for a reason that the script cannot catch. */
+  private void abort(@Nullable String message) {
+    undo();
+    failure = Failure.createScriptError(message + describeLocation());
+    aborted = true;
+  }
+
+  /** Names the handler's function, in the form of a stack frame. */
+  String describeLocation() {
+    return getType().describeLocation(handler.invocation);
+  }
+
+  ObjectType getType() {
+    return requireNonNull(release.findType(instance.typeName));
+  }
+
+  Object getState() {
+    return continuation.views.toScriptValue(tree.getState());
+  }
+
+  void setState(Object state) {
+    requireWritable("Assigning ctx.state");
+    tree.setState(transaction, continuation.views.adoptValue(state));
+  }
+
+  void requireWritable(String action) {
+    if (readOnlyScope != null) {
+      throw Values.createTypeError(
+          action + " is not allowed in " + readOnlyScope + ", which is read-only");
+    }
+  }
+
+  /** Throws unless the running code may begin an operation. A query may only call other queries. */
+  void requireSuspendable(String action, boolean isCall) {
+    HandlerKind kind = handler.invocation.kind();
+    if (!isCall || kind != HandlerKind.QUERY) {
+      requireWritable(action);
+    }
+    if (kind == HandlerKind.INIT || kind == HandlerKind.HOOK) {
+      throw Values.createTypeError(
+          action
+              + " is not allowed in "
+              + (kind == HandlerKind.INIT ? "init" : handler.invocation.name())
+              + ", which is synchronous; use ctx.send(ctx.id, method) to continue in a method");
+    }
+  }
+
+  byte[] stringify(String name, Object value, int maxBytes) {
+    return release.json.stringify(name, value, continuation.views, maxBytes);
+  }
+}

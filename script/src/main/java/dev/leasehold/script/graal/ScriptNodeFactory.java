@@ -1,0 +1,222 @@
+package dev.leasehold.script.graal;
+
+import com.oracle.truffle.api.frame.VirtualFrame;
+import com.oracle.truffle.api.instrumentation.Tag;
+import com.oracle.truffle.api.source.SourceSection;
+import com.oracle.truffle.api.strings.TruffleString;
+import com.oracle.truffle.js.nodes.JavaScriptNode;
+import com.oracle.truffle.js.nodes.NodeFactory;
+import com.oracle.truffle.js.nodes.access.JSReadFrameSlotNode;
+import com.oracle.truffle.js.nodes.access.JSTargetableNode;
+import com.oracle.truffle.js.nodes.access.JSWriteFrameSlotNode;
+import com.oracle.truffle.js.nodes.access.WriteElementNode;
+import com.oracle.truffle.js.nodes.access.WritePropertyNode;
+import com.oracle.truffle.js.nodes.function.BlockScopeNode;
+import com.oracle.truffle.js.nodes.function.FunctionBodyNode;
+import com.oracle.truffle.js.runtime.JSContext;
+import com.oracle.truffle.js.runtime.JSFrameUtil;
+import com.oracle.truffle.js.runtime.objects.JSObject;
+import com.oracle.truffle.js.runtime.objects.ScriptOrModule;
+import com.oracle.truffle.js.runtime.objects.Undefined;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the syntax tree of scripts. It makes each function run its compiled code if it has any,
+ * counts nested calls, and adds a check for a stop request to each {@code catch} and {@code
+ * finally} block: GraalJS checks only in loops and when a function returns normally, and {@code
+ * function f() { try { f(); } finally { f(); } }} does neither.
+ */
+class ScriptNodeFactory extends NodeFactory {
+  private final Realm realm;
+  private final Object argumentCollector;
+
+  ScriptNodeFactory(Realm realm) {
+    this.realm = realm;
+    argumentCollector =
+        realm.createFunction(
+            "collectArguments", 0, arguments -> realm.createArray(arguments.toArray()));
+  }
+
+  @Override
+  public FunctionBodyNode createFunctionBody(JavaScriptNode body) {
+    return super.createFunctionBody(new CompiledCodeEntry(new CountedCall(body)));
+  }
+
+  @Override
+  public JavaScriptNode createTryCatch(
+      JSContext context,
+      JavaScriptNode tryBlock,
+      JavaScriptNode catchBlock,
+      JavaScriptNode writeErrorVariable,
+      BlockScopeNode blockScope,
+      JavaScriptNode destructuring,
+      JavaScriptNode condition) {
+    return super.createTryCatch(
+        context,
+        realm.cleanups.new ProtectedBlock(tryBlock, false),
+        createExprBlock(new StopCheck(), catchBlock),
+        writeErrorVariable,
+        blockScope,
+        destructuring,
+        condition);
+  }
+
+  @Override
+  public JavaScriptNode createTryFinally(JavaScriptNode tryBlock, JavaScriptNode finallyBlock) {
+    // Loops and patterns have finally blocks of their own, which are not in the source.
+    return super.createTryFinally(
+        finallyBlock.hasSourceSection()
+            ? realm.cleanups.new ProtectedBlock(tryBlock, true)
+            : tryBlock,
+        createExprBlock(new StopCheck(), finallyBlock));
+  }
+
+  @Override
+  public JavaScriptNode createGeneratorBody(
+      JSContext context,
+      JavaScriptNode body,
+      JSWriteFrameSlotNode writeYieldValue,
+      JSReadFrameSlotNode readYieldResult,
+      SourceSection section,
+      TruffleString name,
+      ScriptOrModule module) {
+    return super.createGeneratorBody(
+        context, new CountedCall(body), writeYieldValue, readYieldResult, section, name, module);
+  }
+
+  @Override
+  public JSTargetableNode createReadProperty(
+      JSContext context, JavaScriptNode target, TruffleString name) {
+    return createReadProperty(context, target, name, false);
+  }
+
+  @Override
+  public JSTargetableNode createReadProperty(
+      JSContext context, JavaScriptNode target, TruffleString name, boolean isMethod) {
+    return name.equals(JSObject.PROTO)
+        ? new PropertyNodes.PrototypeRead(realm, target)
+        : super.createReadProperty(context, target, name, isMethod);
+  }
+
+  @Override
+  public WritePropertyNode createWriteProperty(
+      JavaScriptNode target,
+      TruffleString name,
+      JavaScriptNode value,
+      JSContext context,
+      boolean isStrict) {
+    return new PropertyNodes.NamedWrite(realm, target, name, value);
+  }
+
+  @Override
+  public WriteElementNode createWriteElementNode(
+      JavaScriptNode target,
+      JavaScriptNode key,
+      JavaScriptNode value,
+      JSContext context,
+      boolean isStrict) {
+    return new PropertyNodes.ElementWrite(realm, target, key, value);
+  }
+
+  @Override
+  public WriteElementNode createCompoundWriteElementNode(
+      JavaScriptNode target,
+      JavaScriptNode key,
+      JavaScriptNode value,
+      @Nullable JSWriteFrameSlotNode keyWriter,
+      JSContext context,
+      boolean isStrict) {
+    return new PropertyNodes.ElementWrite(
+        realm,
+        target,
+        keyWriter == null ? key : new PropertyNodes.CompoundKey(key, keyWriter),
+        value);
+  }
+
+  @Override
+  public JSTargetableNode createDeleteProperty(
+      JavaScriptNode target, JavaScriptNode key, boolean isStrict) {
+    return new PropertyNodes.Deletion(target, key);
+  }
+
+  @Override
+  public JavaScriptNode createFunctionCall(
+      JSContext context, JavaScriptNode function, JavaScriptNode[] arguments) {
+    return SuspendingMethodCall.isNeededFor(function, arguments)
+        ? new SuspendingMethodCall(
+            (JSTargetableNode) function,
+            super.createFunctionCall(context, createConstant(argumentCollector), arguments))
+        : super.createFunctionCall(context, function, arguments);
+  }
+
+  @Override
+  public JavaScriptNode createOptionalChain(JavaScriptNode chain) {
+    return chain instanceof PropertyNodes.Deletion ? chain : super.createOptionalChain(chain);
+  }
+
+  /** The body of a function or generator, which counts toward {@link Realm#MAX_CALL_DEPTH}. */
+  private final class CountedCall extends JavaScriptNode {
+    @Child private JavaScriptNode body;
+
+    CountedCall(JavaScriptNode body) {
+      this.body = body;
+    }
+
+    @Override
+    public Object execute(VirtualFrame frame) {
+      realm.enterCall();
+      try {
+        return body.execute(frame);
+      } finally {
+        realm.leaveCall();
+      }
+    }
+
+    @Override
+    protected JavaScriptNode copyUninitialized(Set<Class<? extends Tag>> materializedTags) {
+      return new CountedCall(cloneUninitialized(body, materializedTags));
+    }
+  }
+
+  /** Serves calls from built-ins and from interpreted functions. */
+  private final class CompiledCodeEntry extends JavaScriptNode {
+    @Child private JavaScriptNode body;
+
+    CompiledCodeEntry(JavaScriptNode body) {
+      this.body = body;
+    }
+
+    @Override
+    public Object execute(VirtualFrame frame) {
+      FunctionCode code = realm.getCode(JSFrameUtil.getFunctionObjectNoCast(frame));
+      if (!code.equals(FunctionCode.INTERPRETED)) {
+        return code.callWithFrame(frame);
+      }
+      realm.hasInterpreted = true;
+      return body.execute(frame);
+    }
+
+    @Override
+    protected JavaScriptNode copyUninitialized(Set<Class<? extends Tag>> materializedTags) {
+      return new CompiledCodeEntry(cloneUninitialized(body, materializedTags));
+    }
+  }
+
+  /** Calls no method, because it may run with the stack nearly full. */
+  private final class StopCheck extends JavaScriptNode {
+    @Override
+    public Object execute(VirtualFrame frame) {
+      Error error = realm.execution == null ? null : realm.execution.stopRequest;
+      if (error != null) {
+        throw error;
+      }
+      return Undefined.instance;
+    }
+
+    @Override
+    protected JavaScriptNode copyUninitialized(Set<Class<? extends Tag>> materializedTags) {
+      return new StopCheck();
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package dev.leasehold.script.replay;
+
+import dev.leasehold.protocol.codec.ByteReader;
+import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.script.HandlerKind;
+import dev.leasehold.script.Invocation;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The format of a {@link LogEntry}: a type byte and its fields. It is written out, not derived with
+ * {@link Codec}, because reading first happens at a failover, when a derived codec's method handles
+ * are still cold.
+ */
+public final class LogEntryCodec {
+  private static final Codec<Failure> FAILURE_CODEC = Codec.of(Failure.class);
+  private static final HandlerKind[] HANDLER_KINDS = HandlerKind.values();
+
+  private static final int CHANGE = 0;
+  private static final int STATE_VERSION = 1;
+  private static final int LEGACY_SUSPENSION = 2;
+  private static final int HANDLER_STEP = 3;
+  private static final int FINISH = 4;
+  private static final int STOP = 5;
+  private static final int SUSPENSION = 6;
+
+  private static final int START = 0;
+  private static final int RESOLVE = 1;
+  private static final int REJECT = 2;
+  private static final int PLAN = 3;
+  private static final int COMMIT = 4;
+
+  private static final int NUMERIC = 0;
+  private static final int IDS = 1;
+  private static final int INVALID_ARGUMENT = 2;
+
+  private LogEntryCodec() {}
+
+  public static void writeEntry(ByteWriter output, LogEntry entry) {
+    if (entry instanceof LogEntry.Change change) {
+      output.writeByte(CHANGE);
+      output.writeBytes(change.changes());
+    } else if (entry instanceof LogEntry.Suspension suspension) {
+      writeHeader(
+          output, suspension.isLegacy() ? LEGACY_SUSPENSION : SUSPENSION, suspension.handlerId());
+      output.writeInt(suspension.release());
+      writeInvocation(output, suspension.invocation());
+      output.writeBytes(suspension.attachment());
+    } else if (entry instanceof LogEntry.HandlerStep step) {
+      writeStep(output, step);
+    } else if (entry instanceof LogEntry.Finish finish) {
+      writeHeader(output, FINISH, finish.handlerId());
+    } else if (entry instanceof LogEntry.Stop stop) {
+      writeHeader(output, STOP, stop.handlerId());
+      FAILURE_CODEC.write(output, stop.failure());
+    } else {
+      writeHeader(output, STATE_VERSION, ((LogEntry.StateVersion) entry).version());
+    }
+  }
+
+  public static LogEntry readEntry(ByteReader input) {
+    int type = input.readByte();
+    return switch (type) {
+      case CHANGE -> new LogEntry.Change(input.readBytes());
+      case STATE_VERSION -> new LogEntry.StateVersion(input.readInt());
+      case SUSPENSION, LEGACY_SUSPENSION ->
+          new LogEntry.Suspension(
+              input.readLong(),
+              input.readInt(),
+              readInvocation(input),
+              input.readBytes(),
+              type == LEGACY_SUSPENSION);
+      case HANDLER_STEP ->
+          new LogEntry.HandlerStep(
+              input.readLong(),
+              readInput(input),
+              readObservations(input),
+              input.readInt(),
+              input.readBoolean(),
+              input.readBytes());
+      case FINISH -> new LogEntry.Finish(input.readLong());
+      case STOP -> new LogEntry.Stop(input.readLong(), FAILURE_CODEC.read(input));
+      default -> throw new DecodingException("Unknown log entry type " + type);
+    };
+  }
+
+  private static void writeHeader(ByteWriter output, int type, long firstField) {
+    output.writeByte(type);
+    output.writeLong(firstField);
+  }
+
+  private static void writeInvocation(ByteWriter output, Invocation invocation) {
+    output.writeByte(invocation.kind().ordinal());
+    output.writeString(invocation.name());
+    output.writeBytes(invocation.arguments());
+    writeOptionalString(output, invocation.caller());
+    writeOptionalString(output, invocation.callId());
+  }
+
+  private static Invocation readInvocation(ByteReader input) {
+    int kind = input.readByte();
+    if (kind >= HANDLER_KINDS.length) {
+      throw new DecodingException("Unknown handler kind " + kind);
+    }
+    return new Invocation(
+        HANDLER_KINDS[kind],
+        input.readString(),
+        input.readBytes(),
+        readOptionalString(input),
+        readOptionalString(input));
+  }
+
+  private static void writeOptionalString(ByteWriter output, @Nullable String text) {
+    output.writeBoolean(text != null);
+    if (text != null) {
+      output.writeString(text);
+    }
+  }
+
+  private static @Nullable String readOptionalString(ByteReader input) {
+    return input.readBoolean() ? input.readString() : null;
+  }
+
+  private static void writeStep(ByteWriter output, LogEntry.HandlerStep step) {
+    writeHeader(output, HANDLER_STEP, step.handlerId());
+    writeInput(output, step.input());
+    output.writeInt(step.observations().size());
+    for (int index = 0; index < step.observations().size(); index++) {
+      writeObservation(output, step.observations().get(index));
+    }
+    output.writeInt(step.fingerprint());
+    output.writeBoolean(step.hasReplied());
+    output.writeBytes(step.changes());
+  }
+
+  private static void writeInput(ByteWriter output, StepInput input) {
+    if (input instanceof StepInput.Start) {
+      output.writeByte(START);
+    } else if (input instanceof StepInput.Resolve resolve) {
+      writeHeader(output, RESOLVE, resolve.operationIndex());
+      output.writeBytes(resolve.result());
+    } else if (input instanceof StepInput.Reject reject) {
+      writeHeader(output, REJECT, reject.operationIndex());
+      FAILURE_CODEC.write(output, reject.failure());
+    } else if (input instanceof StepInput.Plan plan) {
+      writeHeader(output, PLAN, plan.operationIndex());
+    } else {
+      writeHeader(output, COMMIT, ((StepInput.Commit) input).operationIndex());
+    }
+  }
+
+  private static StepInput readInput(ByteReader input) {
+    int type = input.readByte();
+    return switch (type) {
+      case START -> StepInput.START;
+      case RESOLVE -> new StepInput.Resolve(input.readInt(), input.readBytes());
+      case REJECT -> new StepInput.Reject(input.readInt(), FAILURE_CODEC.read(input));
+      case PLAN -> new StepInput.Plan(input.readInt());
+      case COMMIT -> new StepInput.Commit(input.readInt());
+      default -> throw new DecodingException("Unknown step input type " + type);
+    };
+  }
+
+  private static void writeObservation(ByteWriter output, Observation observation) {
+    if (observation instanceof Observation.Numeric number) {
+      writeHeader(output, NUMERIC, number.value());
+    } else if (observation instanceof Observation.Ids ids) {
+      writeHeader(output, IDS, ids.values().size());
+      ids.values().forEach(output::writeString);
+    } else {
+      output.writeByte(INVALID_ARGUMENT);
+      output.writeString(((Observation.InvalidArgument) observation).message());
+    }
+  }
+
+  private static List<Observation> readObservations(ByteReader input) {
+    Observation[] observations = new Observation[input.readLength()];
+    for (int index = 0; index < observations.length; index++) {
+      int type = input.readByte();
+      observations[index] =
+          switch (type) {
+            case NUMERIC -> new Observation.Numeric(input.readLong());
+            case IDS ->
+                new Observation.Ids(
+                    Stream.generate(input::readString).limit(input.readLength()).toList());
+            case INVALID_ARGUMENT -> new Observation.InvalidArgument(input.readString());
+            default -> throw new DecodingException("Unknown observation type " + type);
+          };
+    }
+    return Arrays.asList(observations);
+  }
+}

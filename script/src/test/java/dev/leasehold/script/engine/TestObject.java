@@ -1,0 +1,188 @@
+package dev.leasehold.script.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.script.HandlerKind;
+import dev.leasehold.script.Invocation;
+import dev.leasehold.script.LoadedRelease;
+import dev.leasehold.script.PlanResult;
+import dev.leasehold.script.ScriptEngine;
+import dev.leasehold.script.ScriptInstance;
+import dev.leasehold.script.StepResult;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** One object of the type {@code test}, with its host and its log. */
+final class TestObject {
+  private static final ScriptEngine ENGINE = ScriptEngine.createDeterministic();
+  private static final String OBJECT_ID = "test/1";
+  private static int releaseCount;
+
+  final TestHost host = new TestHost();
+  final List<byte[]> sections = new ArrayList<>();
+  ScriptInstance instance = ScriptInstance.createEmpty(OBJECT_ID);
+  int lastDeltaBytes;
+  private final ReloadMode mode;
+  private LoadedRelease release;
+
+  /** The index in {@link #sections} of an unfinished snapshot's first chunk, or -1. */
+  private int snapshotStart = -1;
+
+  TestObject(LoadedRelease release, ReloadMode mode) {
+    this.mode = mode;
+    switchRelease(release);
+    getResult(start(HandlerKind.INIT, "init", "{}"));
+  }
+
+  /** Loads {@code source} as {@code scripts/test.js}, with the API imported on its first line. */
+  static LoadedRelease compile(String source) {
+    return compile(ENGINE, source);
+  }
+
+  static LoadedRelease compile(ScriptEngine engine, String source) {
+    String imports =
+        source.contains("from \"leasehold\"")
+            ? ""
+            : "import { defineObject, refuse, SortedMap, ByteArray } from 'leasehold';";
+    return engine.loadRelease(
+        new Release(
+            ++releaseCount,
+            Map.of("scripts/test.js", imports + source),
+            new ReleaseManifest(List.of())));
+  }
+
+  static String readResource(String name) {
+    try (InputStream input = TestObject.class.getResourceAsStream(name)) {
+      return new String(input.readAllBytes(), UTF_8);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  static String getResult(StepResult result) {
+    assertThat(result.failure()).isNull();
+    return new String(result.result(), UTF_8).replace('"', '\'');
+  }
+
+  void switchRelease(LoadedRelease newRelease) {
+    release = newRelease;
+    host.releases.put(release.getRelease().number(), release);
+  }
+
+  StepResult start(HandlerKind kind, String name, String arguments) {
+    byte[] json = arguments.replace('\'', '"').getBytes(UTF_8);
+    return saveStep(
+        instance.start(release, new Invocation(kind, name, json, "player/1", "call-1"), host));
+  }
+
+  StepResult start(String method) {
+    return start(HandlerKind.METHOD, method, "{}");
+  }
+
+  /**
+   * Runs a handler to its end, completing its operations in order, and returns the step that
+   * replied.
+   */
+  StepResult run(HandlerKind kind, String name, String arguments) {
+    int earlierCount = host.operations.size();
+    StepResult reply = start(kind, name, arguments);
+    while (host.operations.size() > earlierCount) {
+      StepResult next = completeOperation(earlierCount);
+      reply = reply.hasReply() ? reply : next;
+    }
+    return reply;
+  }
+
+  /** Runs a method and returns its result, with single quotes. */
+  String call(String method) {
+    return getResult(run(HandlerKind.METHOD, method, "{}"));
+  }
+
+  /** Runs a method that must fail, and returns the message. */
+  String callExpectingFailure(String method) {
+    Failure failure = run(HandlerKind.METHOD, method, "{}").failure();
+    assertThat(failure).as(method).isNotNull();
+    return failure.message();
+  }
+
+  /** Answers a call with its own arguments, or decides an exchange. */
+  StepResult completeOperation(int queueIndex) {
+    TestHost.Operation operation = host.operations.remove(queueIndex);
+    byte[] result = operation.arguments();
+    if (result == null) {
+      PlanResult plan = saveStep(instance.runPlan(operation.handlerId(), operation.index(), host));
+      Failure failure =
+          plan.failure() != null
+              ? plan.failure()
+              : saveStep(instance.runCommit(operation.handlerId(), operation.index(), host));
+      if (failure != null) {
+        return saveStep(instance.reject(operation.handlerId(), operation.index(), failure, host));
+      }
+      host.effects.add("exchange " + plan.legs());
+      result = "{\"exchangeId\":\"x\"}".getBytes(UTF_8);
+    }
+    return saveStep(instance.resolve(operation.handlerId(), operation.index(), result, host));
+  }
+
+  StepResult rejectOperation(int queueIndex, Failure failure) {
+    TestHost.Operation operation = host.operations.remove(queueIndex);
+    return saveStep(instance.reject(operation.handlerId(), operation.index(), failure, host));
+  }
+
+  /** Returns the state as JSON, with single quotes. */
+  String getState() {
+    return new String(instance.getStateJson(), UTF_8).replace('"', '\'');
+  }
+
+  <T> T saveStep(T result) {
+    lastDeltaBytes = 0;
+    if (instance.hasDelta()) {
+      ByteWriter delta = new ByteWriter();
+      instance.writeDelta(delta);
+      sections.add(delta.toByteArray());
+      lastDeltaBytes = delta.size();
+    }
+    if (mode == ReloadMode.FROM_SNAPSHOTS) {
+      continueSnapshot(Integer.MAX_VALUE);
+    }
+    if (mode != ReloadMode.NEVER) {
+      reload();
+    }
+    return result;
+  }
+
+  /**
+   * Writes one chunk, beginning a snapshot if necessary. Returns whether that completed the
+   * snapshot.
+   */
+  boolean continueSnapshot(int maxBytes) {
+    if (snapshotStart < 0) {
+      snapshotStart = sections.size();
+      instance.beginSnapshot();
+    } else if (instance.isSnapshotBlocked()) {
+      return false;
+    }
+    ByteWriter chunk = new ByteWriter();
+    boolean isComplete = instance.writeSnapshotChunk(chunk, maxBytes);
+    sections.add(chunk.toByteArray());
+    if (isComplete) {
+      sections.subList(0, snapshotStart).clear();
+      snapshotStart = -1;
+    }
+    return isComplete;
+  }
+
+  void reload() {
+    instance = ScriptInstance.load(OBJECT_ID, sections);
+    snapshotStart = -1;
+  }
+}
