@@ -56,8 +56,8 @@ only there. `LegacyReplayTest` has nine logs that 0.1.0 wrote.
 
 ## The differential fuzzer
 
-It found no difference between Node.js and compiled code or replay in its first 1,100 programs, except the last row. The
-defects were in GraalJS's interpreter, which had served as the compiler's reference.
+Its first 1,100 programs found the defects below; 2,000 programs then ran without a difference. Except for the last row, they
+were in GraalJS's interpreter, which had served as the compiler's reference.
 
 | Finding | Cause | Fix |
 |---|---|---|
@@ -67,3 +67,9 @@ defects were in GraalJS's interpreter, which had served as the compiler's refere
 | `undefined` in an array that the same turn removed from the state fails the turn | Another handler may hold the array, so its changes are logged | None. It is an error and is documented; the fuzzer skips such programs |
 
 Allowing the last case when no other handler is suspended would make a script's failure depend on load.
+
+## Cost
+
+One run each of `ScriptBenchmark`'s mix, on a 2-core machine with other load: 3.14 µs and 1,617 bytes per step before, and
+2.57 µs and 1,606 bytes after. The difference in time is probably noise. A loop that stores one entry per `await` took
+0.9 ms per iteration over 1,000 iterations in `dev`, and 0.8 ms over 4,000; longer ones were not measured.
