@@ -153,4 +153,8 @@ public sealed interface ShardRequest {
    */
   @Tag(24)
   record ImportRuntimeRecords(List<RuntimeRecord> records) implements ShardRequest {}
+
+  /** Passes on an encoded read for a node that cannot reach the control group's leader. */
+  @Tag(30)
+  record ForwardControlRequest(byte[] body) implements ShardRequest {}
 }

@@ -72,4 +72,7 @@ public sealed interface ShardResponse {
   /** The last page has an empty {@code lastKey}. Any page may have no records. */
   @Tag(8)
   record RuntimeRecordPage(List<RuntimeRecord> records, byte[] lastKey) implements ShardResponse {}
+
+  @Tag(30)
+  record ForwardedControlResponse(byte[] body) implements ShardResponse {}
 }

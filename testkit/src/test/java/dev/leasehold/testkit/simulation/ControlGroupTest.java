@@ -111,6 +111,29 @@ class ControlGroupTest {
   }
 
   @Test
+  void readsThroughShardWhenControlLeaderIsUnreachable() {
+    awaitResult(client.applyChange(createAddition("orc", 1)));
+    String controlLeader = groups.get(Frame.CONTROL_GROUP_ID).findLeaderName();
+    SimulatedGroup shard = groups.get(0);
+    do {
+      shard.deposeLeader(Scheduler.MILLISECOND);
+      assertThat(scheduler.runUntil(() -> shard.findLeaderName() != null, 30 * Scheduler.SECOND))
+          .isTrue();
+    } while (shard.findLeaderName().equals(controlLeader));
+    network.block(List.of(new SimulatedNetwork.Direction("worker", controlLeader)));
+    ControlClient worker = startWorker("worker");
+
+    awaitResult(client.applyChange(new ControlChange.ActivateRelease(1)));
+
+    assertThat(awaitResult(worker.fetchRelease(1)).sources()).containsKey("scripts/orc.js");
+    assertThat(
+            scheduler.runUntil(
+                () -> worker.getConfiguration().settings().activeRelease() == 1,
+                5 * Scheduler.SECOND))
+        .isTrue();
+  }
+
+  @Test
   void keepsLastAdminKey() {
     awaitResult(client.applyChange(new ControlChange.AddTokenKey(TokenKey.generate(Role.PLAYER))));
     String adminKeyId = awaitResult(client.fetchConfiguration()).tokenKeys().getFirst().id();

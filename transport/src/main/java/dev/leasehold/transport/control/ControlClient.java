@@ -10,7 +10,10 @@ import dev.leasehold.protocol.control.NodeCommand;
 import dev.leasehold.protocol.control.NodeResult;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.Frame;
+import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.protocol.shard.Message;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Link;
@@ -40,6 +43,9 @@ public final class ControlClient implements AutoCloseable {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
   private static final int CACHED_RELEASE_COUNT = 8;
 
+  /** An election costs one heartbeat. After more, reads also go through the shards. */
+  private static final int MAX_MISSED_HEARTBEATS = 1;
+
   private final ClusterRouter router;
   private final EventLoop loop;
   private final List<Consumer<ClusterConfiguration>> listeners = new ArrayList<>();
@@ -48,6 +54,7 @@ public final class ControlClient implements AutoCloseable {
   private volatile int shardCount;
   private volatile boolean isClosed;
   private @Nullable NodeAgent agent;
+  private int missedHeartbeatCount;
 
   /** Takes over {@code router}, which must not have been started. */
   public ControlClient(ClusterRouter router) {
@@ -206,10 +213,63 @@ public final class ControlClient implements AutoCloseable {
   private void sendHeartbeat() {
     if (agent != null) {
       sendRequest(
-          new ControlRequest.Heartbeat(agent.getInfo(), agent.sampleStatistics()),
-          ControlResponse.class,
-          HEARTBEAT_INTERVAL);
+              new ControlRequest.Heartbeat(agent.getInfo(), agent.sampleStatistics()),
+              ControlResponse.class,
+              HEARTBEAT_INTERVAL)
+          .whenComplete(
+              (_, failure) -> {
+                missedHeartbeatCount = failure == null ? 0 : missedHeartbeatCount + 1;
+                if (missedHeartbeatCount > MAX_MISSED_HEARTBEATS) {
+                  readThroughShard();
+                }
+              });
     }
+  }
+
+  /**
+   * Fetches the configuration and the awaited releases through one shard's leader, another one each
+   * time. A worker that reaches a shard owns objects, which must follow a deployment.
+   */
+  private void readThroughShard() {
+    LinkMessage.Welcome cluster = router.getCluster();
+    if (cluster == null || isClosed) {
+      return;
+    }
+    int shardId = missedHeartbeatCount % cluster.shardCount();
+    shardCount = cluster.shardCount();
+    forwardRequest(
+        shardId,
+        new ControlRequest.GetConfiguration(),
+        ControlResponse.Update.class,
+        this::acceptUpdate);
+    releases.forEach(
+        (number, release) -> {
+          if (!release.isDone()) {
+            forwardRequest(
+                shardId,
+                new ControlRequest.GetRelease(number),
+                ControlResponse.ReleaseFound.class,
+                found -> release.complete(found.release()));
+          }
+        });
+  }
+
+  private <T extends ControlResponse> void forwardRequest(
+      int shardId, ControlRequest request, Class<T> responseType, Consumer<T> callback) {
+    router
+        .sendShardRequest(
+            shardId,
+            new ShardRequest.ForwardControlRequest(ControlRequest.CODEC.encode(request)),
+            HEARTBEAT_INTERVAL.multipliedBy(3))
+        .thenAccept(
+            response -> {
+              if (response instanceof ShardResponse.ForwardedControlResponse(byte[] body)) {
+                ControlResponse forwarded = ControlResponse.CODEC.decode(body);
+                if (responseType.isInstance(forwarded)) {
+                  callback.accept(responseType.cast(forwarded));
+                }
+              }
+            });
   }
 
   /** Reports to a new leader at once, which knows no node to be up until it does. */

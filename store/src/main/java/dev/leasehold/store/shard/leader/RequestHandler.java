@@ -2,6 +2,7 @@ package dev.leasehold.store.shard.leader;
 
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.ShardRequest;
@@ -11,6 +12,7 @@ import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.Registration;
 import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.store.shard.state.StoredObject;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,6 +22,7 @@ import java.util.function.Supplier;
 final class RequestHandler {
   private static final long MOVE_POLL_NANOS = 20_000_000L;
   private static final int MOVE_POLL_COUNT = 400;
+  private static final Duration FORWARDING_TIMEOUT = Duration.ofSeconds(2);
 
   private final LeaderTerm term;
   private final ShardState state;
@@ -82,6 +85,8 @@ final class RequestHandler {
               reserve.objectIds(),
               new Command.ReserveIds(reserve.objectIds(), reserve.isReserved()),
               callback);
+      case ShardRequest.ForwardControlRequest forward ->
+          forwardControlRequest(forward.body(), callback);
       case ShardRequest.MoveObject move -> moveObject(move, MOVE_POLL_COUNT, callback);
       case ShardRequest.DelayNewWork delay -> callback.accept(delayNewWork(delay.delayMillis()));
       case ShardRequest.HoldChannels hold -> callback.accept(cuts.holdChannels(hold.cutId()));
@@ -95,6 +100,14 @@ final class RequestHandler {
       case ShardRequest.ReadCutRuntimeRecords read -> cuts.readRuntimeRecords(read, callback);
       case ShardRequest.ReleaseCut release -> callback.accept(cuts.releaseCut(release.cutId()));
     }
+  }
+
+  private void forwardControlRequest(byte[] body, Consumer<ShardResponse> callback) {
+    term.getRouter()
+        .sendRequest(Frame.CONTROL_GROUP_ID, body, FORWARDING_TIMEOUT)
+        .<ShardResponse>thenApply(ShardResponse.ForwardedControlResponse::new)
+        .exceptionally(error -> new ShardResponse.Failure(ErrorCode.UNAVAILABLE, error.toString()))
+        .thenAccept(callback);
   }
 
   /** Answers only if this node still leads, so that a deposed leader reports nothing stale. */
