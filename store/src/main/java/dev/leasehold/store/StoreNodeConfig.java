@@ -37,7 +37,7 @@ public record StoreNodeConfig(
     boolean bootstrap,
     long checkpointLogBytes,
     @Nullable Integer replicaCount) {
-  public static final long DEFAULT_CHECKPOINT_LOG_BYTES = 1L << 30;
+  public static final long DEFAULT_CHECKPOINT_LOG_BYTES = 3L << 29;
 
   public StoreNodeConfig {
     storeAddresses = Collections.unmodifiableMap(new TreeMap<>(storeAddresses));

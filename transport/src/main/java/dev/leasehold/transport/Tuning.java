@@ -10,10 +10,12 @@ public final class Tuning {
       Integer.getInteger("leasehold.maxEntriesInFlight", 4);
   public static volatile long gatewayNanos = 2_000_000;
   public static volatile long socketNanos = 300_000;
-  public static volatile long groupNanos = 0;
+  public static volatile long groupNanos = 1_000_000;
   public static volatile long executorNanos = 0;
   public static volatile long alarmNanos = 8_000_000;
   public static volatile long sliceNanos = 1_000_000;
+
+  public static volatile long polls = 1;
 
   private Tuning() {}
 }

@@ -21,7 +21,9 @@ public final class Shard implements StateMachine {
   private static final long MAX_MESSAGE_BYTES = 256 << 20;
 
   private static final int MESSAGE_HEAP_DIVISOR = 16;
-  private static final double UNSAVED_HEAP_DIVISOR = 5;
+
+  /** Unsaved changes are mostly in direct memory, whose limit equals that of the heap. */
+  private static final double UNSAVED_HEAP_DIVISOR = 3;
 
   private final ShardContext context;
   private final ShardState state;

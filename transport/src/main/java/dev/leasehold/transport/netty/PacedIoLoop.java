@@ -11,21 +11,22 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * A Netty loop that limits how often it is woken, as a network card moderates its interrupts.
+ * A Netty loop that polls while it is busy, as a network driver does.
  *
- * <p>A wake-up costs more than the frame that causes it, and the woken thread starts with cold
- * caches. Above the limit, the loop sleeps where neither sockets nor tasks wake it, and then
- * handles all that has accumulated. See journal/wake-up-pacing.md.
+ * <p>A wake-up costs its sender an interrupt, and the woken thread often starts on another core,
+ * with cold caches. Once events arrive faster than one per interval, the loop therefore stops
+ * waiting for them. Between polls it sleeps where neither sockets nor tasks wake it, or spins. See
+ * journal/wake-up-pacing.md.
  */
 final class PacedIoLoop extends SingleThreadIoEventLoop {
   /** A loop that was idle can be woken this often at once, so a lone chain of calls never waits. */
-  private static final int BURST_WAKE_UP_COUNT = 256;
+  private static final int BURST_WAKE_UP_COUNT = 64;
 
-  private static final int WAKE_UPS_PER_ADJUSTMENT = 128;
+  private static final Runnable NO_TASK = () -> {};
 
   private final long wakeUpIntervalNanos;
   private final Pacer pacer;
-  private long wakeUpCount;
+  private int kind = -1;
 
   PacedIoLoop(ThreadFactory threads, IoHandlerFactory ioHandlers, long wakeUpIntervalNanos) {
     super(null, threads, ioHandlers);
@@ -35,41 +36,70 @@ final class PacedIoLoop extends SingleThreadIoEventLoop {
 
   @Override
   protected int runIo() {
-    if (hasTasks() || hasScheduledTasks() || !sleepUntilAllowed()) {
+    if (wakeUpIntervalNanos == 0 || hasTasks() || hasScheduledTasks()) {
       return super.runIo();
     }
-    int taskCount = pendingTasks();
-    int readyCount = super.runIo();
-    pacer.recordWait(taskCount + readyCount, System.nanoTime());
-    return readyCount;
-  }
-
-  private long getTunedNanos() {
-    String name = Thread.currentThread().getName();
-    return wakeUpIntervalNanos == 0
-        ? 0
-        : name.startsWith("executor")
-            ? Tuning.executorNanos
-            : name.startsWith("store-group")
-                ? Tuning.groupNanos
-                : name.startsWith("store-clients") ? Tuning.socketNanos : Tuning.gatewayNanos;
-  }
-
-  /** Returns whether the loop slept for its whole delay. A timer ends the sleep early. */
-  private boolean sleepUntilAllowed() {
+    long intervalNanos = getTunedNanos();
+    pacer.setIntervalNanos(intervalNanos);
     long nowNanos = System.nanoTime();
+    if (kind == 1) {
+      spin(nowNanos, intervalNanos);
+      int count = super.runIo();
+      idleNanos += (Math.min(System.nanoTime() - nowNanos, 2 * intervalNanos) - idleNanos) / 64;
+      return count;
+    }
     long delayNanos = pacer.getDelayNanos(nowNanos);
     long timerDelayNanos = nextScheduledTaskNano();
     if (timerDelayNanos >= 0 && timerDelayNanos < delayNanos) {
       LockSupport.parkNanos(timerDelayNanos);
-      return false;
+      return super.runIo();
     }
-    if (++wakeUpCount % WAKE_UPS_PER_ADJUSTMENT == 0) {
-      pacer.setIntervalNanos(getTunedNanos());
+    boolean isPolling = Tuning.polls == 1 && meanEventCount > 1.5;
+    if (isPolling) {
+      LockSupport.parkNanos(lastPollNanos + intervalNanos - nowNanos);
+      lastPollNanos = System.nanoTime();
+      int taskCount = pendingTasks();
+      lazyExecute(NO_TASK);
+      int readyCount = super.runIo();
+      meanEventCount += (Math.min(4, taskCount + readyCount) - meanEventCount) / 32;
+      return readyCount;
     }
     pacer.countBatch(nowNanos);
+    if (delayNanos <= 0) {
+      return super.runIo();
+    }
     LockSupport.parkNanos(delayNanos);
-    return delayNanos > 0;
+    int taskCount = pendingTasks();
+    int readyCount = super.runIo();
+    meanEventCount += (Math.min(4, taskCount + readyCount) - meanEventCount) / 32;
+    pacer.recordWait(taskCount + readyCount, System.nanoTime());
+    return readyCount;
+  }
+
+  private long idleNanos;
+  private long lastPollNanos;
+  private double meanEventCount;
+
+  private void spin(long startNanos, long maxNanos) {
+    while (idleNanos < maxNanos / 2
+        && !hasTasks()
+        && !hasScheduledTasks()
+        && System.nanoTime() - startNanos < maxNanos) {
+      Thread.onSpinWait();
+    }
+  }
+
+  private long getTunedNanos() {
+    if (kind < 0) {
+      String name = Thread.currentThread().getName();
+      kind =
+          name.startsWith("executor")
+              ? 0
+              : name.startsWith("store-group") ? 1 : name.startsWith("store-clients") ? 2 : 3;
+    }
+    return kind == 0
+        ? Tuning.executorNanos
+        : kind == 1 ? Tuning.groupNanos : kind == 2 ? Tuning.socketNanos : Tuning.gatewayNanos;
   }
 
   static {

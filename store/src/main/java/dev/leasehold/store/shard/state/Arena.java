@@ -3,6 +3,7 @@ package dev.leasehold.store.shard.state;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -25,6 +26,7 @@ final class Arena {
   private final ArrayDeque<ByteBuffer> freePages = new ArrayDeque<>();
   private final byte[] headerBytes = new byte[HEADER_BYTES];
   private final ByteBuffer header = ByteBuffer.wrap(headerBytes);
+  private byte[] joinBuffer = StorageKeys.EMPTY;
   private long start = 1;
   private long end = 1;
 
@@ -59,9 +61,9 @@ final class Arena {
   }
 
   Fragment read(long position) {
-    readBytes(position, headerBytes);
+    readBytes(position, headerBytes, 0, HEADER_BYTES);
     byte[] data = new byte[header.getInt(2 * Long.BYTES)];
-    readBytes(position + HEADER_BYTES, data);
+    readBytes(position + HEADER_BYTES, data, 0, data.length);
     return new Fragment(header.getLong(0), header.getLong(Long.BYTES), data);
   }
 
@@ -71,6 +73,47 @@ final class Arena {
    */
   List<Fragment> readChain(long position, long minimumTag) {
     return readChain(position, minimumTag, Long.MAX_VALUE);
+  }
+
+  /** As {@link #readChain}, but joins the data of consecutive fragments that have the same tag. */
+  List<byte[]> joinChain(long position, long minimumTag) {
+    List<byte[]> joined = new ArrayList<>(2);
+    long currentTag = 0;
+    // The chain runs backwards, so the buffer fills from its end.
+    int size = 0;
+    while (contains(position)) {
+      readBytes(position, headerBytes, 0, HEADER_BYTES);
+      long tag = header.getLong(Long.BYTES);
+      if (tag < minimumTag) {
+        break;
+      }
+      if (tag != currentTag && size > 0) {
+        joined.add(takeJoined(size));
+        size = 0;
+      }
+      currentTag = tag;
+      int length = header.getInt(2 * Long.BYTES);
+      if (size + length > joinBuffer.length) {
+        byte[] larger = new byte[2 * size + length];
+        System.arraycopy(joinBuffer, joinBuffer.length - size, larger, larger.length - size, size);
+        joinBuffer = larger;
+      }
+      size += length;
+      readBytes(position + HEADER_BYTES, joinBuffer, joinBuffer.length - size, length);
+      position = header.getLong(0);
+    }
+    if (size > 0) {
+      joined.add(takeJoined(size));
+    }
+    return joined.reversed();
+  }
+
+  private byte[] takeJoined(int size) {
+    byte[] data = Arrays.copyOfRange(joinBuffer, joinBuffer.length - size, joinBuffer.length);
+    if (joinBuffer.length > PAGE_BYTES) {
+      joinBuffer = StorageKeys.EMPTY;
+    }
+    return data;
   }
 
   /**
@@ -157,12 +200,12 @@ final class Arena {
     }
   }
 
-  private void readBytes(long position, byte[] target) {
+  private void readBytes(long position, byte[] target, int targetOffset, int count) {
     int copied = 0;
-    while (copied < target.length) {
+    while (copied < count) {
       int offset = (int) ((position + copied) % PAGE_BYTES);
-      int length = Math.min(target.length - copied, PAGE_BYTES - offset);
-      pages.get(getPageIndex(position + copied)).get(offset, target, copied, length);
+      int length = Math.min(count - copied, PAGE_BYTES - offset);
+      pages.get(getPageIndex(position + copied)).get(offset, target, targetOffset + copied, length);
       copied += length;
     }
   }

@@ -35,7 +35,7 @@ record ObjectChange(
     for (long segment = firstObsoleteSegment; segment < endObsoleteSegment; segment++) {
       writer.delete(StorageKeys.encodeNumberedKey(StorageKeys.SEGMENT, objectId, segment));
     }
-    List<byte[]> segments = ObjectLogs.readArenaSegments(arena, lastFragment, row.firstSegment());
+    List<byte[]> segments = arena.joinChain(lastFragment, row.firstSegment());
     long segmentNumber = row.endSegment() - segments.size();
     for (byte[] segment : segments) {
       writer.put(

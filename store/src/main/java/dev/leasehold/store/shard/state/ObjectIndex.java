@@ -55,6 +55,7 @@ final class ObjectIndex {
     // The first loop has no branch, so its cache misses overlap. It has also loaded the hashes.
     for (int index = startIndex; index < endIndex && sum != 0; index++) {
       ObjectKey key = keys.get(index);
+      key.guess = null;
       int hash = key.computeHash();
       for (int distance = 0; distance < MAX_GUESS_DISTANCE; distance++) {
         if (currentHashes[(hash + distance) & mask] == hash) {
@@ -66,7 +67,7 @@ final class ObjectIndex {
   }
 
   void prefetchObjects(List<? extends ObjectKey> keys, int startIndex, int endIndex) {
-    if (keys.get(startIndex).guess == null) {
+    if (keys.get(startIndex).guess == null && keys.get(endIndex - 1).guess == null) {
       guessObjects(keys, startIndex, endIndex);
     }
     long sum = 0;

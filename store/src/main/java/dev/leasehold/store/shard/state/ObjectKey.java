@@ -33,6 +33,9 @@ public class ObjectKey {
   /** The likely result of a lookup; see {@link ObjectIndex#guessObjects}. */
   @Nullable StoredObject guess;
 
+  /** Read ahead if the object did not seem to be in memory. */
+  ObjectTable.@Nullable StoredHeader header;
+
   ObjectKey(long low, long high, @Nullable String text) {
     this.low = low;
     this.high = high;

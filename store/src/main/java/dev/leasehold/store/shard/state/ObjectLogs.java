@@ -3,7 +3,6 @@ package dev.leasehold.store.shard.state;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.store.group.StorageView;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -40,28 +39,5 @@ public final class ObjectLogs {
       log.addAll(tail);
       return new ObjectImage(header, log);
     }
-  }
-
-  /**
-   * Joins the fragments of each segment from {@code firstSegment} on; a fragment's tag is its
-   * segment number.
-   */
-  static List<byte[]> readArenaSegments(Arena arena, long lastFragment, long firstSegment) {
-    List<Arena.Fragment> fragments = arena.readChain(lastFragment, firstSegment);
-    List<byte[]> segments = new ArrayList<>(2);
-    int start = 0;
-    while (start < fragments.size()) {
-      int end = start;
-      int length = 0;
-      while (end < fragments.size() && fragments.get(end).tag() == fragments.get(start).tag()) {
-        length += fragments.get(end++).data().length;
-      }
-      ByteBuffer segment = ByteBuffer.allocate(length);
-      while (start < end) {
-        segment.put(fragments.get(start++).data());
-      }
-      segments.add(segment.array());
-    }
-    return segments;
   }
 }

@@ -27,7 +27,7 @@ public final class ObjectTable {
   private final Set<StoredObject> unownedWithTimers = new LinkedHashSet<>();
 
   private List<StoredObject> modified = new ArrayList<>();
-  private StorageView view;
+  private volatile StorageView view;
   private int generation = 1;
   private int completedGeneration;
 
@@ -36,13 +36,15 @@ public final class ObjectTable {
 
   private long capturedArenaEnd = arena.getEnd();
 
+  record StoredHeader(StorageView view, StoredObject.@Nullable Row row) {}
+
   ObjectTable(StorageView view, Map<Long, Registration> registrations) {
     this.view = view;
     view.scan(
         StorageKeys.getFirstKey(StorageKeys.RESIDENT),
         StorageKeys.getEndKey(StorageKeys.RESIDENT),
         (key, _) -> {
-          StoredObject.Row row = requireNonNull(readRow(StorageKeys.decodeObjectKey(key)));
+          StoredObject.Row row = requireNonNull(readRow(view, StorageKeys.decodeObjectKey(key)));
           StoredObject object = new StoredObject(row, registrations.get(row.registrationId()));
           objects.addObject(object);
           updateTimerIndex(object);
@@ -82,14 +84,17 @@ public final class ObjectTable {
   public StoredObject load(ObjectKey key) {
     StoredObject object = objects.findObject(key);
     if (object == null) {
-      StoredObject.Row row = readRow(key.toObjectId());
+      StoredObject.Row row =
+          key.header != null && key.header.view().equals(view)
+              ? key.header.row()
+              : readRow(view, key.toObjectId());
       object = row == null ? new StoredObject(key) : new StoredObject(row, null);
       objects.addObject(object);
     }
     return object;
   }
 
-  private StoredObject.@Nullable Row readRow(String objectId) {
+  private static StoredObject.@Nullable Row readRow(StorageView view, String objectId) {
     byte[] value = view.get(StorageKeys.encodeObjectKey(StorageKeys.HEADER, objectId));
     return value == null ? null : StoredObject.Row.CODEC.decode(value);
   }
@@ -97,6 +102,26 @@ public final class ObjectTable {
   /** Does the first half of the lookups of {@code keys}. Callable from any thread. */
   public void guessObjects(List<? extends ObjectKey> keys) {
     objects.guessObjects(keys, 0, keys.size());
+    for (ObjectKey key : keys) {
+      if (key.guess == null) {
+        StorageView current = view;
+        try (StorageView retained = retainView(current)) {
+          key.header =
+              retained == null
+                  ? null
+                  : new StoredHeader(current, readRow(retained, key.toObjectId()));
+        }
+      }
+    }
+  }
+
+  private synchronized @Nullable StorageView retainView(StorageView expected) {
+    return expected.equals(view) ? expected.retain() : null;
+  }
+
+  /** Other threads can retain the previous view until this returns. */
+  private synchronized void replaceView(StorageView newView) {
+    view = newView;
   }
 
   /** Call this for each {@code index} in order, before the lookup of that key. */
@@ -152,8 +177,7 @@ public final class ObjectTable {
   }
 
   private ObjectLogs.PartialImage readPartialImage(StoredObject object) {
-    List<byte[]> tail =
-        ObjectLogs.readArenaSegments(arena, object.lastFragment, object.firstSegment);
+    List<byte[]> tail = arena.joinChain(object.lastFragment, object.firstSegment);
     long storedLength = object.logLength;
     for (byte[] segment : tail) {
       storedLength -= segment.length;
@@ -191,7 +215,7 @@ public final class ObjectTable {
 
       @Override
       public void complete(StorageView newView) {
-        view = newView;
+        replaceView(newView);
         completedGeneration = capturedGeneration;
         arena.discardBefore(arenaEnd);
 

@@ -16,6 +16,9 @@ import java.util.Map;
  * A shard's replicated data, and its checkpoints. All changes go through {@link CommandApplier}.
  */
 public final class ShardState {
+  /** Unsaved changes on the heap count this many times, because collections copy them. */
+  private static final int HEAP_WEIGHT = 4;
+
   private static final long RETAINED_EVENT_BYTES = 16 << 20;
   private static final long MAX_REPLAYED_EVENT_BYTES = 512 << 10;
 
@@ -107,7 +110,9 @@ public final class ShardState {
 
   /** Returns the memory that completed checkpoints would free. */
   public long getUnsavedBytes() {
-    return objects.getUnsavedBytes() + calls.getUnsavedBytes() + overlay.getUnsavedBytes();
+    return objects.getUnsavedBytes()
+        + calls.getUnsavedBytes()
+        + HEAP_WEIGHT * overlay.getUnsavedBytes();
   }
 
   /** Returns the number above the highest one that was received from {@code sourceShardId}. */
@@ -188,8 +193,9 @@ public final class ShardState {
       @Override
       public void complete(StorageView view) {
         // The tables share one reference to the view.
-        objects.getView().close();
+        StorageView previous = objects.getView();
         tables.forEach(table -> table.complete(view));
+        previous.close();
       }
     };
   }

@@ -22,7 +22,9 @@ public final class StoredCallKey {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof StoredCallKey key && Arrays.equals(bytes, key.bytes);
+    return other instanceof StoredCallKey key
+        && hash == key.hash
+        && Arrays.equals(bytes, key.bytes);
   }
 
   @Override
