@@ -71,7 +71,7 @@ final class SegmentFilePool {
                 : surplusFiles)
             .add(file);
       }
-      while (freeFiles.size() > files.size() + 1) {
+      while (freeFiles.size() > 2 * files.size() + 1) {
         surplusFiles.add(freeFiles.remove());
       }
     }

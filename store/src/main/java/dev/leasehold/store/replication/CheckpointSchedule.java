@@ -54,6 +54,11 @@ final class CheckpointSchedule {
     intervalFraction = ThreadLocalRandom.current().nextDouble(0.6, 1);
   }
 
+  /** Returns whether a whole interval of log has followed the start of the latest checkpoint. */
+  boolean isOverdue(long appliedBytes) {
+    return appliedBytes - checkpointBytes >= checkpointLogBytes;
+  }
+
   /** Returns the action that is due, and assumes that the caller takes it. */
   Action takeDueAction(long appliedBytes, long nowNanos, PeerState peerState) {
     long newBytes = appliedBytes - checkpointBytes;

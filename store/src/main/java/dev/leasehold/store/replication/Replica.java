@@ -292,6 +292,12 @@ public final class Replica implements AutoCloseable {
   private void maintainGroup() {
     long nowNanos = System.nanoTime();
     leadership.runMaintenance(nowNanos);
+    context
+        .databaseOptions()
+        .setLagging(
+            groupId,
+            host.getUnsavedFraction() >= 1
+                || checkpointSchedule.isOverdue(stateMachine.getAppliedBytes()));
     if (isWritingCheckpoint) {
       return;
     }

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
@@ -11,6 +13,7 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 
 /** The RocksDB settings and the block cache that all databases of a node share. */
@@ -20,6 +23,17 @@ public final class DatabaseOptions implements AutoCloseable {
   private static final int BACKGROUND_JOB_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
 
+  /**
+   * Above the mean rate of flushes and compactions at 600,000 turns/s. Their bursts would saturate
+   * the disk, and delay the syncs of the Raft log.
+   */
+  private static final long PACED_BYTES_PER_SECOND = 40 << 20;
+
+  private static final long UNPACED_BYTES_PER_SECOND = 4L << 30;
+  private static final long REFILL_PERIOD_MICROS = 10_000;
+
+  private final RateLimiter writeLimiter;
+  private final Set<Integer> laggingGroupIds = new HashSet<>();
   private final LRUCache cache;
   private final BloomFilter filter;
 
@@ -41,6 +55,17 @@ public final class DatabaseOptions implements AutoCloseable {
   public DatabaseOptions() {
     cache = new LRUCache(BLOCK_CACHE_BYTES, 3);
     filter = new BloomFilter(10);
+    writeLimiter = new RateLimiter(PACED_BYTES_PER_SECOND, REFILL_PERIOD_MICROS);
+  }
+
+  /**
+   * Background writes are paced only while the checkpoints of all groups keep up with their logs.
+   */
+  public synchronized void setLagging(int groupId, boolean isLagging) {
+    if (isLagging ? laggingGroupIds.add(groupId) : laggingGroupIds.remove(groupId)) {
+      writeLimiter.setBytesPerSecond(
+          laggingGroupIds.isEmpty() ? PACED_BYTES_PER_SECOND : UNPACED_BYTES_PER_SECOND);
+    }
   }
 
   Options createOptions() {
@@ -56,6 +81,7 @@ public final class DatabaseOptions implements AutoCloseable {
         .setTableFormatConfig(table)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setMaxBackgroundJobs(BACKGROUND_JOB_COUNT)
+        .setRateLimiter(writeLimiter)
         .setMaxOpenFiles(512)
         // A checkpoint touches the whole key range, so each level-0 compaction rewrites the base
         // level.
@@ -77,7 +103,8 @@ public final class DatabaseOptions implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    writeLimiter.close();
     filter.close();
     cache.close();
   }

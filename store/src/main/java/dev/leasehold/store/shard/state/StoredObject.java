@@ -17,25 +17,16 @@ public final class StoredObject {
   private static final int MAX_SEGMENT_BYTES = 1 << 20;
 
   public final String id;
-  private final long keyLow;
-  private final long keyHigh;
   @Nullable Registration owner;
   int ownerIndex;
-  long epoch;
-  long version;
   int release;
-  long tickNumber;
   int flags;
-  long wakeTimeMillis;
   long eventCount;
   int failureCount;
   @Nullable Quarantine quarantine;
 
   long firstSegment;
-  long logLength;
-  long lastFragment = Arena.NO_POSITION;
   long lastEvent = Arena.NO_POSITION;
-  private long currentSegment;
   private int currentSegmentLength;
   private long snapshotSegment;
   private long lengthBeforeSnapshot;
@@ -59,6 +50,18 @@ public final class StoredObject {
   private long capturedEndSegment;
   private long capturedTimerMillis;
   private boolean wasResident;
+
+  // What every record needs is declared last, so that it shares cache lines with the smaller
+  // fields.
+  long version;
+  long tickNumber;
+  long wakeTimeMillis;
+  long logLength;
+  long lastFragment = Arena.NO_POSITION;
+  private long currentSegment;
+  private final long keyLow;
+  private final long keyHigh;
+  long epoch;
 
   /**
    * The stored form of the header. The log consists of segments {@code firstSegment <= n <
@@ -112,9 +115,9 @@ public final class StoredObject {
     return new ObjectKey(keyLow, keyHigh, keyHigh < 0 ? id : null);
   }
 
-  /** Reads a field in each of this object's cache lines. The result has no meaning. */
+  /** Reads each cache line that a record needs. The result has no meaning. */
   long readCacheLines() {
-    return keyLow + wakeTimeMillis + currentSegment + flags + (owner == null ? 0 : 1);
+    return version + keyHigh + (owner == null ? 0 : 1);
   }
 
   boolean isNextRecord(ParsedRecord record) {
