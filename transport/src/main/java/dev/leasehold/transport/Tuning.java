@@ -3,7 +3,7 @@ package dev.leasehold.transport;
 /** Temporary: the commit path's intervals, reloaded from the file in leasehold.tuningFile. */
 public final class Tuning {
   public static volatile long frameNanos = 125_000;
-  public static volatile long itemNanos = 4_000;
+  public static volatile long itemNanos = 6_000;
   public static volatile long timerNanos = 250_000;
   public static volatile long entryNanos = 1_000_000;
   public static volatile long entriesInFlight =

@@ -99,6 +99,8 @@ public final class SocketRelay implements SocketPool.Listener {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx1g",
                 "-XX:+UseZGC",
+                "-XX:SoftMaxHeapSize=384m",
+                "-XX:-ZUncommit",
                 JvmOptions.formatFileOption("node.options"),
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",

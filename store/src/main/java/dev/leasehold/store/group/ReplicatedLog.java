@@ -1,6 +1,7 @@
 package dev.leasehold.store.group;
 
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * A leader's access to consensus, valid for one term. Methods and callbacks run on the group's
@@ -13,6 +14,11 @@ public interface ReplicatedLog {
    * caller bounds the number of proposals in flight.
    */
   void propose(byte[] entry);
+
+  /** As {@link #propose}, but {@code encoder} may run on another thread. */
+  default void proposeLater(Supplier<byte[]> encoder, long estimatedBytes) {
+    propose(encoder.get());
+  }
 
   /**
    * Runs {@code callback} once a quorum has confirmed, after this call began, that the term is

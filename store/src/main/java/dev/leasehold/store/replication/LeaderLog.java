@@ -14,6 +14,7 @@ import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** One period of leadership. Its methods run on the group's loop. */
 final class LeaderLog implements ReplicatedLog {
@@ -92,14 +93,19 @@ final class LeaderLog implements ReplicatedLog {
     if (entry.length == 0) {
       throw new IllegalArgumentException("entry must not be empty");
     }
-    if (entry.length < MIN_OFFLOADED_BYTES && compressingCount.get() == 0) {
-      compressAndSubmit(entry);
+    proposeLater(() -> entry, entry.length);
+  }
+
+  @Override
+  public void proposeLater(Supplier<byte[]> encoder, long estimatedBytes) {
+    if (estimatedBytes < MIN_OFFLOADED_BYTES && compressingCount.get() == 0) {
+      compressAndSubmit(encoder.get());
       return;
     }
     compressingCount.incrementAndGet();
     compressor.execute(
         () -> {
-          compressAndSubmit(entry);
+          compressAndSubmit(encoder.get());
           compressingCount.decrementAndGet();
         });
   }

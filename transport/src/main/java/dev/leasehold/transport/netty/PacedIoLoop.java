@@ -22,8 +22,6 @@ final class PacedIoLoop extends SingleThreadIoEventLoop {
   /** A loop that was idle can be woken this often at once, so a lone chain of calls never waits. */
   private static final int BURST_WAKE_UP_COUNT = 64;
 
-  private static final Runnable NO_TASK = () -> {};
-
   private final long wakeUpIntervalNanos;
   private final Pacer pacer;
   private int kind = -1;
@@ -59,7 +57,7 @@ final class PacedIoLoop extends SingleThreadIoEventLoop {
       LockSupport.parkNanos(lastPollNanos + intervalNanos - nowNanos);
       lastPollNanos = System.nanoTime();
       int taskCount = pendingTasks();
-      lazyExecute(NO_TASK);
+      lazyExecute(() -> {});
       int readyCount = super.runIo();
       meanEventCount += (Math.min(4, taskCount + readyCount) - meanEventCount) / 32;
       return readyCount;

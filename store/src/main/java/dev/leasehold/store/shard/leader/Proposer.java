@@ -7,6 +7,7 @@ import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.CommandApplier;
 import dev.leasehold.store.shard.state.Outbox;
 import dev.leasehold.store.shard.state.PreparedCommand;
+import dev.leasehold.store.shard.state.StorageKeys;
 import dev.leasehold.transport.DurationSum;
 import dev.leasehold.transport.Pacer;
 import dev.leasehold.transport.Tuning;
@@ -14,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +44,10 @@ final class Proposer extends LeaderTerm.BufferedOutput {
   private record Proposal(Command command, Consumer<ShardResponse> callback) {}
 
   private record ProposedEntry(
-      byte[] bytes, List<Proposal> proposals, List<Runnable> confirmations, long startNanos) {}
+      AtomicReference<byte[]> bytes,
+      List<Proposal> proposals,
+      List<Runnable> confirmations,
+      long startNanos) {}
 
   Proposer(LeaderTerm term) {
     this.term = term;
@@ -83,7 +88,7 @@ final class Proposer extends LeaderTerm.BufferedOutput {
   /** Applies the oldest entry in flight without decoding it again. */
   void applyProposal(byte[] entry, CommandApplier applier) {
     ProposedEntry proposed = inFlight.poll();
-    if (proposed == null || !Arrays.equals(proposed.bytes(), entry)) {
+    if (proposed == null || !Arrays.equals(proposed.bytes().get(), entry)) {
       throw new IllegalStateException(
           "The leader of shard " + term.context.shardId() + " did not propose the committed entry");
     }
@@ -150,10 +155,11 @@ final class Proposer extends LeaderTerm.BufferedOutput {
       commands.add(proposal.command());
       byteCount += estimateBytes(proposal.command());
     }
-    byte[] entry =
-        Command.Entry.CODEC.encode(new Command.Entry(Command.Entry.FORMAT_VERSION, commands));
-    inFlight.add(new ProposedEntry(entry, proposals, takeConfirmations(), term.loop.getNanoTime()));
-    term.log.propose(entry);
+    AtomicReference<byte[]> bytes = new AtomicReference<>(StorageKeys.EMPTY);
+    inFlight.add(new ProposedEntry(bytes, proposals, takeConfirmations(), term.loop.getNanoTime()));
+    Command.Entry entry = new Command.Entry(Command.Entry.FORMAT_VERSION, commands);
+    term.log.proposeLater(
+        () -> bytes.updateAndGet(_ -> Command.Entry.CODEC.encode(entry)), byteCount);
   }
 
   private List<Runnable> takeConfirmations() {

@@ -82,7 +82,8 @@ final class BatchApplier {
       sum +=
           (long) buffer[record.dataOffset]
               + buffer[record.dataOffset + record.dataLength]
-              + (record.input instanceof TurnInput.Tick ? 1 : 0);
+              + (record.input instanceof TurnInput.Tick ? 1 : 0)
+              + (record.extras == null ? 0 : record.extras.readCacheLines());
     }
     for (int next = messageIndex; next < group.getLast().messageEndIndex; next++) {
       sum += prepared.messages.get(next).getPosition() + prepared.messages.get(next).id.index();

@@ -39,6 +39,14 @@ public final class ParsedRecord extends ObjectKey {
     final List<byte[]> events = new ArrayList<>(0);
     @Nullable StoredCallKey consumedCall;
     byte @Nullable [] deadLetter;
+
+    /** Reads the call keys. The result has no meaning. */
+    int readCacheLines() {
+      return (consumedCall == null ? 0 : consumedCall.bytes.length)
+          + (replies.isEmpty()
+              ? 0
+              : replies.getFirst().call().bytes.length + replies.getFirst().reply().length);
+    }
   }
 
   record RemoteMessage(int shardId, String sender, List<String> targets, byte[] payload) {}
