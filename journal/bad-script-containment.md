@@ -139,3 +139,5 @@ A probe now begins only after the second such death, lasts at most 4 visits, and
 quarantined after 5 deaths, not 4. Keeping 4 meant either one isolated probe in place of two, which convicts innocent objects
 after one coincidence fewer, or serial probes after every double failure. In the simulator, three failovers add no record
 to an object's ticks, and a job whose worker dies inside every tenth turn is not quarantined after 8 deaths.
+On a real worker (2 vCPU, C1 only) that ran a job of 30 to 60 ms turns and was killed four times in 17 s, the job continued, and
+other objects answered in 31 to 476 ms.

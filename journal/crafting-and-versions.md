@@ -54,3 +54,13 @@ renumbers the items, so the cursor has a checksum over the holder's ID and a key
 A throwing `onGiven` or `onReceived` now leaves a dead letter. A call that fails before its handler starts is answered like
 a read, without a record, so its ID stays unused. Saving the failure and deleting it at the repair was rejected: a budget
 that refills has no such moment.
+The gateway's own refusals, such as `not_found`, were never saved but were documented as
+final, although a delayed attempt could still run. They now carry `retrySafe` too, and after an unanswered attempt the gateway
+and the clients report `outcome_unknown`.
+
+## Checks
+
+The interleaving model and the simulator passed at their first run with the new legs, so we planted a defect to see that they
+can fail: with the version comparison removed, the history checker reports a craft from a used item. On a real one-worker cluster a
+14 s sleep, a deferred destruction and a cursor survived a kill and a deploy with a migration. That run corrected one expectation:
+a migration changes the state, so it refuses offers made before it.

@@ -171,7 +171,7 @@ export class LeaseholdClient {
     call.lastProblem = problem;
     call.possiblyExecuted ||= problem.code === "outcome_unknown";
     if (this.#reconnectIfNeeded(problem)) return;
-    if (problem.code === "call_id_expired") {
+    if (problem.code === "call_id_expired" || (problem.retrySafe && call.possiblyExecuted)) {
       call.abandon(problem);
     } else if (!isRetryable(problem)) {
       call.fail(problem);

@@ -10,6 +10,7 @@ export class LeaseholdError extends Error {
     this.name = "LeaseholdError";
     this.code = problem.code;
     this.callId = callId;
+    this.retrySafe = problem.retrySafe ?? false;
   }
 }
 

@@ -18,6 +18,7 @@ export interface Problem {
   detail: string;
   reason?: string;
   details?: unknown;
+  retrySafe?: boolean;
 }
 
 /** A call or subscription that failed, after any retries. */
@@ -27,6 +28,8 @@ export class LeaseholdError extends Error {
   readonly code: ErrorCode;
   /** Undefined if the call was never sent. */
   readonly callId: string | undefined;
+  /** The handler did not start. `callId` is unused, so a retry runs once the cause is repaired. */
+  readonly retrySafe: boolean;
 }
 
 /** A call that a game rule or an exchange refused, by `refuse(reason, details)`. */

@@ -76,7 +76,9 @@ export class PendingCall {
    * @param {Problem} problem
    */
   abandon(problem) {
-    this.fail(this.inFlight || this.possiblyExecuted ? { ...problem, code: "outcome_unknown" } : problem);
+    this.fail(
+      this.inFlight || this.possiblyExecuted ? { ...problem, code: "outcome_unknown", retrySafe: false } : problem,
+    );
   }
 }
 

@@ -69,6 +69,18 @@ test("reports an unknown outcome only if an attempt may have run", async (contex
   }
 });
 
+test("reports a failure before the handler as safe to retry, unless an attempt may have run", async (context) => {
+  for (const [firstCode, code] of [
+    ["outcome_unknown", "outcome_unknown"],
+    ["overloaded", "script_error"],
+  ]) {
+    const { client } = await connectClient(context, (attempt) => ({
+      error: attempt === 1 ? { code: firstCode } : { code: "script_error", retrySafe: true },
+    }));
+    await assert.rejects(client.call("orc/1", "hit"), { code, retrySafe: code === "script_error" });
+  }
+});
+
 test("stops switching workers when all of them are unavailable", async (context) => {
   context.mock.method(performance, "now", () => 0);
   for (const isCall of [true, false]) {

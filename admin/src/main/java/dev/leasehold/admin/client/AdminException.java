@@ -67,6 +67,9 @@ public final class AdminException extends IOException {
     if (problem.hasNonNull("details")) {
       text.append(' ').append(problem.get("details"));
     }
+    if (problem.path("retrySafe").asBoolean()) {
+      text.append(" (the handler did not start, so a retry is safe)");
+    }
     return text.toString();
   }
 }

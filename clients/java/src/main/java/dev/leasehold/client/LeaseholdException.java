@@ -9,20 +9,27 @@ public sealed class LeaseholdException extends RuntimeException permits RefusedE
 
   private final ErrorCode code;
   private final @Nullable String callId;
+  private final boolean isRetrySafe;
 
   LeaseholdException(ErrorCode code, String message, @Nullable String callId) {
+    this(code, message, callId, false);
+  }
+
+  LeaseholdException(ErrorCode code, String message, @Nullable String callId, boolean isRetrySafe) {
     super(message);
     this.code = code;
     this.callId = callId;
+    this.isRetrySafe = isRetrySafe;
   }
 
   static LeaseholdException fromProblem(JsonNode problem, @Nullable String callId) {
     ErrorCode code = ErrorCode.parse(problem.path("code").asText());
     String message = describeProblem(problem);
+    boolean isRetrySafe = problem.path("retrySafe").asBoolean();
     return code == ErrorCode.REFUSED
         ? new RefusedException(
-            message, callId, problem.path("reason").asText(), problem.path("details"))
-        : new LeaseholdException(code, message, callId);
+            message, callId, problem.path("reason").asText(), problem.path("details"), isRetrySafe)
+        : new LeaseholdException(code, message, callId, isRetrySafe);
   }
 
   static String describeProblem(JsonNode problem) {
@@ -36,5 +43,13 @@ public sealed class LeaseholdException extends RuntimeException permits RefusedE
   /** Returns the ID with which the call can be repeated safely, or null if it was never sent. */
   public @Nullable String getCallId() {
     return callId;
+  }
+
+  /**
+   * Returns whether the call failed before its handler started. Its call ID is then unused, so a
+   * retry runs once the cause is repaired.
+   */
+  public boolean isRetrySafe() {
+    return isRetrySafe;
   }
 }

@@ -10,8 +10,13 @@ public final class RefusedException extends LeaseholdException {
   private final String reason;
   private final transient JsonNode details;
 
-  RefusedException(String message, @Nullable String callId, String reason, JsonNode details) {
-    super(ErrorCode.REFUSED, message, callId);
+  RefusedException(
+      String message,
+      @Nullable String callId,
+      String reason,
+      JsonNode details,
+      boolean isRetrySafe) {
+    super(ErrorCode.REFUSED, message, callId, isRetrySafe);
     this.reason = reason;
     this.details = details;
   }

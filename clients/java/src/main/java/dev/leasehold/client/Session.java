@@ -184,7 +184,8 @@ final class Session implements Connector.Listener {
     if (error.getCode().isRetryable()) {
       schedule(computeBackoffMillis(retryCount), () -> sendCall(call, retryCount + 1));
 
-    } else if (error.getCode() == ErrorCode.CALL_ID_EXPIRED) {
+    } else if (error.getCode() == ErrorCode.CALL_ID_EXPIRED
+        || (error.isRetrySafe() && call.possiblyExecuted)) {
       call.abandon(error.getCode(), message);
     } else {
       call.outcome.completeExceptionally(error);

@@ -111,6 +111,21 @@ class RetryTest {
             LeaseholdException.class, error -> assertThat(error.getCode()).isEqualTo(expected));
   }
 
+  @ParameterizedTest
+  @CsvSource({"outcome_unknown, OUTCOME_UNKNOWN", "overloaded, SCRIPT_ERROR"})
+  void failureBeforeTheHandlerIsSafeToRetryUnlessAnAttemptMayHaveRun(
+      String firstCode, ErrorCode expected) {
+    queueErrors(null, firstCode);
+    errors.add(Json.MAPPER.createObjectNode().put("code", "script_error").put("retrySafe", true));
+    assertThatThrownBy(() -> client.call("orc/1", "hit", null))
+        .isInstanceOfSatisfying(
+            LeaseholdException.class,
+            error -> {
+              assertThat(error.getCode()).isEqualTo(expected);
+              assertThat(error.isRetrySafe()).isEqualTo(expected == ErrorCode.SCRIPT_ERROR);
+            });
+  }
+
   @Test
   void doesNotRepeatPossiblyExecutedCallUnderAnotherSubject() {
     changesSubject = true;

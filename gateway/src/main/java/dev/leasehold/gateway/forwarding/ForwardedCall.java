@@ -131,8 +131,12 @@ final class ForwardedCall {
 
   /** Passes on an answer that a worker wrote. */
   void sendWorkerReply(ObjectReply reply) {
+    ObjectReply visible =
+        call.isFromPlayer() ? PlayerReplies.redactReply(reply, identity.key().callId()) : reply;
     replyConsumer.accept(
-        call.isFromPlayer() ? PlayerReplies.redactReply(reply, identity.key().callId()) : reply);
+        visible instanceof ObjectReply.Failure failure && failure.isRetrySafe()
+            ? qualifyFailure(failure)
+            : visible);
   }
 
   boolean isInFlight() {
@@ -193,11 +197,13 @@ final class ForwardedCall {
 
   ObjectReply.Failure createNotFoundFailure() {
     ObjectReply.Failure refusal = plan.refusal();
-    return refusal == null
-        ? new ObjectReply.Failure(
-            ErrorCode.NOT_FOUND,
-            "object " + call.objectId() + " does not exist" + plan.absenceHint())
-        : qualifyFailure(refusal);
+    ObjectReply.Failure failure =
+        refusal == null
+            ? new ObjectReply.Failure(
+                ErrorCode.NOT_FOUND,
+                "object " + call.objectId() + " does not exist" + plan.absenceHint())
+            : refusal;
+    return qualifyFailure(failure.withRetrySafe(plan.mode() != CallMode.READ));
   }
 
   ObjectReply.Failure createFailure(ErrorCode code, String message, @Nullable String reason) {

@@ -138,7 +138,8 @@ public final class Forwarder implements Link.Listener {
             Call.DEFAULT_TIMEOUT_MILLIS,
             _ -> CallPlan.refuse(refusal)),
         reply -> {
-          if (reply instanceof ObjectReply.Failure failure && !failure.equals(refusal)) {
+          if (reply instanceof ObjectReply.Failure failure
+              && !failure.withRetrySafe(false).equals(refusal)) {
             subscription.fail(failure);
           }
           enforceAccess(subscription);

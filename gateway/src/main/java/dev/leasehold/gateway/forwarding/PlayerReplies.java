@@ -28,6 +28,10 @@ final class PlayerReplies {
     boolean isScriptRefusal =
         failure.code() == ErrorCode.REFUSED && failure.message().equals(failure.reason());
     return new ObjectReply.Failure(
-        failure.code(), message, failure.reason(), isScriptRefusal ? failure.details() : null);
+        failure.code(),
+        message,
+        failure.reason(),
+        isScriptRefusal ? failure.details() : null,
+        failure.isRetrySafe());
   }
 }

@@ -67,6 +67,9 @@ public final class JsonOutput {
     if (error.details() != null) {
       putJson("details", error.details());
     }
+    if (error.isRetrySafe()) {
+      putJson("retrySafe", "true".getBytes(UTF_8));
+    }
     return this;
   }
 

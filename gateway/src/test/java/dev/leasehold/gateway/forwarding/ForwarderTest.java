@@ -158,6 +158,22 @@ class ForwarderTest {
   }
 
   @Test
+  void failureBeforeTheHandlerLeavesALostAttemptUnknown() {
+    byte[] quarantined =
+        ObjectReply.CODEC.encode(
+            ObjectReply.Failure.createScriptError("quarantined").withRetrySafe(true));
+    submitWrite("a");
+    answerLastRequest(Verdict.REPLY, quarantined);
+    for (Verdict verdict : List.of(Verdict.REPLY, Verdict.NOT_FOUND)) {
+      submitWrite("a");
+      forwarder.onLinkClosed(0);
+      openLink();
+      answerLastRequest(verdict, quarantined);
+    }
+    assertThat(outcomes).containsExactly("script_error", "outcome_unknown", "outcome_unknown");
+  }
+
+  @Test
   void boundsBytesOfPendingCallsAndLeavesBudgetForOtherObjects() {
     Arguments arguments = new Arguments(new byte[Arguments.MAX_BYTES], 0);
     for (int index = 0; index < 66; index++) {

@@ -263,11 +263,12 @@ class OperatorClusterTest {
     callForInteger("probe/suspect", "add");
     runCommand("quarantine", "add", "probe/suspect", "--reason", "under review").requireSuccess();
 
-    assertThat(runCommand("call", "probe/suspect", "add").requireFailure()).contains("quarantined");
+    String[] order = {"call", "probe/suspect", "add", "--call-id", "order-1"};
+    assertThat(runCommand(order).requireFailure()).contains("quarantined", "a retry is safe");
     assertThat(runCommand("quarantine", "list").requireSuccess())
         .contains("probe/suspect", "under review");
     runCommand("quarantine", "release", "probe/suspect").requireSuccess();
-    assertThat(callForInteger("probe/suspect", "add")).isEqualTo(2);
+    assertThat(runCommand(order).requireSuccess().strip()).isEqualTo("2");
   }
 
   @Test

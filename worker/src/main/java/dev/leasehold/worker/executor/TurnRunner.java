@@ -184,7 +184,7 @@ final class TurnRunner {
       handlers.startHandler(
           requireNonNull(method), arguments, caller, chain, consumeRequest(input));
     } else {
-      turn.replyToRead(input.deliveryId(), failure.withRetrySafe(true));
+      turn.replyToRead(input.deliveryId(), failure.withRetrySafe(input.call() != null));
     }
   }
 
