@@ -292,6 +292,7 @@ public final class ObjectLog {
       output.writeByte(contentVersion == version ? NEXT_VERSION_SECTION : SAME_CONTENT_SECTION);
     }
     writeScriptDelta(output, scratch);
+    int deltaBytes = output.size();
     if (snapshot == null && (isSnapshotRequested || isSnapshotDue())) {
       isSnapshotRequested = false;
       flags = ObjectFlags.BEGIN_SNAPSHOT;
@@ -316,7 +317,7 @@ public final class ObjectLog {
     writeRuntimeChanges(output);
     logBytes += output.size();
     if (snapshot != null && (flags != 0 || continuesSnapshot)) {
-      snapshot.chunkBytes += output.size();
+      snapshot.chunkBytes += output.size() - deltaBytes;
     }
     if (snapshot != null && snapshot.isScriptComplete && snapshot.isLedgerComplete) {
       flags |= ObjectFlags.END_SNAPSHOT;

@@ -140,6 +140,8 @@ class BadScriptsTest extends ExecutorTestBase {
                 assertThat(letter.failure().message())
                     .contains("other handlers of actor/a logged more than 1024 KiB"));
     overwriteState(2);
+    // The last write may have begun a snapshot, whose final chunk follows its reply.
+    cluster.runFor(Duration.ofMillis(10));
     assertThat(inspect("actor/a").get("logBytes").asInt()).isBetween(100_000, 400_000);
   }
 
