@@ -263,7 +263,7 @@ class OperatorClusterTest {
     callForInteger("probe/suspect", "add");
     runCommand("quarantine", "add", "probe/suspect", "--reason", "under review").requireSuccess();
 
-    String[] order = {"call", "probe/suspect", "add", "--call-id", "order-1"};
+    Object[] order = {"call", "probe/suspect", "add", "--call-id", "order-1"};
     assertThat(runCommand(order).requireFailure()).contains("quarantined", "a retry is safe");
     assertThat(runCommand("quarantine", "list").requireSuccess())
         .contains("probe/suspect", "under review");
