@@ -40,6 +40,18 @@ public final class Shard implements StateMachine {
     this.applier = new CommandApplier(state, ShardObserver.NONE);
   }
 
+  /** Returns the replicated state, which the caller must not change. */
+  public ShardState getState() {
+    return state;
+  }
+
+  /** Throws if this replica leads and its queues are inconsistent. It visits every queued input. */
+  public void checkLeaderInvariants() {
+    if (leader != null) {
+      leader.checkInvariants();
+    }
+  }
+
   @Override
   public void apply(byte[] entry) {
     int formatVersion = new ByteReader(entry).readInt();

@@ -1,5 +1,8 @@
 package dev.leasehold.testkit.simulation;
 
+import java.util.stream.Stream;
+import java.util.HashSet;
+import java.util.function.BiConsumer;
 import dev.leasehold.testkit.history.HistoryEvent;
 import dev.leasehold.testkit.simulation.SimulatedNetwork.Direction;
 import java.util.ArrayList;
@@ -21,7 +24,9 @@ final class FaultInjector {
   private final List<HistoryEvent> history;
   private final List<FaultKind> enabledKinds;
   private final Set<Runnable> pendingRecoveries = new LinkedHashSet<>();
-  private boolean isStopped;
+  private final Runnable startChains;
+private boolean isOverloaded;
+private boolean isStopped;
 
   private enum FaultKind {
     KILL_WORKER,
@@ -36,10 +41,19 @@ final class FaultInjector {
     CLOCK_JUMP,
     HOT_SWAP,
     ADD_WORKER,
-    DRAIN_WORKER
+    DRAIN_WORKER,
+    PARTIAL_PARTITION,
+    ISOLATE_LEADER,
+    KILL_LEADER_AND_WORKER,
+    PAUSE_ACROSS_ELECTION,
+    SLOW_COMMITS,
+    OVERLOAD,
+    BACKUP
   }
 
-  FaultInjector(SimulatedCluster cluster, List<HistoryEvent> history) {
+  /** {@code startChains} starts long call chains, for a fault to interrupt. */
+  FaultInjector(SimulatedCluster cluster, List<HistoryEvent> history, Runnable startChains) {
+    this.startChains = startChains;
     this.cluster = cluster;
     this.random = cluster.random;
     this.history = history;
@@ -52,7 +66,12 @@ final class FaultInjector {
     return enabledKinds.contains(FaultKind.CLOCK_JUMP);
   }
 
-  boolean hasInjectedFault() {
+  /** Returns whether clients should send more than the workers can run. */
+boolean isOverloaded() {
+ return isOverloaded;
+}
+
+boolean hasInjectedFault() {
     return !pendingRecoveries.isEmpty()
         || history.stream().anyMatch(HistoryEvent.Fault.class::isInstance);
   }
@@ -65,6 +84,30 @@ final class FaultInjector {
   void stop() {
     isStopped = true;
     List.copyOf(pendingRecoveries).forEach(this::recover);
+  }
+
+  /**
+   * Injects faults that last until {@link #stop}, but spare a connected majority of the stores and
+   * one worker, which it returns.
+   */
+  SimulatedWorker injectMinorityFaults() {
+    List<String> stores = new ArrayList<>(cluster.storeNames);
+    Collections.shuffle(stores, random);
+    SimulatedWorker worker = cluster.pickRandom(cluster.workers.values());
+    Set<String> spared = new HashSet<>(stores.subList(0, stores.size() / 2 + 1));
+    spared.add(worker.process.name);
+    for (String name : cluster.listNodeNames()) {
+      if (!spared.contains(name)) {
+        switch (random.nextInt(4)) {
+          case 0 -> killNode(stores.contains(name) ? FaultKind.KILL_STORE : FaultKind.KILL_WORKER, name);
+          case 1 -> pauseNode(name);
+          default -> blockRandomDirections(name);
+        }
+      }
+    }
+    cluster.shards.forEach(shard -> shard.restrictLeaders(spared::contains));
+    pendingRecoveries.add(() -> cluster.shards.forEach(shard -> shard.restrictLeaders(_ -> true)));
+    return worker;
   }
 
   private void scheduleFault(long maxIntervalNanos) {
@@ -89,10 +132,41 @@ final class FaultInjector {
           cluster.listNodeNames().forEach(name -> killNode(kind, name));
         }
       }
-      case PAUSE -> {
-        SimulatedProcess process = cluster.getProcess(node);
-        process.pause();
-        scheduleRecovery(kind, node, process::resume);
+      case PAUSE -> pauseNode(node);
+      case PARTIAL_PARTITION -> blockRandomDirections(node);
+      // Workers still reach it, so it delivers messages that it can never commit.
+      case ISOLATE_LEADER ->
+          interruptChains(
+              (_, leader) ->
+                  partitionNodes(kind, List.of(leader),
+                      cluster.storeNames.stream().filter(name -> !name.equals(leader)).toList()));
+      case KILL_LEADER_AND_WORKER ->
+          interruptChains(
+              (_, leader) -> {
+                killNode(FaultKind.KILL_STORE, leader);
+                killNode(FaultKind.KILL_WORKER, worker);
+              });
+      case PAUSE_ACROSS_ELECTION ->
+          interruptChains(
+              (shard, _) -> {
+                pauseNode(worker);
+                shard.deposeLeader(Scheduler.SECOND);
+              });
+      case SLOW_COMMITS -> {
+        SimulatedGroup shard = cluster.pickRandom(cluster.shards);
+        long delayNanos = random.nextLong(5, 200) * Scheduler.MILLISECOND;
+        shard.addCommitDelay(delayNanos);
+        scheduleRecovery(kind, "", () -> shard.addCommitDelay(-delayNanos));
+      }
+      case OVERLOAD -> {
+        if (!isOverloaded) {
+          setTurnCost(500_000L << random.nextInt(4));
+          scheduleRecovery(kind, "", random.nextLong(2, 10) * Scheduler.SECOND, () -> setTurnCost(0));
+        }
+      }
+      case BACKUP -> {
+        long startMicros = cluster.getTimeMicros();
+        new SimulatedBackup(cluster).start(() -> recordFault(kind, "", startMicros));
       }
       case ISOLATE_WORKER -> partitionNodes(kind, List.of(worker), cluster.storeNames);
       case PARTITION, ONE_WAY_PARTITION -> {
@@ -140,6 +214,31 @@ final class FaultInjector {
     }
   }
 
+  /** Applies {@code fault} to a shard and its leader while chains are ahead of the commit. */
+  private void interruptChains(BiConsumer<SimulatedGroup, String> fault) {
+    startChains.run();
+    cluster.scheduler.schedule(
+        random.nextInt(2, 20) * cluster.network.drawLatencyNanos(),
+        () -> {
+          SimulatedGroup shard = cluster.pickRandom(cluster.shards);
+          String leader = shard.findLeaderName();
+          if (leader != null && !isStopped) {
+            fault.accept(shard, leader);
+          }
+        });
+  }
+
+  private void setTurnCost(long costNanos) {
+    isOverloaded = costNanos > 0;
+    cluster.workers.values().forEach(worker -> worker.executorThread.setTurnCostNanos(costNanos));
+  }
+
+  private void pauseNode(String name) {
+    SimulatedProcess process = cluster.getProcess(name);
+    process.pause();
+    scheduleRecovery(FaultKind.PAUSE, name, process::resume);
+  }
+
   private void killNode(FaultKind kind, String name) {
     if (cluster.getProcess(name).isKilled()) {
       return;
@@ -163,8 +262,23 @@ final class FaultInjector {
         }
       }
     }
+    blockDirections(kind, String.join(",", sources), directions);
+  }
+
+  private void blockRandomDirections(String name) {
+    blockDirections(
+        FaultKind.PARTIAL_PARTITION,
+        name,
+        cluster.listNodeNames().stream()
+            .filter(peer -> !peer.equals(name))
+            .flatMap(peer -> Stream.of(new Direction(name, peer), new Direction(peer, name)))
+            .filter(_ -> random.nextInt(3) == 0)
+            .toList());
+  }
+
+  private void blockDirections(FaultKind kind, String target, List<Direction> directions) {
     cluster.network.block(directions);
-    scheduleRecovery(kind, String.join(",", sources), () -> cluster.network.unblock(directions));
+    scheduleRecovery(kind, target, () -> cluster.network.unblock(directions));
   }
 
   private void shiftClock(SimulatedProcess process) {
@@ -186,6 +300,10 @@ final class FaultInjector {
 
   /** Durations range from below a renewal interval to above every timeout. */
   private void scheduleRecovery(FaultKind kind, String target, Runnable action) {
+    scheduleRecovery(kind, target, random.nextLong((300L << random.nextInt(6)) * Scheduler.MILLISECOND), action);
+  }
+
+  private void scheduleRecovery(FaultKind kind, String target, long durationNanos, Runnable action) {
     long startMicros = cluster.getTimeMicros();
     Runnable recovery =
         () -> {
@@ -193,9 +311,9 @@ final class FaultInjector {
           action.run();
         };
     pendingRecoveries.add(recovery);
-    cluster.scheduler.schedule(
-        random.nextLong((300L << random.nextInt(6)) * Scheduler.MILLISECOND),
-        () -> recover(recovery));
+    if (!isStopped) {
+      cluster.scheduler.schedule(durationNanos, () -> recover(recovery));
+    }
   }
 
   private void recover(Runnable recovery) {

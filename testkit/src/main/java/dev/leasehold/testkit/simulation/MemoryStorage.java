@@ -1,5 +1,7 @@
 package dev.leasehold.testkit.simulation;
 
+import java.util.List;
+import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.group.Checkpoint;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.group.StorageWriter;
@@ -20,6 +22,11 @@ final class MemoryStorage implements StorageView {
 
   MemoryStorage() {
     this(new TreeMap<>(Arrays::compareUnsigned));
+  }
+
+  MemoryStorage(List<ShardResponse.StorageEntry> initialEntries) {
+    this();
+    initialEntries.forEach(entry -> entries.put(entry.key(), entry.value()));
   }
 
   private MemoryStorage(NavigableMap<byte[], byte[]> entries) {

@@ -1,5 +1,6 @@
 package dev.leasehold.testkit.simulation;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.NullNode;
@@ -31,7 +32,8 @@ final class SimulatedClient {
   private final SimulatedCluster cluster;
   private final List<HistoryEvent> history;
   private final List<String> subscribedObjectIds = new ArrayList<>();
-  private long attemptCount;
+  private @Nullable SimulatedWorker fixedGateway;
+private long attemptCount;
   private int openOperationCount;
 
   SimulatedClient(SimulatedCluster cluster, List<HistoryEvent> history) {
@@ -43,7 +45,12 @@ final class SimulatedClient {
     return openOperationCount;
   }
 
-  void startOperation(Operation operation, int maxAttempts) {
+  /** Sends all later attempts through {@code gateway}, or through random workers if it is null. */
+void setGateway(@Nullable SimulatedWorker gateway) {
+ fixedGateway = gateway;
+}
+
+void startOperation(Operation operation, int maxAttempts) {
     openOperationCount++;
     sendAttempt(operation, maxAttempts);
   }
@@ -52,6 +59,24 @@ final class SimulatedClient {
   void runOperations(List<Operation> operations) {
     operations.forEach(operation -> startOperation(operation, Integer.MAX_VALUE));
     cluster.runUntil("all operations have ended", () -> openOperationCount == 0);
+  }
+
+  /** Starts an operation that ends once {@code objectId} has answered, or is known not to exist. */
+  void startProbe(String objectId) {
+    openOperationCount++;
+    cluster
+        .submitRequest(selectGateway(), objectId, GatewayMessage.CallMode.READ, new ObjectRequest.Inspect())
+        .thenAccept(
+            reply ->
+                cluster.scheduler.schedule(
+                    100 * Scheduler.MILLISECOND,
+                    () -> {
+                      openOperationCount--;
+                      if (reply instanceof ObjectReply.Failure failure
+                          && failure.code() != ErrorCode.NOT_FOUND) {
+                        startProbe(objectId);
+                      }
+                    }));
   }
 
   void recordFinalStates(List<String> objectIds) {
@@ -83,8 +108,12 @@ final class SimulatedClient {
     new SimulatedSubscriber(cluster, history, objectId).maintainSubscription();
   }
 
-  private void sendAttempt(Operation operation, int remainingAttempts) {
-    SimulatedWorker worker = cluster.pickRandom(cluster.workers.values());
+  private SimulatedWorker selectGateway() {
+ return fixedGateway != null ? fixedGateway : cluster.pickRandom(cluster.workers.values());
+}
+
+private void sendAttempt(Operation operation, int remainingAttempts) {
+    SimulatedWorker worker = selectGateway();
     long attemptId = ++attemptCount;
     history.add(
         new HistoryEvent.Invocation(

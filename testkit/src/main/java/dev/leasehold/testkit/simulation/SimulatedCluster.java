@@ -1,5 +1,11 @@
 package dev.leasehold.testkit.simulation;
 
+import java.util.random.RandomGenerator;
+import dev.leasehold.transport.EventLoop;
+import dev.leasehold.store.group.StateMachine;
+import dev.leasehold.store.group.StorageView;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -44,7 +50,9 @@ import java.util.stream.IntStream;
  * sequentially.
  */
 public final class SimulatedCluster {
-  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  static final long LARGE_HEAP_BYTES = 1L << 31;
+
+private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   final Scheduler scheduler = new Scheduler();
   final SplittableRandom random;
@@ -53,7 +61,8 @@ public final class SimulatedCluster {
   final List<String> storeNames;
   final Map<String, SimulatedWorker> workers = new TreeMap<>();
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
-  private final SimulatedWorld world;
+  private final List<ReplicaComparison> comparisons = new ArrayList<>();
+private final SimulatedWorld world;
   private final Options options;
   private final WorkerMetrics workerMetrics = new WorkerMetrics(new CompositeMeterRegistry());
   private final List<ScriptLogEntry> scriptLog = new ArrayList<>();
@@ -61,20 +70,24 @@ public final class SimulatedCluster {
   private WorldSettings settings = WorldSettings.INITIAL;
   private long callCount;
 
+  /**
+   * The cluster's size and limits.
+   *
+   * @param shardHeapBytes draws the heap of a replica, at each of its starts
+   * @param checksState whether each replica is a {@link CheckedShard}, whose cost per step grows
+   *     with the number of active objects and messages
+   */
   public record Options(
       int storeCount,
       int shardCount,
       int workerCount,
       long maxLatencyNanos,
       ExecutorLimits limits,
-      long shardHeapBytes) {
+      ToLongFunction<RandomGenerator> shardHeapBytes,
+      boolean checksState) {
     public Options(
-        int storeCount,
-        int shardCount,
-        int workerCount,
-        long maxLatencyNanos,
-        ExecutorLimits limits) {
-      this(storeCount, shardCount, workerCount, maxLatencyNanos, limits, 1L << 31);
+        int storeCount, int shardCount, int workerCount, long maxLatencyNanos, ExecutorLimits limits) {
+      this(storeCount, shardCount, workerCount, maxLatencyNanos, limits, _ -> LARGE_HEAP_BYTES, false);
     }
 
     public static Options createDefault(ExecutorLimits limits) {
@@ -92,6 +105,7 @@ public final class SimulatedCluster {
         IntStream.range(0, options.storeCount()).mapToObj(index -> "store-" + index).toList();
     for (int shardId = 0; shardId < options.shardCount(); shardId++) {
       shards.add(new SimulatedGroup(scheduler, network, random.split()));
+comparisons.add(new ReplicaComparison(shardId));
     }
     storeNames.forEach(this::startNode);
     for (int index = 0; index < options.workerCount(); index++) {
@@ -119,9 +133,9 @@ public final class SimulatedCluster {
     SimulatedProcess process =
         new SimulatedProcess(name, scheduler, random.nextLong(-(1L << 60), 1L << 60));
     processes.put(name, process);
-    Supplier<ClusterRouter> routerFactory = () -> new ClusterRouter(process, network, storeNames);
+    Function<EventLoop, ClusterRouter> routerFactory = loop -> new ClusterRouter(loop, network, storeNames);
     if (storeNames.contains(name)) {
-      startStore(process, routerFactory);
+      startStore(process, () -> routerFactory.apply(process));
     } else {
       SimulatedWorker worker =
           new SimulatedWorker(
@@ -191,8 +205,7 @@ public final class SimulatedCluster {
 
   public CompletableFuture<ObjectReply> submitCall(
       String objectId, String method, String arguments, CallKey key) {
-    return submit(
-        Call.createInvocation(
+    return submit(findRunningWorker(), Call.createInvocation(
             Role.SERVICE,
             objectId,
             method,
@@ -203,7 +216,12 @@ public final class SimulatedCluster {
 
   public CompletableFuture<ObjectReply> submitRequest(
       String objectId, GatewayMessage.CallMode mode, ObjectRequest request) {
-    return submit(
+    return submitRequest(findRunningWorker(), objectId, mode, request);
+  }
+
+  CompletableFuture<ObjectReply> submitRequest(
+      SimulatedWorker gateway, String objectId, GatewayMessage.CallMode mode, ObjectRequest request) {
+    return submit(gateway,
         new Call(
             objectId,
             createCallKey(),
@@ -214,7 +232,11 @@ public final class SimulatedCluster {
   }
 
   public ShardResponse sendRequest(int shardId, ShardRequest request) {
-    return waitFor(operatorRouter.sendShardRequest(shardId, request, TIMEOUT));
+    return waitFor(submitShardRequest(shardId, request));
+  }
+
+  CompletableFuture<ShardResponse> submitShardRequest(int shardId, ShardRequest request) {
+    return operatorRouter.sendShardRequest(shardId, request, TIMEOUT);
   }
 
   public <T extends ShardResponse> List<T> sendToAllShards(
@@ -276,7 +298,15 @@ public final class SimulatedCluster {
         .toList();
   }
 
-  boolean hasNextRelease() {
+  ReplicaComparison getComparison(int shardId) {
+ return comparisons.get(shardId);
+}
+
+boolean checksState() {
+ return options.checksState();
+}
+
+boolean hasNextRelease() {
     return settings.activeRelease() < world.getReleaseCount();
   }
 
@@ -300,14 +330,13 @@ public final class SimulatedCluster {
     return new CallKey("service", "call-" + ++callCount);
   }
 
-  private CompletableFuture<ObjectReply> submit(Call call) {
+  private SimulatedWorker findRunningWorker() {
+    return workers.values().stream().filter(worker -> worker.process.isRunning()).findFirst().orElseThrow();
+  }
+
+  private static CompletableFuture<ObjectReply> submit(SimulatedWorker gateway, Call call) {
     CompletableFuture<ObjectReply> reply = new CompletableFuture<>();
-    workers.values().stream()
-        .filter(worker -> worker.process.isRunning())
-        .findFirst()
-        .orElseThrow()
-        .forwarder
-        .submitCall(call, reply::complete);
+    gateway.forwarder.submitCall(call, reply::complete);
     return reply;
   }
 
@@ -320,19 +349,24 @@ public final class SimulatedCluster {
     }
   }
 
+  private StateMachine createShard(String storeName, ShardContext context, StorageView view) {
+    SimulatedGroup group = shards.get(context.shardId());
+    return options.checksState()
+        ? new CheckedShard(context, view, getComparison(context.shardId()), () -> group.getAppliedCount(storeName))
+        : new Shard(context, view);
+  }
+
   private void startStore(SimulatedProcess process, Supplier<ClusterRouter> routerFactory) {
     StoreServer server = new StoreServer(process, "simulation", shards.size(), storeNames);
     for (int shardId = 0; shardId < shards.size(); shardId++) {
       ShardContext context =
           new ShardContext(
               shardId,
-              shards.size(),
-              process,
-              task -> process.schedule(5 * network.drawLatencyNanos(), task),
+              shards.size(), new SimulatedThread(process), task -> process.schedule(5 * network.drawLatencyNanos(), task),
               routerFactory,
               new CompositeMeterRegistry(),
-              options.shardHeapBytes());
-      GroupHost host = new GroupHost(shardId, process, view -> new Shard(context, view));
+              options.shardHeapBytes().applyAsLong(random));
+      GroupHost host = new GroupHost(shardId, context.loop(), view -> createShard(process.name, context, view));
       shards.get(shardId).startReplica(process.name, host);
       server.addGroup(host);
     }

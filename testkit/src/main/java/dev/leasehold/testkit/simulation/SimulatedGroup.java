@@ -1,5 +1,7 @@
 package dev.leasehold.testkit.simulation;
 
+import java.util.function.Predicate;
+import static java.util.Objects.requireNonNull;
 import dev.leasehold.store.group.GroupHost;
 import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.store.group.StorageView;
@@ -33,6 +35,8 @@ final class SimulatedGroup {
 
   private @Nullable Term current;
   private long termNumber;
+  private long commitDelayNanos;
+  private Predicate<String> mayLead = _ -> true;
 
   SimulatedGroup(Scheduler scheduler, SimulatedNetwork network, RandomGenerator random) {
     this.scheduler = scheduler;
@@ -68,14 +72,36 @@ final class SimulatedGroup {
     return current == null ? null : current.leader.process.name;
   }
 
+  int getCommittedCount() {
+    return committedEntries.size();
+  }
+
+  int getAppliedCount(String replicaName) {
+    return requireNonNull(replicas.get(replicaName)).getAppliedCount();
+  }
+
+  /** Adds the time of a sync to the commit of each later proposal. */
+  void addCommitDelay(long delayNanos) {
+    commitDelayNanos += delayNanos;
+  }
+
+  /** Models that leadership leaves the replicas which some nodes cannot reach. */
+  void restrictLeaders(Predicate<String> filter) {
+    mayLead = filter;
+  }
+
   /** Ends the current term. Its leader learns of that within {@code maxNoticeNanos}. */
   void deposeLeader(long maxNoticeNanos) {
-    Term term = current;
-    if (term == null) {
-      return;
+    if (current != null) {
+      deposeLeader(maxNoticeNanos, random.nextInt(current.proposals.size() + 1));
     }
+  }
+
+  /** Of the uncommitted proposals, only the first {@code survivingCount} reach the next leader. */
+  void deposeLeader(long maxNoticeNanos, int survivingCount) {
+    Term term = requireNonNull(current);
     current = null;
-    for (int count = random.nextInt(term.proposals.size() + 1); count > 0; count--) {
+    for (int count = survivingCount; count > 0; count--) {
       committedEntries.add(term.proposals.remove());
     }
     term.leader.process.schedule(
@@ -90,7 +116,7 @@ final class SimulatedGroup {
     Term term = current;
     if (term == null) {
       electLeader();
-    } else if (hasQuorum(term.leader)) {
+    } else if (canLead(term.leader)) {
       for (SimulatedReplica replica : replicas.values()) {
         if (!servingReplicas.contains(replica) && canReach(term.leader, replica)) {
           replica.applyEntries(committedEntries.size());
@@ -104,7 +130,7 @@ final class SimulatedGroup {
   private void electLeader() {
     List<SimulatedReplica> candidates =
         replicas.values().stream()
-            .filter(replica -> hasQuorum(replica) && !servingReplicas.contains(replica))
+            .filter(replica -> canLead(replica) && !servingReplicas.contains(replica))
             .toList();
     if (candidates.isEmpty()) {
       return;
@@ -116,7 +142,11 @@ final class SimulatedGroup {
     leader.host.startLeading(++termNumber, current);
   }
 
-  private boolean canReach(SimulatedReplica from, SimulatedReplica to) {
+  private boolean canLead(SimulatedReplica replica) {
+ return hasQuorum(replica) && mayLead.test(replica.process.name);
+}
+
+private boolean canReach(SimulatedReplica from, SimulatedReplica to) {
     return from.process.isRunning()
         && to.process.isRunning()
         && !network.isBlocked(from.process.name, to.process.name)
@@ -142,7 +172,7 @@ final class SimulatedGroup {
     @Override
     public void propose(byte[] entry) {
       proposals.add(entry);
-      confirmLeadership(
+awaitQuorum(commitDelayNanos + drawRoundTripNanos(),
           () -> {
             committedEntries.add(proposals.remove());
             leader.applyEntries(committedEntries.size());
@@ -151,7 +181,7 @@ final class SimulatedGroup {
 
     @Override
     public void confirmLeadership(Runnable callback) {
-      awaitQuorum(network.drawLatencyNanos() + network.drawLatencyNanos(), callback);
+      awaitQuorum(drawRoundTripNanos(), callback);
     }
 
     @Override
@@ -174,7 +204,11 @@ final class SimulatedGroup {
       leader.startCheckpoint(callback);
     }
 
-    private void awaitQuorum(long delayNanos, Runnable callback) {
+    private long drawRoundTripNanos() {
+ return network.drawLatencyNanos() + network.drawLatencyNanos();
+}
+
+private void awaitQuorum(long delayNanos, Runnable callback) {
       scheduler.schedule(
           delayNanos,
           () -> {

@@ -102,18 +102,19 @@ final class SimulatedNetwork implements Network {
 
   @Override
   public void connect(String address, EventLoop loop, Connection.Listener listener) {
-    SimulatedProcess process = (SimulatedProcess) loop;
-    process.schedule(
+    SimulatedThread thread = loop instanceof SimulatedThread own ? own : new SimulatedThread((SimulatedProcess) loop);
+    SimulatedProcess process = thread.process;
+    thread.schedule(
         2 * drawLatencyNanos(),
         () -> {
           Server server = servers.get(address);
           if (server == null || server.process().isKilled()) {
             listener.onClosed();
           } else if (isBlocked(process.name, address) || isBlocked(address, process.name)) {
-            process.schedule(Scheduler.SECOND, listener::onClosed);
+            thread.schedule(Scheduler.SECOND, listener::onClosed);
           } else {
-            Endpoint client = new Endpoint(process, listener);
-            Endpoint accepted = new Endpoint(server.process(), server.listenerFactory().get());
+            Endpoint client = new Endpoint(thread, listener);
+            Endpoint accepted = new Endpoint(new SimulatedThread(server.process()), server.listenerFactory().get());
             client.peer = accepted;
             accepted.peer = client;
             endpoints.add(client);
@@ -127,7 +128,8 @@ final class SimulatedNetwork implements Network {
   private record Arrival(long dueNanos, Runnable action) {}
 
   private final class Endpoint implements Connection {
-    private final SimulatedProcess process;
+    private final SimulatedThread thread;
+private final SimulatedProcess process;
     private final Listener listener;
     private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
     private Endpoint peer = this;
@@ -135,8 +137,7 @@ final class SimulatedNetwork implements Network {
     private boolean isStalled;
     private boolean isClosed;
 
-    Endpoint(SimulatedProcess process, Listener listener) {
-      this.process = process;
+    Endpoint(SimulatedThread thread, Listener listener) { this.thread = thread; this.process = thread.process;
       this.listener = listener;
     }
 
@@ -160,7 +161,7 @@ final class SimulatedNetwork implements Network {
         return;
       }
       isClosed = true;
-      process.execute(listener::onClosed);
+      thread.execute(listener::onClosed);
       if (random.nextBoolean()) {
         peer.arrivals.clear();
       }
@@ -178,7 +179,7 @@ final class SimulatedNetwork implements Network {
       while (!isStalled
           && !arrivals.isEmpty()
           && arrivals.getFirst().dueNanos() <= scheduler.getNanoTime()) {
-        process.runTask(arrivals.remove().action());
+        thread.runTask(arrivals.remove().action());
       }
     }
 

@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * One incarnation of a node. It is the event loop of everything in it, and can be paused or killed.
+ * One incarnation of a node. It can be paused or killed, and is the event loop of everything in it that has no {@link SimulatedThread}.
  */
 final class SimulatedProcess implements EventLoop {
   /** The wall-clock time at the start of every simulation. */
@@ -91,6 +91,10 @@ final class SimulatedProcess implements EventLoop {
 
   @Override
   public long getTimeMillis() {
-    return START_TIME_MILLIS + clockOffsetMillis + scheduler.getNanoTime() / Scheduler.MILLISECOND;
+    return getTimeMillisAfter(0);
+  }
+
+  long getTimeMillisAfter(long delayNanos) {
+    return START_TIME_MILLIS + clockOffsetMillis + (scheduler.getNanoTime() + delayNanos) / Scheduler.MILLISECOND;
   }
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.testkit.simulation;
 
+import org.jspecify.annotations.Nullable;
 import dev.leasehold.store.group.Checkpoint;
 import dev.leasehold.store.group.GroupHost;
 import dev.leasehold.store.group.StorageView;
@@ -19,7 +20,8 @@ final class SimulatedReplica {
   private final ArrayDeque<Runnable> pendingWrites = new ArrayDeque<>();
   final SimulatedProcess process;
   final GroupHost host;
-  private DiskImage written;
+  private @Nullable Checkpoint latestCheckpoint;
+private DiskImage written;
   private DiskImage flushed;
   private int appliedCount;
 
@@ -30,7 +32,7 @@ final class SimulatedReplica {
   SimulatedReplica(
       GroupHost host, DiskImage disk, List<byte[]> committedEntries, RandomGenerator random) {
     this.host = host;
-    this.process = (SimulatedProcess) host.getLoop();
+    this.process = host.getLoop() instanceof SimulatedThread thread ? thread.process : (SimulatedProcess) host.getLoop();
     this.committedEntries = committedEntries;
     this.random = random;
     meanCheckpointEntries = 1 << random.nextInt(6, 11);
@@ -44,10 +46,17 @@ final class SimulatedReplica {
     return flushed;
   }
 
-  void applyEntries(int entryCount) {
+  int getAppliedCount() {
+ return appliedCount;
+}
+
+void applyEntries(int entryCount) {
     while (appliedCount < entryCount) {
       host.apply(committedEntries.get(appliedCount++));
-      if (random.nextInt(meanCheckpointEntries) == 0) {
+      if (latestCheckpoint != null && random.nextInt(8) == 0 && !latestCheckpoint.continueCapture()) {
+ latestCheckpoint = null;
+ }
+ if (random.nextInt(meanCheckpointEntries) == 0) {
         startCheckpoint(StorageView::close);
       }
     }
@@ -55,7 +64,8 @@ final class SimulatedReplica {
 
   void startCheckpoint(Consumer<StorageView> callback) {
     Checkpoint checkpoint = host.captureCheckpoint();
-    int capturedCount = appliedCount;
+    latestCheckpoint = checkpoint;
+int capturedCount = appliedCount;
     pendingWrites.add(
         () -> {
           written = new DiskImage(written.storage().writeCheckpoint(checkpoint), capturedCount);
@@ -65,7 +75,7 @@ final class SimulatedReplica {
           checkpoint.complete(written.storage().openView());
           callback.accept(written.storage().openView());
         });
-    process.schedule(
+    host.getLoop().schedule(
         random.nextLong(300 * Scheduler.MILLISECOND), () -> pendingWrites.remove().run());
   }
 }

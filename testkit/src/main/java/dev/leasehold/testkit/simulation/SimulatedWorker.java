@@ -1,5 +1,7 @@
 package dev.leasehold.testkit.simulation;
 
+import dev.leasehold.transport.EventLoop;
+import java.util.function.Function;
 import dev.leasehold.gateway.forwarding.Forwarder;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.transport.ClusterRouter;
@@ -18,7 +20,8 @@ import java.util.random.RandomGenerator;
 final class SimulatedWorker {
   private static final long HEAP_BYTES = 128 << 20;
   final SimulatedProcess process;
-  final LeaseRenewer renewer;
+  final SimulatedThread executorThread;
+final LeaseRenewer renewer;
   final ObjectExecutor executor;
   final Forwarder forwarder;
 
@@ -27,19 +30,19 @@ final class SimulatedWorker {
 
   SimulatedWorker(
       SimulatedProcess process,
-      Supplier<ClusterRouter> routerFactory,
+      Function<EventLoop, ClusterRouter> routerFactory,
       RandomGenerator random,
       SimulatedWorld world,
       ExecutorLimits limits,
       WorkerMetrics metrics,
       Consumer<ScriptLogEntry> scriptLog) {
     this.process = process;
-    renewer = new LeaseRenewer(routerFactory.get());
+    executorThread = new SimulatedThread(process);
+renewer = new LeaseRenewer(routerFactory.apply(process));
     executor =
         new ObjectExecutor(
             new ExecutorContext(
-                process.name,
-                routerFactory.get(),
+                process.name, routerFactory.apply(executorThread),
                 renewer,
                 random,
                 world.getEngine(),
@@ -56,6 +59,6 @@ final class SimulatedWorker {
     forwarder = new Forwarder(process, executor::hasValidLease);
     renewer.start();
     executor.start();
-    routerFactory.get().start(forwarder::joinCluster);
+    routerFactory.apply(process).start(forwarder::joinCluster);
   }
 }

@@ -24,7 +24,7 @@ public final class SimulatedWorld implements AutoCloseable {
     }
   }
 
-  ScriptEngine getEngine() {
+  public ScriptEngine getEngine() {
     return engine;
   }
 
@@ -32,7 +32,7 @@ public final class SimulatedWorld implements AutoCloseable {
     return releases.get(number - 1);
   }
 
-  int getReleaseCount() {
+  public int getReleaseCount() {
     return releases.size();
   }
 

@@ -1,5 +1,6 @@
 package dev.leasehold.testkit.simulation;
 
+import java.util.random.RandomGenerator;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.testkit.history.CheckReport;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One seeded run of the test world. The safety phase has load and faults. In the liveness phase the
+ * One seeded run of the test world. The safety phase has load and faults, and may end with a lasting fault of a minority. In the liveness phase the
  * faults have ended, and every operation must finish, ticks must catch up and the world must become
  * idle. The history is then checked against every promise.
  */
@@ -49,20 +50,26 @@ public final class Simulation {
       @Nullable CheckReport report,
       @Nullable String failure) {}
 
-  private Simulation(long seed, SimulatedWorld world, List<HistoryEvent> history) {
+  private Simulation(long seed, SimulatedWorld world, List<HistoryEvent> history, boolean checksState) {
     this.history = history;
     SplittableRandom random = new SplittableRandom(seed);
     ExecutorLimits limits = ExecutorLimits.DEFAULT.withIdleTimeout(50L << random.nextInt(10));
-    cluster =
+    int shardCount = random.nextBoolean() ? 1 : random.nextInt(2, 6);
+cluster =
         new SimulatedCluster(
             random.nextLong(),
             world,
             new SimulatedCluster.Options(
                 random.nextInt(5) == 0 ? 5 : 3,
-                random.nextInt(1, 6),
+                shardCount,
                 random.nextInt(1, 6),
                 200_000L << random.nextInt(7),
-                limits));
+                limits,
+                generator -> drawHeapBytes(generator, shardCount),
+                checksState));
+    // With most seeds, a commit takes as long as several hops.
+    long commitDelayNanos = random.nextInt(4) == 0 ? 0 : Scheduler.MILLISECOND << random.nextInt(1, 5);
+    cluster.shards.forEach(shard -> shard.addCommitDelay(commitDelayNanos));
     workload =
         new Workload(
             random.nextLong(),
@@ -73,7 +80,7 @@ public final class Simulation {
                 random.nextInt(2, 7),
                 random.nextInt(1, 4)));
     client = new SimulatedClient(cluster, history);
-    faults = new FaultInjector(cluster, history);
+    faults = new FaultInjector(cluster, history, this::startChains);
     history.add(HistoryEvent.Header.of(seed, 10, true, !faults.changesClocks()));
   }
 
@@ -84,9 +91,14 @@ public final class Simulation {
   }
 
   public static Result runSeed(long seed, SimulatedWorld world) {
+    return runSeed(seed, world, /* checksState= */ true);
+  }
+
+  /** Without {@code checksState}, the trace is the same and only the history is checked. */
+  static Result runSeed(long seed, SimulatedWorld world, boolean checksState) {
     List<HistoryEvent> history = new ArrayList<>();
     try {
-      Simulation simulation = new Simulation(seed, world, history);
+      Simulation simulation = new Simulation(seed, world, history, checksState);
       simulation.runLivenessPhase(simulation.runSafetyPhase());
       CheckReport report = CheckReport.check(new History(history));
       return new Result(
@@ -110,8 +122,8 @@ public final class Simulation {
     long endNanos = startNanos + cluster.random.nextInt(6, 16) * Scheduler.SECOND;
     long maxIntervalNanos = (30L << cluster.random.nextInt(3)) * Scheduler.MILLISECOND;
     while (cluster.scheduler.getNanoTime() < endNanos || !faults.hasInjectedFault()) {
-      for (int count = cluster.random.nextInt(1, 6);
-          count > 0 && client.getOpenOperationCount() < MAX_OPEN_OPERATIONS;
+      int loadFactor = faults.isOverloaded() ? 2 : 1;
+ for (int count = loadFactor * cluster.random.nextInt(1, 6); count > 0 && client.getOpenOperationCount() < loadFactor * MAX_OPEN_OPERATIONS;
           count--) {
         client.startOperation(
             createOperation(), cluster.random.nextInt(10) == 0 ? 1 : Integer.MAX_VALUE);
@@ -119,7 +131,22 @@ public final class Simulation {
       cluster.scheduler.runFor(cluster.random.nextLong(maxIntervalNanos));
     }
     faults.stop();
+if (cluster.random.nextBoolean()) {
+ runWithFaultyMinority();
+}
     return Duration.ofNanos(cluster.scheduler.getNanoTime() - startNanos);
+  }
+
+  /** While a connected majority of the stores and one worker exist, every object must answer. */
+  private void runWithFaultyMinority() {
+    // With no delay, nodes that were down start into the faults. With one, they own objects first.
+    cluster.scheduler.runFor(cluster.random.nextInt(2) * Scheduler.SECOND);
+    client.setGateway(faults.injectMinorityFaults());
+    Workload.listObjectIds(history).forEach(client::startProbe);
+    client.runOperations(
+        workload.listCounterIds().stream().map(id -> workload.createOperation(id, "append")).toList());
+    client.setGateway(null);
+    faults.stop();
   }
 
   private void runLivenessPhase(Duration faultDuration) {
@@ -137,6 +164,20 @@ public final class Simulation {
       throw new IllegalStateException("Objects were quarantined: " + quarantined);
     }
     client.recordFinalStates(Workload.listObjectIds(history));
+  }
+
+  private void startChains() {
+    if (client.getOpenOperationCount() < MAX_OPEN_OPERATIONS) {
+      client.startOperation(workload.createChain(cluster.random.nextInt(4, 12)), Integer.MAX_VALUE);
+      client.startOperation(workload.createChain(cluster.random.nextInt(4, 12)), Integer.MAX_VALUE);
+    }
+  }
+
+  /** Two thirds of the replicas have room for only 3 to 50 messages per shard of the cluster. */
+  private static long drawHeapBytes(RandomGenerator random, int shardCount) {
+    return random.nextInt(3) == 0
+        ? SimulatedCluster.LARGE_HEAP_BYTES
+        : (16_384L * shardCount) << random.nextInt(5);
   }
 
   private Operation createOperation() {

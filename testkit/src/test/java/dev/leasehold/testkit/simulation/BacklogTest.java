@@ -142,7 +142,7 @@ class BacklogTest {
             1,
             world,
             new SimulatedCluster.Options(
-                3, shardCount, 2, 500_000, ExecutorLimits.DEFAULT, HEAP_BYTES));
+                3, shardCount, 2, 500_000, ExecutorLimits.DEFAULT, _ -> HEAP_BYTES, /* checksState= */ true));
   }
 
   private void restartStores() {

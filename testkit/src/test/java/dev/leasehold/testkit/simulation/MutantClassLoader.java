@@ -1,5 +1,6 @@
 package dev.leasehold.testkit.simulation;
 
+import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -14,6 +15,10 @@ import javax.tools.ToolProvider;
  * tests.
  */
 final class MutantClassLoader extends ClassLoader {
+  /** These use no mutated class, so all mutants share their compiled code and the scripts'. */
+  private static final Pattern SHARED_CLASSES =
+      Pattern.compile("dev.leasehold.(protocol|transport|script|testkit.history|testkit.simulation.SimulatedWorld)");
+
   private final Path classDirectory;
 
   MutantClassLoader(Path sourceFile, Map<String, String> replacements, Path classDirectory)
@@ -44,7 +49,7 @@ final class MutantClassLoader extends ClassLoader {
   @Override
   protected synchronized Class<?> loadClass(String name, boolean resolve)
       throws ClassNotFoundException {
-    if (!name.startsWith("dev.leasehold.")) {
+    if (!name.startsWith("dev.leasehold.") || SHARED_CLASSES.matcher(name).lookingAt()) {
       return super.loadClass(name, resolve);
     }
     Class<?> loaded = findLoadedClass(name);

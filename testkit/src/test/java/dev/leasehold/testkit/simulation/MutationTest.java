@@ -1,5 +1,10 @@
 package dev.leasehold.testkit.simulation;
 
+import java.util.function.BiPredicate;
+import java.lang.reflect.Method;
+import org.junit.jupiter.api.AfterAll;
+import java.lang.reflect.Constructor;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.testkit.history.Check;
@@ -11,8 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Plants one defect per promise in the production code, and expects that promise's checker to
- * report it.
+ * Plants one defect per promise in the production code, and expects that promise's checker to report it. Each rule of early delivery has a defect too, which its directed test must detect.
  */
 class MutationTest {
   private static final String SHARD = "store/src/main/java/dev/leasehold/store/shard/";
@@ -20,20 +24,34 @@ class MutationTest {
   private static final String WORKER = "worker/src/main/java/dev/leasehold/worker/";
   private static final String GATEWAY = "gateway/src/main/java/dev/leasehold/gateway/";
   private static final int MAX_SEED = 60;
+private static final SimulatedWorld WORLD = Simulation.createWorld();
 
   @TempDir Path classDirectory;
 
   /** Loaded by the mutant's class loader. */
-  public static final class SeedSearch implements Predicate<String> {
+  public static final class SeedSearch implements BiPredicate<SimulatedWorld, Check> {
     @Override
-    public boolean test(String checkName) {
-      Check check = Check.valueOf(checkName);
-      try (SimulatedWorld world = Simulation.createWorld()) {
-        return LongStream.rangeClosed(1, MAX_SEED)
-            .mapToObj(seed -> Simulation.runSeed(seed, world).report())
-            .anyMatch(report -> report != null && !report.violations().get(check).isEmpty());
-      }
+    public boolean test(SimulatedWorld world, Check check) {
+      // An invariant could end a run before its history is checked.
+      return LongStream.rangeClosed(1, MAX_SEED)
+          .mapToObj(seed -> Simulation.runSeed(seed, world, /* checksState= */ false).report())
+          .anyMatch(report -> report != null && !report.violations().get(check).isEmpty());
     }
+  }
+
+  /** Loaded by the mutant's class loader. */
+  public static final class FailureSearch implements BiPredicate<SimulatedWorld, String> {
+    @Override
+    public boolean test(SimulatedWorld world, String expectedMessage) {
+      return LongStream.rangeClosed(1, MAX_SEED)
+          .mapToObj(seed -> Simulation.runSeed(seed, world).failure())
+          .anyMatch(failure -> failure != null && failure.contains(expectedMessage));
+    }
+  }
+
+  @AfterAll
+  static void closeWorld() {
+    WORLD.close();
   }
 
   @Test
@@ -138,19 +156,149 @@ class MutationTest {
         Map.of("position == FROM_NOW ? eventCount : position", "eventCount"));
   }
 
-  @SuppressWarnings("unchecked")
+  @Test
+  void detectsChangeBeforeMarkModified() throws Exception {
+    String mark = "state.objects.markModified(object);";
+    assertFound(
+        FailureSearch.class,
+        "a checkpoint of",
+        SHARD + "state/BatchApplier.java",
+        Map.of(mark, "state.setStatusFlags(object, record.flags); " + mark));
+  }
+
+  @Test
+  void detectsDeliveryWindowThatLeaks() throws Exception {
+    assertFound(
+        FailureSearch.class,
+        "windowBytes sums the delivered inputs",
+        SHARD + "leader/WorkerSession.java",
+        Map.of("windowBytes -= byteCount;", "windowBytes -= byteCount - 1;"));
+  }
+
+  @Test
+  void detectsBackupThatHoldsNoChannel() throws Exception {
+    assertFound(
+        FailureSearch.class, "In the backup", SHARD + "leader/CutService.java", Map.of("receiver.holdChannels();", ""));
+  }
+
+  @Test
+  void detectsInputThatNeedNotExist() throws Exception {
+    assertTestFails(
+        "leaderAndWorkerLostTogetherReloadOnlyDependents",
+        "visit count and nonce",
+        SHARD + "state/MessageTable.java",
+        Map.of("return wasStored;", "return true;"));
+  }
+
+  @Test
+  void detectsMessageIdThatAReloadedSenderRepeats() throws Exception {
+    assertTestFails(
+        "pausedReceiverCannotConsumeTheMessageOfAReloadedSender",
+        "visit count and nonce",
+        SHARD + "state/BatchParser.java",
+        Map.of("batch.registrationId()", "(record.computeHash() >>> 1)", "batch.batchNumber()", "record.version"));
+  }
+
+  @Test
+  void detectsResentBatchThatIsNotHeld() throws Exception {
+    assertTestFails(
+        "electionsReloadNothingUnderLongChains",
+        "rejected records",
+        SHARD + "leader/BatchSequencer.java",
+        Map.of("batch.isResent()", "false"));
+  }
+
+  @Test
+  void detectsUnlimitedEarlyDelivery() throws Exception {
+    assertTestFails(
+        "stopsAfter20MillisecondsWithoutCommit",
+        "duration of early delivery",
+        SHARD + "leader/EarlyDelivery.java",
+        Map.of("> MAX_UNCOMMITTED_NANOS", "> Long.MAX_VALUE"));
+  }
+
+  @Test
+  void detectsEarlyDeliveryBehindARevocation() throws Exception {
+    assertTestFails(
+        "deliversNothingBehindAnUncommittedRevocation",
+        "turns that have run",
+        SHARD + "leader/EarlyDelivery.java",
+        Map.of("default -> false;", "default -> true;"));
+  }
+
+  @Test
+  void detectsChannelAcknowledgementBeforeCommit() throws Exception {
+    assertTestFails(
+        "acknowledgesNoChannelMessageBeforeCommit",
+        "visits after the election",
+        SHARD + "leader/ChannelReceiver.java",
+        Map.of(
+            "channel.proposedEnd = endSequence;",
+            "channel.committedEnd = channel.proposedEnd = endSequence; channel.needsAcknowledgement = true;"));
+  }
+
+  @Test
+  void detectsEventBeforeCommit() throws Exception {
+    String field = "private final EventPublisher events;";
+    String method = "private Runnable prepareBatch(WorkerMessage.Batch batch) {";
+    assertTestFails(
+        "publishesNoReplyOrEventBeforeCommit",
+        "events before the commit",
+        SHARD + "leader/ShardLeader.java",
+        Map.of(
+            field,
+            field + "private ClientLink subscriber;",
+            "events.subscribe(link,",
+            "events.subscribe(subscriber = link,",
+            method,
+            method
+                + """
+                  var input = new dev.leasehold.protocol.codec.ByteReader(batch.records());
+                  while (input.hasRemaining()) {
+                    var turn = dev.leasehold.protocol.shard.TurnRecord.CODEC.read(input);
+                    long number = term.state.objects.load(turn.objectId()).getEventCount();
+                    for (byte[] event : turn.events()) {
+                      subscriber.sendEvent(new GatewayMessage.Event(turn.objectId(), ++number, event));
+                    }
+                  }
+                  """));
+  }
+
   private void assertDetected(Check check, String sourcePath, Map<String, String> replacements)
       throws Exception {
-    ClassLoader loader =
-        new MutantClassLoader(
-            Path.of(System.getProperty("leasehold.home"), sourcePath),
-            replacements,
-            classDirectory);
-    Predicate<String> search =
-        (Predicate<String>)
-            loader.loadClass(SeedSearch.class.getName()).getConstructor().newInstance();
-    assertThat(search.test(check.name()))
-        .as("%s reports a violation within %d seeds", check, MAX_SEED)
-        .isTrue();
+    assertFound(SeedSearch.class, check, sourcePath, replacements);
+  }
+
+  @SuppressWarnings("unchecked")
+  private <T> void assertFound(
+      Class<? extends BiPredicate<SimulatedWorld, T>> searchClass, T expected, String sourcePath, Map<String, String> replacements)
+      throws Exception {
+    var search = (BiPredicate<SimulatedWorld, T>) createInMutant(searchClass, sourcePath, replacements);
+    assertThat(search.test(WORLD, expected)).as("%s is reported within %d seeds", expected, MAX_SEED).isTrue();
+  }
+
+  /** Expects the assertion with {@code description} of one {@link EarlyDeliveryTest} to fail. */
+  private void assertTestFails(String testName, String description, String sourcePath, Map<String, String> replacements)
+      throws Exception {
+    Object test = createInMutant(EarlyDeliveryTest.class, sourcePath, replacements);
+    assertThatThrownBy(() -> invokeMethod(test, testName))
+        .cause()
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining(description);
+    invokeMethod(test, "closeWorld");
+  }
+
+  private Object createInMutant(Class<?> type, String sourcePath, Map<String, String> replacements) throws Exception {
+    Path sourceFile = Path.of(System.getProperty("leasehold.home"), sourcePath);
+    Constructor<?> constructor =
+        new MutantClassLoader(sourceFile, replacements, classDirectory).loadClass(type.getName()).getDeclaredConstructor();
+    constructor.setAccessible(true);
+    return constructor.newInstance();
+  }
+
+  private static void invokeMethod(Object target, String name) throws Exception {
+    Method method = target.getClass().getDeclaredMethod(name);
+    method.setAccessible(true);
+    method.invoke(target);
   }
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.leader;
 
+import java.util.function.Consumer;
 import dev.leasehold.store.shard.state.Registration;
 import dev.leasehold.store.shard.state.StoredMessages;
 import dev.leasehold.store.shard.state.StoredObject;
@@ -38,6 +39,15 @@ final class ObjectQueues {
   void removeSession(WorkerSession session) {
     if (sessions.remove(session)) {
       sessionsByRegistration.remove(session.registration.id);
+    }
+  }
+
+  void forEachQueue(Consumer<ObjectQueue> action) {
+    for (int index = 1; index < queues.size(); index++) {
+      ObjectQueue queue = queues.get(index);
+      if (queue != null) {
+        action.accept(queue);
+      }
     }
   }
 

@@ -28,7 +28,11 @@ final class QueuedMessage extends QueuedInput implements InboxMessage.Attachment
     return queue == null ? 0 : queue.size;
   }
 
-  boolean isStored() {
+  @Nullable InboxMessage getMessage() {
+ return message;
+}
+
+boolean isStored() {
     return message == null;
   }
 

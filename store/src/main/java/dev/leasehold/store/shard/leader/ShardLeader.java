@@ -102,7 +102,11 @@ public final class ShardLeader implements Leader, ShardObserver {
     }
   }
 
-  public void applyProposal(byte[] entry, CommandApplier applier) {
+  public void checkInvariants() {
+ LeaderInvariants.checkTerm(term, placement);
+}
+
+public void applyProposal(byte[] entry, CommandApplier applier) {
     term.proposer.applyProposal(entry, applier);
     pendingCalls.sendReadyAnswers();
   }

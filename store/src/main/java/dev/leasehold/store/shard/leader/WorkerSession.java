@@ -148,7 +148,15 @@ final class WorkerSession extends FramePacer.Output {
     return true;
   }
 
-  void addDelivery(Supplier<Delivery> delivery, int byteCount) {
+  boolean isBlocking(ObjectQueue queue) {
+ return blockedQueues.contains(queue);
+}
+
+long getWindowBytes() {
+ return windowBytes;
+}
+
+void addDelivery(Supplier<Delivery> delivery, int byteCount) {
     deliveries.add(delivery);
     deliveryBytes += byteCount;
     windowBytes += byteCount;

@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.state;
 
+import java.util.function.BiConsumer;
 import dev.leasehold.protocol.CallIds;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.store.group.Checkpoint;
@@ -115,6 +116,29 @@ public final class CallTable {
     }
     byte[] value = storedCalls.mayContain(call.timestampMillis, hash) ? view.get(key) : null;
     return value == null ? null : SavedCall.CODEC.decode(value);
+  }
+
+  /** Visits the key and value of each call that {@link #canConsume} depends on, in any order. */
+  void forEachCall(BiConsumer<byte[], byte[]> visitor) {
+    runningDigests.forEach(
+        (call, digest) -> visitor.accept(call.bytes, SavedCall.CODEC.encode(new SavedCall(digest, null))));
+    long expiryMillis = Math.max(0, watermarkMillis - EXPIRY_MARGIN_MILLIS);
+    for (Int2LongOpenHashMap index : indexes) {
+      for (long position : index.values().toLongArray()) {
+        for (Arena.Fragment key : arena.readChain(position, 0)) {
+          if (StorageKeys.decodeTimedKeyTime(key.data()) >= expiryMillis) {
+            visitor.accept(key.data(), arena.read(key.tag()).data());
+          }
+        }
+      }
+    }
+    view.scan(
+        StorageKeys.encodeTimedKey(StorageKeys.CALL, expiryMillis, StorageKeys.EMPTY),
+        StorageKeys.getEndKey(StorageKeys.CALL),
+        (key, value) -> {
+          visitor.accept(key, value);
+          return true;
+        });
   }
 
   void startCall(StoredCallKey call, long digest) {

@@ -53,7 +53,11 @@ public final class Outbox {
         nextSequence, List.copyOf(recent.values()), trimmedSequence, storedCount, storedBytes);
   }
 
-  long getSentCount() {
+  public long getTrimmedCount() {
+ return trimmedSequence;
+}
+
+public long getSentCount() {
     return nextSequence;
   }
 

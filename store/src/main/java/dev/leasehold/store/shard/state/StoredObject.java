@@ -165,7 +165,11 @@ public final class StoredObject {
     return owner != null && owner.equals(registration) && epoch == expectedEpoch;
   }
 
-  public int getAttachmentIndex() {
+  public boolean isIndexed() {
+ return isIndexed;
+}
+
+public int getAttachmentIndex() {
     return attachmentIndex;
   }
 

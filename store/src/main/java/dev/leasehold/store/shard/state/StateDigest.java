@@ -1,0 +1,187 @@
+package dev.leasehold.store.shard.state;
+
+import dev.leasehold.protocol.shard.ShardRequest;
+import java.util.ArrayList;
+import java.util.List;
+import dev.leasehold.store.group.StorageView;
+import java.util.HashMap;
+import java.util.zip.CRC32C;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import java.util.Objects;
+import dev.leasehold.protocol.shard.ShardResponse;
+import java.util.Map;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static dev.leasehold.store.shard.state.StateInvariants.require;
+
+import it.unimi.dsi.fastutil.HashCommon;
+
+/**
+ * Hashes the logical content of a {@link ShardState}, for comparisons between replicas. The result
+ * does not depend on what is in memory and what in storage. Nothing is loaded or changed.
+ */
+public final class StateDigest {
+  private final ShardState state;
+  private final Map<String, Long> parts = new HashMap<>();
+  private long objectCount;
+  private long messageCount;
+
+  private StateDigest(ShardState state) {
+    this.state = state;
+  }
+
+  /** Covers what needs no read of storage: counters, registrations and the resident headers. */
+  public static long computeSummary(ShardState state) {
+    long sum =
+        hashNumbers(
+            state.settings.hashCode(),
+            state.importPhases.hashCode(),
+            state.lastRegistrationId,
+            state.objectCount,
+            state.openWorkCount,
+            state.rejectedRecordCount,
+            state.maxDeletedEpoch,
+            state.maxDeletedVersion,
+            state.calls.getWatermarkMillis(),
+            state.messages.getAddedCount(),
+            state.messages.getCount(),
+            state.localMessageCount);
+    for (int shardId = 0; shardId < state.outboxes.length; shardId++) {
+      Outbox outbox = state.outboxes[shardId];
+      sum += hashNumbers(shardId, outbox.getSentCount(), outbox.getEnvelopeCount(), state.getReceivedEnd(shardId));
+    }
+    for (Registration registration : state.registrations.values()) {
+      sum += hashNumbers(registration.id, registration.workerName.hashCode(), registration.lastBatchNumber);
+    }
+    for (StoredObject object : state.objects.getCachedObjects()) {
+      sum += object.isResident() ? hashHeader(object) : 0;
+    }
+    return sum;
+  }
+
+  /** Returns a hash of each named part of the state, and checks the counters against the content. */
+  public static Map<String, Long> computeParts(ShardState state) {
+    StateDigest digest = new StateDigest(state);
+    digest.addHash("headers or counters", computeSummary(state));
+    digest.addObjects();
+    digest.addMessages();
+    digest.addOutboxes();
+    digest.addDeadLetters();
+    state.calls.forEachCall((key, value) -> digest.addHash("calls", hashBytes(key), hashBytes(value)));
+    require(digest.objectCount == state.objectCount, "objectCount", "it counts the EXISTS flags");
+    require(digest.messageCount == state.messages.getCount(), "the message count", "it counts the queued messages");
+    return digest.parts;
+  }
+
+  private void addObjects() {
+    List<StoredObject> objects = new ArrayList<>(state.objects.getCachedObjects());
+    StorageView view = state.objects.getView();
+    view.scan(
+        StorageKeys.getFirstKey(StorageKeys.HEADER),
+        StorageKeys.getEndKey(StorageKeys.HEADER),
+        (key, value) -> {
+          if (state.objects.getCached(StorageKeys.decodeObjectKey(key)) == null) {
+            StoredObject.Row row = StoredObject.Row.CODEC.decode(value);
+            StoredObject object = new StoredObject(row, null);
+            require(row.registrationId() == 0 && !object.isResident(), object.id, "a resident object is in memory");
+            objects.add(object);
+          }
+          return true;
+        });
+    objects.removeIf(object -> object.epoch == 0 && !object.toHeader().hasContent());
+    List<ObjectLogs.PartialImage> images = state.objects.readPartialImages(objects);
+    for (int index = 0; index < objects.size(); index++) {
+      StoredObject object = objects.get(index);
+      CRC32C log = new CRC32C();
+      images.get(index).readImage(view).log().forEach(log::update);
+      addHash(object.id, hashHeader(object), log.getValue());
+      objectCount += object.hasAnyFlag(ObjectFlags.EXISTS) ? 1 : 0;
+      if (object.owner == null && object.wakeTimeMillis != 0) {
+        byte[] key = StorageKeys.encodeTimedKey(StorageKeys.TIMER, object.wakeTimeMillis, object.id.getBytes(UTF_8));
+        require(
+            state.objects.getUnownedWithTimers().contains(object) || view.get(key) != null,
+            object.id,
+            "the timer of an unowned object is indexed");
+      }
+    }
+  }
+
+  private void addMessages() {
+    state.messages.listRecentMessages().forEach(message -> addMessage(message.getPosition(), message));
+    StoredMessages stored = state.messages.stored;
+    for (String target : stored.listTargets()) {
+      for (boolean isRequest : List.of(false, true)) {
+        stored.scanQueue(
+            target,
+            isRequest,
+            0,
+            (position, id) -> {
+              addMessage(position, stored.readMessage(id));
+              return true;
+            });
+      }
+    }
+  }
+
+  private void addMessage(long position, InboxMessage message) {
+    messageCount++;
+    addHash("messages to " + message.toObjectId(), position, message.id.hashCode(), hashBytes(message.content));
+  }
+
+  private void addOutboxes() {
+    for (Outbox outbox : state.outboxes) {
+      outbox.scanEnvelopes(
+          0,
+          envelope -> {
+            addHash("outboxes", envelope.firstSequence(), envelope.targets().hashCode(), hashBytes(envelope.encodeContent()));
+            return true;
+          });
+    }
+  }
+
+  private void addDeadLetters() {
+    List<ShardResponse.DeadLetter> page = listDeadLetters("", 0);
+    while (!page.isEmpty()) {
+      for (ShardResponse.DeadLetter letter : page) {
+        addHash("dead letters", letter.objectId().hashCode(), letter.version(), hashBytes(letter.payload()));
+      }
+      page = listDeadLetters(page.getLast().objectId(), page.getLast().version());
+    }
+  }
+
+  private List<ShardResponse.DeadLetter> listDeadLetters(String afterObjectId, long afterVersion) {
+    return state.deadLetters.listPage(new ShardRequest.ListDeadLetters(afterObjectId, afterVersion, Integer.MAX_VALUE));
+  }
+
+  /** The order of the calls does not affect the result. */
+  private void addHash(String part, long... numbers) {
+    parts.merge(part, hashNumbers(numbers), Long::sum);
+  }
+
+  private static long hashHeader(StoredObject object) {
+    return hashNumbers(
+        object.id.hashCode(),
+        object.owner == null ? 0 : object.owner.id,
+        object.epoch,
+        object.version,
+        object.release,
+        object.tickNumber,
+        object.flags,
+        object.wakeTimeMillis,
+        object.eventCount,
+        object.failureCount,
+        Objects.hashCode(object.quarantine),
+        object.logLength);
+  }
+
+  private static long hashBytes(byte[] bytes) {
+    return CallTable.hashKey(bytes);
+  }
+
+  private static long hashNumbers(long... numbers) {
+    long hash = 1;
+    for (long number : numbers) {
+      hash = HashCommon.mix(hash + number);
+    }
+    return hash;
+  }
+}

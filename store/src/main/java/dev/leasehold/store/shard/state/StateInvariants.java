@@ -1,0 +1,79 @@
+package dev.leasehold.store.shard.state;
+
+import java.util.HashMap;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import java.util.Map;
+
+/**
+ * Checks the structures that a {@link ShardState} has in memory, between log entries. It visits all
+ * of them, so only the simulator and tests use it.
+ */
+public final class StateInvariants {
+  private final ShardState state;
+  private final Map<String, ObservedLease> leases = new HashMap<>();
+
+  private record ObservedLease(long epoch, long registrationId, long version) {}
+
+  public StateInvariants(ShardState state) {
+    this.state = state;
+  }
+
+  /** Throws unless {@code condition}, which {@code invariant} describes, holds for {@code subject}. */
+  public static void require(boolean condition, Object subject, String invariant) {
+    if (!condition) {
+      throw new IllegalStateException("Invariant violated by %s: %s".formatted(subject, invariant));
+    }
+  }
+
+  public void checkState() {
+    int ownedCount = 0;
+    int openWorkCount = 0;
+    for (StoredObject object : state.objects.getCachedObjects()) {
+      if (object.owner != null) {
+        checkLease(object, object.owner);
+        ownedCount++;
+      }
+      openWorkCount += object.hasAnyFlag(ObjectFlags.OPEN_WORK) ? 1 : 0;
+    }
+    for (Registration registration : state.registrations.values()) {
+      ownedCount -= registration.objects.size();
+    }
+    require(ownedCount == 0, "the registrations", "they list exactly the owned objects");
+    require(openWorkCount == state.openWorkCount, "openWorkCount", "it counts the OPEN_WORK flags");
+    for (StoredObject object : state.objects.getUnownedWithTimers()) {
+      require(
+          object.owner == null && object.wakeTimeMillis != 0 && object.equals(state.objects.getCached(object.id)),
+          object.id,
+          "the timer index has only unowned objects in memory with a timer");
+    }
+    checkRecentMessages();
+  }
+
+  private void checkLease(StoredObject object, Registration owner) {
+    require(
+        owner.equals(state.registrations.get(owner.id)) && object.equals(owner.objects.get(object.ownerIndex)),
+        object.id,
+        "its owner is a live registration that lists it");
+    require(!object.hasAnyFlag(ObjectFlags.IMPORT_RESERVED), object.id, "a reserved ID has no owner");
+    ObservedLease previous =
+        leases.put(object.id, new ObservedLease(object.epoch, owner.id, object.version));
+    if (previous != null) {
+      require(
+          object.epoch >= previous.epoch() + (owner.id == previous.registrationId() ? 0 : 1),
+          object.id,
+          "each owner has a higher epoch");
+      require(object.version >= previous.version(), object.id, "its version never decreases");
+    }
+  }
+
+  private void checkRecentMessages() {
+    long position = 0;
+    long byteCount = 0;
+    for (InboxMessage message : state.messages.listRecentMessages()) {
+      require(message.getPosition() > position, message.id, "messages in memory are in commit order");
+      position = message.getPosition();
+      byteCount += MessageTable.MESSAGE_OVERHEAD_BYTES + message.contentLength;
+    }
+    require(byteCount == state.messages.getRecentBytes(), "recentBytes", "it sums the messages in memory");
+  }
+}

@@ -1,0 +1,86 @@
+package dev.leasehold.store.shard.state;
+
+import java.util.Map;
+import dev.leasehold.store.group.StorageView;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.List;
+import dev.leasehold.protocol.shard.TurnRecord;
+import dev.leasehold.store.group.Checkpoint;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.TurnInput;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import java.util.ArrayDeque;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class ObjectCaptureTest {
+  private static final List<String> OBJECT_IDS =
+      IntStream.range(0, 2_000).mapToObj(index -> "orc/" + index).toList();
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private ShardState state;
+
+  private record Capture(Checkpoint checkpoint, Map<String, Long> expected) {}
+
+  @Test
+  void overlappingCheckpointsIgnoreTheEntriesBetweenTheirSteps(@TempDir Path directory) throws IOException {
+    try (TestStorage storage = new TestStorage(directory)) {
+      state = new ShardState(storage.createView(), ReplicaPair.SHARD_COUNT, 0);
+      applyCommand(new Command.Register("worker"));
+      ArrayDeque<Capture> captures = new ArrayDeque<>();
+      int interleavedStepCount = 0;
+      for (int round = 0; round < 12; round++) {
+        changeObjects(1_500);
+        Map<String, Long> expected = StateDigest.computeParts(state);
+        captures.add(new Capture(state.captureCheckpoint(0), expected));
+        changeObjects(200);
+        while (random.nextInt(4) > 0 && captures.getLast().checkpoint().continueCapture()) {
+          changeObjects(200);
+          interleavedStepCount++;
+        }
+        while (captures.size() > random.nextInt(3)) {
+          completeCapture(storage, captures.remove());
+        }
+      }
+      state.objects.getView().close();
+      assertThat(interleavedStepCount).isGreaterThan(5);
+    }
+  }
+
+  private void completeCapture(TestStorage storage, Capture capture) throws IOException {
+    storage.writeCheckpoint(capture.checkpoint());
+    StorageView view = storage.createView();
+    assertThat(StateDigest.computeParts(new ShardState(view, ReplicaPair.SHARD_COUNT, 0))).isEqualTo(capture.expected());
+    Map<String, Long> current = StateDigest.computeParts(state);
+    capture.checkpoint().complete(view);
+    assertThat(StateDigest.computeParts(state)).isEqualTo(current);
+  }
+
+  private void changeObjects(int drawCount) {
+    List<String> objectIds =
+        random.ints(drawCount, 0, OBJECT_IDS.size()).distinct().mapToObj(OBJECT_IDS::get).toList();
+    applyCommand(new Command.Acquire(1, objectIds));
+    byte[] records = ReplicaPair.encodeRecords(objectIds.stream().map(this::createRecord).toList());
+    applyCommand(new Command.Batch(1, state.registrations.get(1L).lastBatchNumber + 1, false, 0, records));
+    assertThat(state.rejectedRecordCount).isZero();
+  }
+
+  private TurnRecord createRecord(String objectId) {
+    StoredObject object = state.objects.getCached(objectId);
+    byte[] data = new byte[random.nextInt(60)];
+    random.nextBytes(data);
+    int flags =
+        ObjectFlags.EXISTS
+            | (random.nextInt(3) == 0 ? ObjectFlags.RELEASE : 0)
+            | (random.nextInt(5) == 0 ? ObjectFlags.BEGIN_SNAPSHOT | ObjectFlags.END_SNAPSHOT : 0);
+    return new TurnRecord(
+        objectId, object.epoch, object.version + 1, 1, TurnInput.NONE, flags, random.nextInt(3), data, List.of(), List.of(), List.of(), null);
+  }
+
+  private void applyCommand(Command command) {
+    ReplicaPair.applyCommand(state, ShardObserver.NONE, command);
+  }
+}

@@ -1,0 +1,35 @@
+package dev.leasehold.store.shard.state;
+
+import dev.leasehold.store.storage.DatabaseOptions;
+import dev.leasehold.store.storage.GroupDatabase;
+import dev.leasehold.store.group.StorageView;
+import java.nio.file.Files;
+import dev.leasehold.store.group.Checkpoint;
+import java.nio.file.Path;
+import java.io.IOException;
+
+/** A database that tests write checkpoints to. */
+final class TestStorage implements AutoCloseable {
+  private final DatabaseOptions options = new DatabaseOptions();
+  private final GroupDatabase database;
+
+  TestStorage(Path directory) throws IOException {
+    database = GroupDatabase.open(Files.createDirectories(directory), null, options);
+  }
+
+  /** The caller closes the view. */
+  StorageView createView() {
+    return database.createView(_ -> {});
+  }
+
+  void writeCheckpoint(Checkpoint checkpoint) throws IOException {
+    checkpoint.finishCapture();
+    database.writeChanges(checkpoint::writeTo);
+  }
+
+  @Override
+  public void close() throws IOException {
+    database.close();
+    options.close();
+  }
+}

@@ -1,0 +1,100 @@
+package dev.leasehold.testkit.simulation;
+
+import dev.leasehold.protocol.shard.ShardRequest;
+import java.util.ArrayList;
+import dev.leasehold.store.shard.state.ShardState;
+import java.util.List;
+import dev.leasehold.protocol.shard.ShardResponse;
+import java.util.function.IntFunction;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import dev.leasehold.store.shard.state.Outbox;
+
+/**
+ * Takes a consistent cut while other faults occur, restores each shard's state from it, and checks
+ * that state. A cut that a shard reports as failed is abandoned.
+ */
+final class SimulatedBackup {
+  private final SimulatedCluster cluster;
+  private final long cutId;
+  private final List<Integer> initialEntryCounts;
+
+  SimulatedBackup(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    cutId = cluster.random.nextLong();
+    initialEntryCounts = cluster.shards.stream().map(SimulatedGroup::getCommittedCount).toList();
+  }
+
+  /** Runs {@code onChecked} if the cut succeeds and passes its checks. */
+  void start(Runnable onChecked) {
+    sendStep(new ShardRequest.HoldChannels(cutId))
+        .thenCompose(_ -> sendStep(new ShardRequest.CaptureCut(cutId)))
+        .thenCompose(_ -> sendStep(new ShardRequest.ResumeChannels(cutId)))
+        .thenCompose(_ -> runOnAllShards(shardId -> restoreShard(shardId, new ArrayList<>())))
+        .thenAccept(
+            // A separate task, because the future would swallow a violation's exception.
+            states ->
+                cluster.scheduler.schedule(
+                    0,
+                    () -> {
+                      checkCut(states);
+                      onChecked.run();
+                    }))
+        .whenComplete((_, _) -> sendStep(new ShardRequest.ReleaseCut(cutId)));
+  }
+
+  /** Fails with a {@link ClassCastException} if a shard answers with a failure. */
+  private CompletableFuture<List<ShardResponse.Done>> sendStep(ShardRequest request) {
+    return runOnAllShards(
+        shardId -> {
+          // Shards take each step at different times.
+          CompletableFuture<Boolean> delay = new CompletableFuture<>();
+          cluster.scheduler.schedule(
+              cluster.random.nextLong(100 * Scheduler.MILLISECOND), () -> delay.complete(true));
+          return delay
+              .thenCompose(_ -> cluster.submitShardRequest(shardId, request))
+              .thenApply(ShardResponse.Done.class::cast);
+        });
+  }
+
+  private <T> CompletableFuture<List<T>> runOnAllShards(IntFunction<CompletableFuture<T>> action) {
+    List<CompletableFuture<T>> results =
+        IntStream.range(0, cluster.shards.size()).mapToObj(action).toList();
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
+  }
+
+  private CompletableFuture<ShardState> restoreShard(
+      int shardId, List<ShardResponse.StorageEntry> entries) {
+    byte[] afterKey = entries.isEmpty() ? new byte[0] : entries.getLast().key();
+    return cluster
+        .submitShardRequest(shardId, new ShardRequest.ReadCutEntries(cutId, afterKey))
+        .thenCompose(
+            page ->
+                entries.addAll(((ShardResponse.EntryPage) page).entries())
+                    ? restoreShard(shardId, entries)
+                    : CompletableFuture.completedFuture(
+                        new ShardState(
+                            new MemoryStorage(entries), cluster.shards.size(), Long.MAX_VALUE)));
+  }
+
+  private void checkCut(List<ShardState> states) {
+    for (int sourceId = 0; sourceId < states.size(); sourceId++) {
+      ShardState source = states.get(sourceId);
+      if (cluster.checksState() && !cluster.getComparison(sourceId).hasSeenState(source, initialEntryCounts.get(sourceId))) {
+        throw new IllegalStateException(
+            "The backup of shard %d is no state that it had after %d or more entries"
+                .formatted(sourceId, initialEntryCounts.get(sourceId)));
+      }
+      for (int targetId = 0; targetId < states.size(); targetId++) {
+        Outbox outbox = source.outboxes[targetId];
+        long receivedEnd = states.get(targetId).getReceivedEnd(sourceId);
+        if (receivedEnd < outbox.getTrimmedCount() || receivedEnd > outbox.getSentCount()) {
+          throw new IllegalStateException(
+              "In the backup, shard %d has received %d messages of shard %d; expected %d to %d"
+                  .formatted(targetId, receivedEnd, sourceId, outbox.getTrimmedCount(), outbox.getSentCount()));
+        }
+      }
+    }
+  }
+}
