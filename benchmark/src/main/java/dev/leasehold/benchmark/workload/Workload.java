@@ -22,7 +22,10 @@ public interface Workload {
     /** Adds {@link Workload#PEAK_PERCENTAGE} to the weight of the hot object's commands. */
     void setPeak(boolean isPeak);
 
-    /** Returns whether subscribers have all events that {@code after} reflects. */
+    /** Waits until the timers that commands have set must have run. */
+default void waitForTimers() {}
+
+/** Returns whether subscribers have all events that {@code after} reflects. */
     default boolean areEventsDelivered(WorldSnapshot after) {
       return true;
     }

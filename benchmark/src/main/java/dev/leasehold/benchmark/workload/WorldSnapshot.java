@@ -11,17 +11,14 @@ import java.util.function.ToLongFunction;
 /** All ticking objects of an idle world whose ticks are paused. */
 public final class WorldSnapshot {
   private final Map<String, ObjectSnapshot> objects = new ConcurrentHashMap<>();
-  private final long startNanos = System.nanoTime();
+  
 
   public WorldSnapshot(List<String> ids, ObjectReader reader) {
     reader.readObjects(
         ids, (id, inspection) -> objects.put(id, ObjectSnapshot.parseInspection(inspection)));
   }
 
-  /** Returns when the reading began. Timers that were due later may have run in part of it. */
-  public long getStartNanos() {
-    return startNanos;
-  }
+  
 
   public ObjectSnapshot getObject(String id) {
     return requireNonNull(objects.get(id), id);

@@ -243,7 +243,7 @@ final class SimulatedPlayer implements SimulatedClient {
         result -> {
           damageDealt += inventory.contains(dagger) ? DAGGER_DAMAGE : UNARMED_DAMAGE;
           if (result.path("health").asLong(-1) == 0) {
-            world.recordDeath(result.path("target").asText());
+            world.recordDeath();
           }
           return result.path("damageDealt").longValue() == damageDealt;
         });

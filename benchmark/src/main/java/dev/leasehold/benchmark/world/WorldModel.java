@@ -1,5 +1,6 @@
 package dev.leasehold.benchmark.world;
 
+import dev.leasehold.transport.machine.Polling;
 import dev.leasehold.benchmark.load.Violations;
 import dev.leasehold.benchmark.workload.Workload;
 import dev.leasehold.benchmark.workload.WorldSnapshot;
@@ -29,7 +30,7 @@ final class WorldModel implements Workload.Run {
   final Set<String> movedItems = ConcurrentHashMap.newKeySet();
 
   private final List<SimulatedPlayer> players = new ArrayList<>();
-  private final Map<String, Long> deathNanosByOrc = new ConcurrentHashMap<>();
+  private volatile long lastRespawnNanos = System.nanoTime();
   private volatile boolean isAuctionPeak;
 
   WorldModel(
@@ -76,14 +77,13 @@ final class WorldModel implements Workload.Run {
     return isAuctionPeak ? 100 + Workload.PEAK_PERCENTAGE : 100;
   }
 
-  void recordDeath(String orc) {
-    deathNanosByOrc.put(orc, System.nanoTime());
+  synchronized void recordDeath() {
+    lastRespawnNanos = System.nanoTime() + RESPAWN_NANOS;
   }
 
-  /** Returns whether the timer that respawns {@code id} may have run after {@code timeNanos}. */
-  boolean mayRespawnAfter(String id, long timeNanos) {
-    Long deathNanos = deathNanosByOrc.get(id);
-    return deathNanos != null && timeNanos - deathNanos < RESPAWN_NANOS;
+  @Override
+  public void waitForTimers() {
+    Polling.sleepUntil(lastRespawnNanos);
   }
 
   void addGold(String player, long amount) {

@@ -65,15 +65,11 @@ final class WorldVerifier {
     }
   }
 
-  /** Leaves out orcs whose respawn could fall between the readings of the orc and of its room. */
   private void verifyOccupants() {
-    Predicate<String> isSettled = id -> !model.mayRespawnAfter(id, after.getStartNanos());
     Map<String, Set<String>> occupantsByRoom = new HashMap<>();
     after.forEachObject(
         (id, object) -> {
-          if (!isSettled.test(id)) {
-            return;
-          }
+          
           if (object.getCounter("health") > 0) {
             occupantsByRoom.computeIfAbsent(object.room(), _ -> new HashSet<>()).add(id);
           } else if (id.startsWith("orc/")) {
@@ -85,9 +81,7 @@ final class WorldVerifier {
       violations.checkEqual(
           id + " occupant set",
           occupantsByRoom.getOrDefault(id, Set.of()),
-          after.getObject(id).members().keySet().stream()
-              .filter(isSettled)
-              .collect(Collectors.toSet()));
+          after.getObject(id).members().keySet());
     }
   }
 
