@@ -40,6 +40,9 @@ final class ForwardedCall {
   /** The call whose {@link #resends} has this one. */
   private @Nullable ForwardedCall original;
 
+  /** False while this resend could not have been forwarded, so that it has executed nothing. */
+  private boolean sharesAttempts;
+
   /**
    * Format version 1 saved call IDs as the client spelled them. An ID that normalization changes is
    * therefore first looked up in that spelling.
@@ -98,7 +101,8 @@ final class ForwardedCall {
     return resends == null || resends.size() < MAX_RESENDS;
   }
 
-  void addResend(ForwardedCall resend) {
+  void addResend(ForwardedCall resend, boolean isShardReachable) {
+resend.sharesAttempts = isShardReachable;
     if (resends == null) {
       resends = new LinkedHashSet<>();
     }
@@ -110,7 +114,7 @@ final class ForwardedCall {
   void leaveOriginal() {
     requireNonNull(requireNonNull(original).resends).remove(this);
     original = null;
-    hasLostAttempt = true;
+hasLostAttempt |= sharesAttempts;
   }
 
   /** Returns the resends, oldest first. They inherit what is known of this call's attempts. */
@@ -119,7 +123,7 @@ final class ForwardedCall {
     resends = null;
     for (ForwardedCall resend : detached) {
       resend.original = null;
-      resend.hasLostAttempt |= hasLostAttempt;
+      resend.hasLostAttempt |= hasLostAttempt && resend.sharesAttempts;
     }
     return detached;
   }
@@ -157,6 +161,9 @@ final class ForwardedCall {
   CallRequest startAttempt(WorldView world, long nowNanos) {
     plan = call.planner().apply(world);
     isInFlight = true;
+if (resends != null) {
+ resends.forEach(resend -> resend.sharesAttempts = true);
+}
     sentSettingsVersion = world.getVersion();
     return new CallRequest(
         requestId,

@@ -113,7 +113,7 @@ final class ShardCalls {
     budget.addCall(call);
     scheduleScan();
     if (original != null) {
-      original.addResend(call);
+      original.addResend(call, isReachable());
       return;
     }
     limit.addCall(call);
@@ -263,7 +263,7 @@ final class ShardCalls {
     List<ForwardedCall> resends = removeOriginal(call);
     if (!resends.isEmpty()) {
       ForwardedCall successor = resends.getFirst();
-      resends.subList(1, resends.size()).forEach(successor::addResend);
+      resends.subList(1, resends.size()).forEach(resend -> successor.addResend(resend, isReachable()));
       originals.put(successor.identity, successor);
       limit.addCall(successor);
       startAttemptIfPossible(successor);
