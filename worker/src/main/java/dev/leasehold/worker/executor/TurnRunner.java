@@ -29,6 +29,9 @@ final class TurnRunner {
    */
   private static final int MAX_LOCKED_RESPONSE_COUNT = 256;
 
+/** The shard's limit counts bytes too, so a larger response is never held. */
+private static final int MAX_LOCKED_RESPONSE_BYTES = 1024;
+
   private final WorkerMetrics metrics;
   private final TurnClock clock;
   private final Turn turn;
@@ -301,7 +304,7 @@ final class TurnRunner {
           switch (message.message()) {
             case ObjectMessage.Request _ -> true;
             case ObjectMessage.Result _, ObjectMessage.Rejection _ ->
-                activation.mailbox.getHeldCount() < MAX_LOCKED_RESPONSE_COUNT;
+                activation.mailbox.getHeldCount() < MAX_LOCKED_RESPONSE_COUNT && ObjectMessage.CODEC.encode(message.message()).length <= MAX_LOCKED_RESPONSE_BYTES;
             case ObjectMessage.ExchangeMessage _ -> false;
           };
     };

@@ -31,8 +31,8 @@ final class Backpressure {
   private static final int THROTTLE_MILLIS = 750;
   private static final int CONGESTED_REPORT_COUNT = 3;
 
-  /** Further roots of one receiver are limited by {@link #MAX_STORED_BYTES} alone. */
-  private static final int MAX_ROOTS_PER_RECEIVER = 1 << 19;
+  /** Further roots are limited by {@link #MAX_STORED_BYTES} alone. */
+  private static final int MAX_ROOTS = 1 << 19;
 
   /** Each new root passes one chain before it is stopped. Above this, no chain begins. */
   private static final long MAX_STORED_BYTES = 4L << 30;
@@ -42,17 +42,26 @@ final class Backpressure {
   private final Map<ObjectQueue, Receiver> queues = new LinkedHashMap<>();
   private final Map<Outbox, Receiver> outboxes = new LinkedHashMap<>();
 
+  /**
+   * For each stopped root, the receiver of its chains that has been congested longest. Keeping every
+   * receiver would take memory for each pair of a wide fan-out.
+   */
+  private final Map<ChainRoot, Receiver> stoppedRoots = new LinkedHashMap<>();
+
+  private long receiverCount;
   private boolean isStorageFull;
 
-  private static final class Receiver {
-    final Set<ChainRoot> roots = new LinkedHashSet<>();
+  private final class Receiver {
+    final long number = receiverCount++;
+    boolean hasDrained;
 
     /** Consecutive reports at which the object had a backlog and an owner. */
     int reportCount;
 
     void addRoot(byte[] content, String target) {
-      if (roots.size() < MAX_ROOTS_PER_RECEIVER) {
-        roots.add(ChainRoot.findRoot(content, target));
+      if (stoppedRoots.size() < MAX_ROOTS) {
+        stoppedRoots.merge(
+            ChainRoot.findRoot(content, target), this, (other, _) -> other.number < number ? other : this);
       }
     }
   }
@@ -116,16 +125,16 @@ final class Backpressure {
   }
 
   private void reportCongestion() {
-    queues.keySet().removeIf(queue -> !queue.hasBacklog() && !queue.hasStoredMessages());
-    outboxes.keySet().removeIf(outbox -> outbox.getStoredBytes() == 0);
-    Set<ChainRoot> roots = new LinkedHashSet<>();
     queues.forEach(
         (queue, receiver) -> {
+          receiver.hasDrained = !queue.hasBacklog() && !queue.hasStoredMessages();
           receiver.reportCount = queue.getSession() == null ? 0 : receiver.reportCount + 1;
-          roots.addAll(receiver.roots);
         });
-    outboxes.values().forEach(receiver -> roots.addAll(receiver.roots));
-    roots.stream()
+    outboxes.forEach((outbox, receiver) -> receiver.hasDrained = outbox.getStoredBytes() == 0);
+    for (Map<?, Receiver> receivers : List.of(queues, outboxes, stoppedRoots)) {
+      receivers.values().removeIf(receiver -> receiver.hasDrained);
+    }
+    stoppedRoots.keySet().stream()
         .collect(
             Collectors.groupingBy(
                 root -> ObjectIds.getShardId(root.objectId(), term.context.shardCount())))

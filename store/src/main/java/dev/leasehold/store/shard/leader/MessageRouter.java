@@ -26,13 +26,18 @@ final class MessageRouter {
     queues = term.queues;
     this.placement = placement;
     this.backpressure = backpressure;
+queues.setRefillAction(this::refillWindows);
     for (String objectId : stored.listTargets()) {
       ObjectQueue queue = queues.getQueue(objects.load(objectId));
       queue.getBacklog(false).markStored();
       queue.getBacklog(true).markStored();
       refillWindows(queue);
     }
-    term.state.messages.listRecentMessages().forEach(this::routeMessage);
+    for (InboxMessage message : term.state.messages.listRecentMessages()) {
+      // This replica may have led an earlier term.
+      message.attachment = null;
+      routeMessage(message);
+    }
   }
 
   void routeMessage(InboxMessage message) {
@@ -73,15 +78,11 @@ final class MessageRouter {
     if (message.attachment == null) {
       queue.getBacklog(message.isRequest).markStored();
     } else {
-      markStored(queue, message);
+      QueuedMessage queued = (QueuedMessage) message.attachment;
+      storedInWindows.put(message.id, queued);
+      queued.markStored();
+      queue.storedCount++;
     }
-  }
-
-  private void markStored(ObjectQueue queue, InboxMessage message) {
-    QueuedMessage queued = (QueuedMessage) requireNonNull(message.attachment);
-    storedInWindows.put(message.id, queued);
-    queued.markStored();
-    queue.storedCount++;
   }
 
   private void addToWindow(ObjectQueue queue, InboxMessage message) {
@@ -109,9 +110,9 @@ final class MessageRouter {
           id -> {
             boolean hasRoom = queue.hasRoom(isRequest);
             if (hasRoom && storedInWindows.get(id) == null) {
-              InboxMessage message = stored.readMessage(id);
-              addToWindow(queue, message);
-              markStored(queue, message);
+              QueuedMessage queued = new QueuedMessage(id, isRequest, stored.readContentLength(id));
+ storedInWindows.put(id, queued);
+ placement.addInput(queue, queued);
             }
             return hasRoom;
           });

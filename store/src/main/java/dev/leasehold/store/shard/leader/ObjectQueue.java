@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.store.shard.state.StoredMessages;
 import dev.leasehold.store.shard.state.StoredObject;
+import dev.leasehold.store.shard.leader.WorkerSession.Priority;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,10 @@ final class ObjectQueue {
   private static final int WINDOW_BYTES = 1 << 20;
 
   private static final int MIN_WINDOW_BYTES_PER_MESSAGE = WINDOW_BYTES / 1024;
+
+// The limits of Priority.SHORT_QUEUE.
+private static final int SHORT_QUEUE_SIZE = 16;
+private static final int SMALL_INPUT_BYTES = 4 << 10;
 
   /** An unowned object passes these in order, possibly without one of the two that wait. */
   enum PlacementState {
@@ -39,6 +44,7 @@ final class ObjectQueue {
 
   private int requestWindowBytes;
   private int continuationWindowBytes;
+private int undeliveredContinuationCount;
   private @Nullable Backlog requestBacklog;
   private @Nullable Backlog continuationBacklog;
   private @Nullable QueuedInput last;
@@ -69,11 +75,17 @@ final class ObjectQueue {
         || (continuationBacklog != null && continuationBacklog.mayHaveStored());
   }
 
-  /** A request must not overtake an earlier continuation, so it also waits for their backlog. */
+  /**
+   * A request must not overtake an earlier continuation, so it also waits for their backlog. Once
+   * messages are in storage, those that cannot be delivered wait in a backlog, which takes no heap.
+   */
   boolean hasRoom(boolean isRequest) {
     return isRequest
-        ? requestWindowBytes < WINDOW_BYTES && continuationBacklog == null
-        : continuationWindowBytes < WINDOW_BYTES;
+        ? requestWindowBytes < WINDOW_BYTES
+            && continuationBacklog == null
+            && (storedCount == 0 || requestWindowBytes == 0 || firstUndelivered == null)
+        : continuationWindowBytes < WINDOW_BYTES
+            && (storedCount == 0 || undeliveredContinuationCount == 0);
   }
 
   boolean isHalfEmpty(boolean isRequest) {
@@ -113,10 +125,11 @@ final class ObjectQueue {
   /** Delivers as many of the undelivered inputs as the session takes. */
   void deliverInputs(StoredMessages stored) {
     WorkerSession current = getSession();
-    while (current != null && firstUndelivered != null && current.reserveDelivery(this)) {
+    while (current != null && firstUndelivered != null && prepareDelivery(current)) {
       QueuedInput input = firstUndelivered;
       firstUndelivered = input.next;
       input.isDelivered = true;
+countUndelivered(input, -1);
       input.deliverTo(current, object.getEpoch(), stored);
     }
   }
@@ -158,13 +171,66 @@ final class ObjectQueue {
     countInput(input, -1);
   }
 
+  /** Returns whether {@code current} takes the first undelivered input, and otherwise blocks. */
+  private boolean prepareDelivery(WorkerSession current) {
+    if (current.hasRoom(Priority.BULK)) {
+      return true;
+    }
+    Priority priority = Priority.BULK;
+    if (undeliveredContinuationCount > 0) {
+      advanceContinuation();
+      priority = Priority.CONTINUATION;
+    } else if (size <= SHORT_QUEUE_SIZE && requireNonNull(firstUndelivered).getByteCount() <= SMALL_INPUT_BYTES) {
+      priority = Priority.SHORT_QUEUE;
+    }
+    if (!current.hasRoom(priority)) {
+      current.blockQueue(this, priority);
+      return false;
+    }
+    return true;
+  }
+
+  /** Moves the first undelivered continuation ahead of the other undelivered inputs. */
+  private void advanceContinuation() {
+    QueuedInput overtaken = requireNonNull(firstUndelivered);
+    if (isContinuation(overtaken)) {
+      return;
+    }
+    QueuedInput input = overtaken;
+    while (!isContinuation(input)) {
+      input = requireNonNull(input.next);
+    }
+    remove(input);
+    input.queue = this;
+    input.previous = overtaken.previous;
+    input.next = overtaken;
+    if (overtaken.previous == null) {
+      first = input;
+    } else {
+      overtaken.previous.next = input;
+    }
+    overtaken.previous = input;
+    firstUndelivered = input;
+    countInput(input, 1);
+  }
+
+  private static boolean isContinuation(QueuedInput input) {
+    return input instanceof QueuedMessage message && !message.isRequest;
+  }
+
+  private void countUndelivered(QueuedInput input, int difference) {
+    undeliveredContinuationCount += isContinuation(input) ? difference : 0;
+  }
+
   private void releaseDelivery(QueuedInput input) {
     input.isDelivered = false;
+countUndelivered(input, 1);
     requireNonNull(session).releaseDelivery(input.getByteCount());
   }
 
   private void countInput(QueuedInput input, int sign) {
     size += sign;
+countUndelivered(input, sign);
     if (input instanceof QueuedMessage message) {
       int difference = sign * Math.max(MIN_WINDOW_BYTES_PER_MESSAGE, message.getByteCount());
       requestWindowBytes += message.isRequest ? difference : 0;

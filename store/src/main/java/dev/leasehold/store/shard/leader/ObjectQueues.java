@@ -22,8 +22,15 @@ final class ObjectQueues {
   private final Long2ObjectOpenHashMap<WorkerSession> sessionsByRegistration =
       new Long2ObjectOpenHashMap<>();
 
+  private Consumer<ObjectQueue> refillAction = _ -> {};
+
   ObjectQueues() {
     queues.add(null);
+  }
+
+  /** Sets what moves messages from the backlogs of a queue into its windows. */
+  void setRefillAction(Consumer<ObjectQueue> action) {
+    refillAction = action;
   }
 
   /** Returns the attached sessions. */
@@ -85,8 +92,15 @@ final class ObjectQueues {
     if (queue != null) {
       queue.placementState = ObjectQueue.PlacementState.NONE;
       queue.setSession(session);
-      queue.deliverInputs(stored);
+      resumeDelivery(queue, stored);
       removeIfUnused(queue);
+    }
+  }
+
+  void resumeDelivery(ObjectQueue queue, StoredMessages stored) {
+    queue.deliverInputs(stored);
+    if (queue.hasBacklog()) {
+      refillAction.accept(queue);
     }
   }
 

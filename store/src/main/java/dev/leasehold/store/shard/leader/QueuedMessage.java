@@ -17,10 +17,15 @@ final class QueuedMessage extends QueuedInput implements InboxMessage.Attachment
   private @Nullable InboxMessage message;
 
   QueuedMessage(InboxMessage message) {
+    this(message.id, message.isRequest, message.contentLength);
     this.message = message;
-    id = message.id;
-    isRequest = message.isRequest;
-    byteCount = MessageTable.MESSAGE_OVERHEAD_BYTES + message.contentLength;
+  }
+
+  /** Refers to a message in storage. */
+  QueuedMessage(TurnInput.MessageId id, boolean isRequest, int contentLength) {
+    this.id = id;
+    this.isRequest = isRequest;
+    byteCount = MessageTable.MESSAGE_OVERHEAD_BYTES + contentLength;
   }
 
   @Override

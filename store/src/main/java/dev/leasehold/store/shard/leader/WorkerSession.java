@@ -1,5 +1,7 @@
 package dev.leasehold.store.shard.leader;
 
+import java.util.Map;
+import java.util.EnumMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.shard.Delivery;
@@ -26,8 +28,21 @@ final class WorkerSession extends FramePacer.Output {
 
   /**
    * Limits the delivered inputs that are not consumed, and so the sum of the executor's mailboxes.
+   * Congested objects leave room for the others.
    */
-  private static final long WINDOW_BYTES = 64 << 20;
+  enum Priority {
+    /** A response or exchange message, which the executor's held requests may be waiting for. */
+    CONTINUATION(64 << 20),
+    /** A small input of an object that has few. */
+    SHORT_QUEUE(56 << 20),
+    BULK(48 << 20);
+
+    private final long maxWindowBytes;
+
+    Priority(long maxWindowBytes) {
+      this.maxWindowBytes = maxWindowBytes;
+    }
+  }
 
   /** Below this, committed batches are acknowledged with the next deliveries, or by a timer. */
   private static final int MAX_UNACKNOWLEDGED_BYTES = 64 << 10;
@@ -58,7 +73,7 @@ final class WorkerSession extends FramePacer.Output {
 
   private final LeaderTerm term;
   private final Link link;
-  private final SequencedSet<ObjectQueue> blockedQueues = new LinkedHashSet<>();
+  private final Map<Priority, SequencedSet<ObjectQueue>> blockedQueues = new EnumMap<>(Priority.class);
 
   /** Evaluated on the socket thread. */
   private List<Supplier<Delivery>> deliveries = new ArrayList<>();
@@ -139,17 +154,17 @@ final class WorkerSession extends FramePacer.Output {
     link.send(message);
   }
 
-  /** Returns whether the window has room. If not, {@code queue} is resumed when it has. */
-  boolean reserveDelivery(ObjectQueue queue) {
-    if (windowBytes >= WINDOW_BYTES) {
-      blockedQueues.add(queue);
-      return false;
-    }
-    return true;
+  boolean hasRoom(Priority priority) {
+    return windowBytes < priority.maxWindowBytes;
+  }
+
+  /** Resumes the deliveries of {@code queue} once the window has room for {@code priority}. */
+  void blockQueue(ObjectQueue queue, Priority priority) {
+    blockedQueues.computeIfAbsent(priority, _ -> new LinkedHashSet<>()).add(queue);
   }
 
   boolean isBlocking(ObjectQueue queue) {
- return blockedQueues.contains(queue);
+    return blockedQueues.values().stream().anyMatch(blocked -> blocked.contains(queue));
 }
 
 long getWindowBytes() {
@@ -216,12 +231,22 @@ void addDelivery(Supplier<Delivery> delivery, int byteCount) {
 
   @Override
   int sendFrame() {
-    while (!blockedQueues.isEmpty() && windowBytes < WINDOW_BYTES) {
-      blockedQueues.removeFirst().deliverInputs(term.state.messages.stored);
+    if (!blockedQueues.isEmpty()) {
+      List.copyOf(blockedQueues.keySet()).forEach(this::resumeQueues);
     }
     int itemCount = deliveries.size();
     sendDeliveries();
     return itemCount;
+  }
+
+  private void resumeQueues(Priority priority) {
+    SequencedSet<ObjectQueue> blocked = requireNonNull(blockedQueues.get(priority));
+    while (!blocked.isEmpty() && hasRoom(priority)) {
+      term.queues.resumeDelivery(blocked.removeFirst(), term.state.messages.stored);
+    }
+    if (blocked.isEmpty()) {
+      blockedQueues.remove(priority);
+    }
   }
 
   private void sendDeliveries() {

@@ -10,11 +10,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A map by message ID, in insertion order if indexes rise. It has one hash entry for each batch,
- * and an array for the batch's messages.
+ * A map by message ID, in insertion order if indexes rise. It has one hash entry and one array for each group of consecutive messages of a batch.
  */
 public final class MessageMap<V> {
-  private final Object2ObjectLinkedOpenHashMap<Group, Group> groups =
+  /** Limits the array that the last waiting message of a wide fan-out retains. */
+private static final int GROUP_SIZE = 128;
+
+private final Object2ObjectLinkedOpenHashMap<Group, Group> groups =
       new Object2ObjectLinkedOpenHashMap<>(512, 0.5f);
   private final Group probe = new Group();
 
@@ -24,17 +26,19 @@ public final class MessageMap<V> {
   private static final class Group {
     long sourceId;
     long batchNumber;
+int baseIndex;
     @Nullable Object[] values = new Object[16];
     int count;
     int firstIndex;
 
     boolean contains(TurnInput.MessageId id) {
-      return sourceId == id.sourceId() && batchNumber == id.batchNumber();
+      return sourceId == id.sourceId() && batchNumber == id.batchNumber() && baseIndex == id.index() - getSlot(id);
     }
 
     Group selectBatch(TurnInput.MessageId id) {
       sourceId = id.sourceId();
       batchNumber = id.batchNumber();
+baseIndex = id.index() - getSlot(id);
       return this;
     }
 
@@ -42,12 +46,12 @@ public final class MessageMap<V> {
     public boolean equals(@Nullable Object other) {
       return other instanceof Group group
           && sourceId == group.sourceId
-          && batchNumber == group.batchNumber;
+          && batchNumber == group.batchNumber && baseIndex == group.baseIndex;
     }
 
     @Override
     public int hashCode() {
-      return (int) (sourceId * 0x9E3779B1L + batchNumber);
+      return (int) (sourceId * 0x9E3779B1L + batchNumber + baseIndex / GROUP_SIZE * 0x85EBCA6BL);
     }
   }
 
@@ -59,29 +63,30 @@ public final class MessageMap<V> {
       groups.put(group, group);
       recentGroup = group;
     }
-    if (id.index() >= group.values.length) {
-      group.values = Arrays.copyOf(group.values, 2 * id.index());
+    int slot = getSlot(id);
+    if (slot >= group.values.length) {
+      group.values = Arrays.copyOf(group.values, Math.min(2 * slot, GROUP_SIZE));
     }
-    if (group.values[id.index()] != null) {
+    if (group.values[slot] != null) {
       throw new IllegalStateException(id + " is already present");
     }
-    group.values[id.index()] = value;
+    group.values[slot] = value;
     group.count++;
   }
 
   @SuppressWarnings("unchecked")
   public @Nullable V get(TurnInput.MessageId id) {
     Group group = findGroup(id);
-    return group == null || Integer.compareUnsigned(id.index(), group.values.length) >= 0
+    return group == null || getSlot(id) >= group.values.length
         ? null
-        : (V) group.values[id.index()];
+        : (V) group.values[getSlot(id)];
   }
 
   public @Nullable V remove(TurnInput.MessageId id) {
     V value = get(id);
     if (value != null) {
       Group group = requireNonNull(recentGroup);
-      group.values[id.index()] = null;
+      group.values[getSlot(id)] = null;
       if (--group.count == 0) {
         groups.remove(group);
         recentGroup = null;
@@ -112,7 +117,11 @@ public final class MessageMap<V> {
     return list;
   }
 
-  private @Nullable Group findGroup(TurnInput.MessageId id) {
+  private static int getSlot(TurnInput.MessageId id) {
+ return id.index() & (GROUP_SIZE - 1);
+}
+
+private @Nullable Group findGroup(TurnInput.MessageId id) {
     if (recentGroup == null || !recentGroup.contains(id)) {
       recentGroup = groups.get(probe.selectBatch(id));
     }

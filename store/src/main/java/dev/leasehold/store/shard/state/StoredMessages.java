@@ -68,9 +68,13 @@ public final class StoredMessages {
     return true;
   }
 
-  /** Reads a message that is stored. */
+  public int readContentLength(TurnInput.MessageId id) {
+ return readRow(id).contentLength();
+}
+
+/** Reads a message that is stored. */
   public InboxMessage readMessage(TurnInput.MessageId id) {
-    Row row = Row.CODEC.decode(table.get(encodeKey(StorageKeys.MESSAGE, id, id.index())));
+    Row row = readRow(id);
     byte[] content = table.get(encodeKey(StorageKeys.CONTENT, id, row.contentIndex()));
     return new InboxMessage(id, ObjectKey.of(row.target()), content, row.contentIndex());
   }
@@ -116,7 +120,11 @@ public final class StoredMessages {
     return targets;
   }
 
-  private int changeReferenceCount(TurnInput.MessageId id, Row row, int difference) {
+  private Row readRow(TurnInput.MessageId id) {
+ return Row.CODEC.decode(table.get(encodeKey(StorageKeys.MESSAGE, id, id.index())));
+}
+
+private int changeReferenceCount(TurnInput.MessageId id, Row row, int difference) {
     count += difference;
     byteCount += (long) difference * MessageTable.MESSAGE_OVERHEAD_BYTES;
     byte[] key = encodeKey(StorageKeys.REFERENCE_COUNT, id, row.contentIndex());
