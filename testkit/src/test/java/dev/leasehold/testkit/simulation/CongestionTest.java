@@ -90,9 +90,9 @@ class CongestionTest {
   @Test
   void queueOfSlowReceiverLevelsOffWhileOtherObjectsAnswer() {
     setActions("broadcast");
-    // The roots would send 2,000 messages a second, and the worker runs 500 turns.
+    // The roots would send 2,000 messages a second, and the worker runs under 500 turns.
     cluster.workers.get("worker-0").executorThread.setTurnCostNanos(2 * Scheduler.MILLISECOND);
-    for (int second = 0; second < 15; second++) {
+    for (int second = 0; second < 25; second++) {
       cluster.runFor(Duration.ofSeconds(1));
       assertThat(countQueuedInputs()).isLessThan(3_000);
       assertOtherObjectAnswers();
@@ -144,7 +144,8 @@ class CongestionTest {
   void newLeaderLoadsNoPayloadOfAWideBacklog() {
     List<String> targets = createIds(200);
     setReserved(targets, true);
-    callMethod("box/sender", "broadcast", "{'targets': %s, 'count': 2, 'length': 100000}".formatted(formatIds(targets)));
+    broadcast(targets, 1, 100_000);
+broadcast(targets, 1, 100_000);
 
     assertThat(measureElectionBytes()).as("of 40 MB of deliveries").isLessThan(10_000_000);
     setReserved(targets, false);
@@ -156,7 +157,7 @@ class CongestionTest {
   void newLeaderLeavesUndeliverableMessagesInStorage() {
     List<String> targets = createIds(40);
     setReserved(targets, true);
-    callMethod("box/sender", "broadcast", "{'targets': %s, 'count': 500, 'length': 1}".formatted(formatIds(targets)));
+    broadcast(targets, 500, 1);
 
     assertThat(measureElectionBytes() / 20_000).as("bytes per message").isLessThan(200);
     setReserved(targets, false);
@@ -170,7 +171,7 @@ class CongestionTest {
     callMethod("box/holder", "createItems", formatIds(items));
     lockItems(items);
     long initialBytes = cluster.network.getSentBytes();
-    callMethod("box/sender", "broadcast", "{'targets': %s, 'length': 4000000}".formatted(formatIds(items)));
+    items.forEach(item -> broadcast(List.of(item), 1, 4_000_000));
     cluster.runFor(Duration.ofMillis(200));
     assertThat(countQueuedInputs()).isGreaterThan(items.size());
     assertThat(cluster.network.getSentBytes() - initialBytes).as("of 84 MB").isLessThan(73_000_000);
@@ -197,6 +198,24 @@ class CongestionTest {
     setReserved(PAYEE, false);
     cluster.waitUntilIdle();
     assertThat(sumCounts(items)).isOne();
+  }
+
+  @Test
+  void leaderOfSeveralTermsDeliversABacklogOnce() {
+    callMethod("box/sink", "setAction", "'none'");
+    cluster.workers.get("worker-0").executorThread.setTurnCostNanos(Scheduler.MILLISECOND / 2);
+    SimulatedGroup shard = cluster.shards.getFirst();
+    shard.restrictLeaders(shard.findLeaderName()::equals);
+    shard.addCommitDelay(300 * Scheduler.MILLISECOND);
+    // Some messages are stored and some in memory, and the next term gets their consumption resent.
+    broadcast(SINK, 400, 1_000);
+    shard.deposeLeader(1, 0);
+    cluster.waitUntilIdle();
+    assertThat(sumCounts(SINK)).isEqualTo(400);
+  }
+
+  private void broadcast(List<String> targets, int count, int length) {
+    callMethod("box/sender", "broadcast", "{'targets': %s, 'count': %d, 'length': %d}".formatted(formatIds(targets), count, length));
   }
 
   /** The items stay locked until {@link #PAYEE} can answer. */
