@@ -159,8 +159,8 @@ public final class WorldBenchmark {
               + " ms, so tick counts may be outside their expected range");
     }
     // Timers fire while ticks are paused, and the snapshot is not atomic.
-run.waitForTimers();
-WorldSnapshot after = readIdleWorld();
+    run.waitForTimers();
+    WorldSnapshot after = readIdleWorld();
     var verifier = new SnapshotVerifier(before, after, violations);
     // Ticks that an overloaded cluster has yet to run are late, not lost.
     verifier.verifyTicks(

@@ -23,9 +23,9 @@ public interface Workload {
     void setPeak(boolean isPeak);
 
     /** Waits until the timers that commands have set must have run. */
-default void waitForTimers() {}
+    default void waitForTimers() {}
 
-/** Returns whether subscribers have all events that {@code after} reflects. */
+    /** Returns whether subscribers have all events that {@code after} reflects. */
     default boolean areEventsDelivered(WorldSnapshot after) {
       return true;
     }

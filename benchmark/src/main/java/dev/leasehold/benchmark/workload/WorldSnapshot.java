@@ -11,14 +11,11 @@ import java.util.function.ToLongFunction;
 /** All ticking objects of an idle world whose ticks are paused. */
 public final class WorldSnapshot {
   private final Map<String, ObjectSnapshot> objects = new ConcurrentHashMap<>();
-  
 
   public WorldSnapshot(List<String> ids, ObjectReader reader) {
     reader.readObjects(
         ids, (id, inspection) -> objects.put(id, ObjectSnapshot.parseInspection(inspection)));
   }
-
-  
 
   public ObjectSnapshot getObject(String id) {
     return requireNonNull(objects.get(id), id);

@@ -1,12 +1,11 @@
 package dev.leasehold.benchmark.world;
 
-import dev.leasehold.transport.machine.Polling;
 import dev.leasehold.benchmark.load.Violations;
 import dev.leasehold.benchmark.workload.Workload;
 import dev.leasehold.benchmark.workload.WorldSnapshot;
+import dev.leasehold.transport.machine.Polling;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;

@@ -7,8 +7,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /** Compares the world after a run with the world before it and the acknowledged commands. */
 final class WorldVerifier {
@@ -69,7 +67,6 @@ final class WorldVerifier {
     Map<String, Set<String>> occupantsByRoom = new HashMap<>();
     after.forEachObject(
         (id, object) -> {
-          
           if (object.getCounter("health") > 0) {
             occupantsByRoom.computeIfAbsent(object.room(), _ -> new HashSet<>()).add(id);
           } else if (id.startsWith("orc/")) {

@@ -76,6 +76,5 @@ class WorldVerifierTest {
   void reportsDeadOrc() {
     world.getObject("orc/1").withObjectProperty("state").put("health", 0);
     assertThat(world.findViolations(0)).contains("orc/1 did not respawn");
-    
   }
 }

@@ -102,7 +102,7 @@ final class ForwardedCall {
   }
 
   void addResend(ForwardedCall resend, boolean isShardReachable) {
-resend.sharesAttempts = isShardReachable;
+    resend.sharesAttempts = isShardReachable;
     if (resends == null) {
       resends = new LinkedHashSet<>();
     }
@@ -114,7 +114,7 @@ resend.sharesAttempts = isShardReachable;
   void leaveOriginal() {
     requireNonNull(requireNonNull(original).resends).remove(this);
     original = null;
-hasLostAttempt |= sharesAttempts;
+    hasLostAttempt |= sharesAttempts;
   }
 
   /** Returns the resends, oldest first. They inherit what is known of this call's attempts. */
@@ -161,9 +161,9 @@ hasLostAttempt |= sharesAttempts;
   CallRequest startAttempt(WorldView world, long nowNanos) {
     plan = call.planner().apply(world);
     isInFlight = true;
-if (resends != null) {
- resends.forEach(resend -> resend.sharesAttempts = true);
-}
+    if (resends != null) {
+      resends.forEach(resend -> resend.sharesAttempts = true);
+    }
     sentSettingsVersion = world.getVersion();
     return new CallRequest(
         requestId,

@@ -263,7 +263,9 @@ final class ShardCalls {
     List<ForwardedCall> resends = removeOriginal(call);
     if (!resends.isEmpty()) {
       ForwardedCall successor = resends.getFirst();
-      resends.subList(1, resends.size()).forEach(resend -> successor.addResend(resend, isReachable()));
+      resends
+          .subList(1, resends.size())
+          .forEach(resend -> successor.addResend(resend, isReachable()));
       originals.put(successor.identity, successor);
       limit.addCall(successor);
       startAttemptIfPossible(successor);

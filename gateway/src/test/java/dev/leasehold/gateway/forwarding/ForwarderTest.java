@@ -220,6 +220,24 @@ class ForwarderTest {
   }
 
   @Test
+  void resendWithoutLeaseIsUnavailable() {
+    submitWrite("a");
+    hasLease = false;
+    forwarder.onLinkClosed(0);
+    forwarder.submitCall(
+        Call.createInvocation(
+            Role.SERVICE, "orc/1", "echo", Arguments.EMPTY, new CallKey("orc/me", "a"), 100),
+        this::recordOutcome);
+    submitWrite("a");
+    loop.advanceMillis(4000);
+    assertThat(outcomes)
+        .containsExactly(
+            "unavailable gateway_unavailable",
+            "outcome_unknown gateway_unavailable",
+            "unavailable gateway_unavailable");
+  }
+
+  @Test
   void resendKeepsItsOwnTimeout() {
     submitWrite("a");
     forwarder.submitCall(

@@ -1,16 +1,16 @@
 package dev.leasehold.testkit.simulation;
 
-import dev.leasehold.store.shard.state.StateInvariants;
 import dev.leasehold.store.group.Checkpoint;
-import dev.leasehold.store.shard.state.ShardState;
-import dev.leasehold.store.group.StateMachine;
 import dev.leasehold.store.group.Leader;
+import dev.leasehold.store.group.ReplicatedLog;
+import dev.leasehold.store.group.StateMachine;
 import dev.leasehold.store.group.StorageView;
-import java.util.function.IntSupplier;
 import dev.leasehold.store.group.StorageWriter;
 import dev.leasehold.store.shard.Shard;
 import dev.leasehold.store.shard.leader.ShardContext;
-import dev.leasehold.store.group.ReplicatedLog;
+import dev.leasehold.store.shard.state.ShardState;
+import dev.leasehold.store.shard.state.StateInvariants;
+import java.util.function.IntSupplier;
 
 /**
  * A shard replica whose state is checked after every entry, and whose leader after every task. Each
@@ -29,7 +29,10 @@ final class CheckedShard implements StateMachine {
 
   /** {@code appliedCount} includes the entry that is being applied. */
   CheckedShard(
-      ShardContext context, StorageView view, ReplicaComparison comparison, IntSupplier appliedCount) {
+      ShardContext context,
+      StorageView view,
+      ReplicaComparison comparison,
+      IntSupplier appliedCount) {
     this.comparison = comparison;
     this.appliedCount = appliedCount;
     SimulatedThread thread = (SimulatedThread) context.loop();

@@ -1,19 +1,19 @@
 package dev.leasehold.testkit.simulation;
 
-import java.util.stream.Stream;
-import java.util.HashSet;
-import java.util.function.BiConsumer;
 import dev.leasehold.testkit.history.HistoryEvent;
 import dev.leasehold.testkit.simulation.SimulatedNetwork.Direction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Injects overlapping faults. The seed selects which kinds occur, and how often. */
 final class FaultInjector {
@@ -25,8 +25,8 @@ final class FaultInjector {
   private final List<FaultKind> enabledKinds;
   private final Set<Runnable> pendingRecoveries = new LinkedHashSet<>();
   private final Runnable startChains;
-private boolean isOverloaded;
-private boolean isStopped;
+  private boolean isOverloaded;
+  private boolean isStopped;
 
   private enum FaultKind {
     KILL_WORKER,
@@ -67,11 +67,11 @@ private boolean isStopped;
   }
 
   /** Returns whether clients should send more than the workers can run. */
-boolean isOverloaded() {
- return isOverloaded;
-}
+  boolean isOverloaded() {
+    return isOverloaded;
+  }
 
-boolean hasInjectedFault() {
+  boolean hasInjectedFault() {
     return !pendingRecoveries.isEmpty()
         || history.stream().anyMatch(HistoryEvent.Fault.class::isInstance);
   }
@@ -99,7 +99,8 @@ boolean hasInjectedFault() {
     for (String name : cluster.listNodeNames()) {
       if (!spared.contains(name)) {
         switch (random.nextInt(4)) {
-          case 0 -> killNode(stores.contains(name) ? FaultKind.KILL_STORE : FaultKind.KILL_WORKER, name);
+          case 0 ->
+              killNode(stores.contains(name) ? FaultKind.KILL_STORE : FaultKind.KILL_WORKER, name);
           case 1 -> pauseNode(name);
           default -> blockRandomDirections(name);
         }
@@ -138,7 +139,9 @@ boolean hasInjectedFault() {
       case ISOLATE_LEADER ->
           interruptChains(
               (_, leader) ->
-                  partitionNodes(kind, List.of(leader),
+                  partitionNodes(
+                      kind,
+                      List.of(leader),
                       cluster.storeNames.stream().filter(name -> !name.equals(leader)).toList()));
       case KILL_LEADER_AND_WORKER ->
           interruptChains(
@@ -161,7 +164,8 @@ boolean hasInjectedFault() {
       case OVERLOAD -> {
         if (!isOverloaded) {
           setTurnCost(500_000L << random.nextInt(4));
-          scheduleRecovery(kind, "", random.nextLong(2, 10) * Scheduler.SECOND, () -> setTurnCost(0));
+          scheduleRecovery(
+              kind, "", random.nextLong(2, 10) * Scheduler.SECOND, () -> setTurnCost(0));
         }
       }
       case BACKUP -> {
@@ -300,10 +304,12 @@ boolean hasInjectedFault() {
 
   /** Durations range from below a renewal interval to above every timeout. */
   private void scheduleRecovery(FaultKind kind, String target, Runnable action) {
-    scheduleRecovery(kind, target, random.nextLong((300L << random.nextInt(6)) * Scheduler.MILLISECOND), action);
+    scheduleRecovery(
+        kind, target, random.nextLong((300L << random.nextInt(6)) * Scheduler.MILLISECOND), action);
   }
 
-  private void scheduleRecovery(FaultKind kind, String target, long durationNanos, Runnable action) {
+  private void scheduleRecovery(
+      FaultKind kind, String target, long durationNanos, Runnable action) {
     long startMicros = cluster.getTimeMicros();
     Runnable recovery =
         () -> {

@@ -1,11 +1,11 @@
 package dev.leasehold.testkit.simulation;
 
-import java.util.List;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.group.Checkpoint;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.group.StorageWriter;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;

@@ -1,13 +1,13 @@
 package dev.leasehold.testkit.simulation;
 
-import dev.leasehold.store.shard.state.StateDigest;
 import dev.leasehold.store.shard.state.ShardState;
+import dev.leasehold.store.shard.state.StateDigest;
 import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.Set;
-import java.util.Map;
 
 /**
  * Requires the same logical state of all replicas of a shard that have applied the same entries,

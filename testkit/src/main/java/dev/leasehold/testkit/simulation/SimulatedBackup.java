@@ -1,14 +1,14 @@
 package dev.leasehold.testkit.simulation;
 
 import dev.leasehold.protocol.shard.ShardRequest;
-import java.util.ArrayList;
-import dev.leasehold.store.shard.state.ShardState;
-import java.util.List;
 import dev.leasehold.protocol.shard.ShardResponse;
-import java.util.function.IntFunction;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import dev.leasehold.store.shard.state.Outbox;
+import dev.leasehold.store.shard.state.ShardState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Takes a consistent cut while other faults occur, restores each shard's state from it, and checks
@@ -81,7 +81,10 @@ final class SimulatedBackup {
   private void checkCut(List<ShardState> states) {
     for (int sourceId = 0; sourceId < states.size(); sourceId++) {
       ShardState source = states.get(sourceId);
-      if (cluster.checksState() && !cluster.getComparison(sourceId).hasSeenState(source, initialEntryCounts.get(sourceId))) {
+      if (cluster.checksState()
+          && !cluster
+              .getComparison(sourceId)
+              .hasSeenState(source, initialEntryCounts.get(sourceId))) {
         throw new IllegalStateException(
             "The backup of shard %d is no state that it had after %d or more entries"
                 .formatted(sourceId, initialEntryCounts.get(sourceId)));
@@ -92,7 +95,12 @@ final class SimulatedBackup {
         if (receivedEnd < outbox.getTrimmedCount() || receivedEnd > outbox.getSentCount()) {
           throw new IllegalStateException(
               "In the backup, shard %d has received %d messages of shard %d; expected %d to %d"
-                  .formatted(targetId, receivedEnd, sourceId, outbox.getTrimmedCount(), outbox.getSentCount()));
+                  .formatted(
+                      targetId,
+                      receivedEnd,
+                      sourceId,
+                      outbox.getTrimmedCount(),
+                      outbox.getSentCount()));
         }
       }
     }

@@ -1,6 +1,5 @@
 package dev.leasehold.testkit.simulation;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.NullNode;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends operations through random workers, retries them with the same call ID, and records every
@@ -33,7 +33,7 @@ final class SimulatedClient {
   private final List<HistoryEvent> history;
   private final List<String> subscribedObjectIds = new ArrayList<>();
   private @Nullable SimulatedWorker fixedGateway;
-private long attemptCount;
+  private long attemptCount;
   private int openOperationCount;
 
   SimulatedClient(SimulatedCluster cluster, List<HistoryEvent> history) {
@@ -46,11 +46,11 @@ private long attemptCount;
   }
 
   /** Sends all later attempts through {@code gateway}, or through random workers if it is null. */
-void setGateway(@Nullable SimulatedWorker gateway) {
- fixedGateway = gateway;
-}
+  void setGateway(@Nullable SimulatedWorker gateway) {
+    fixedGateway = gateway;
+  }
 
-void startOperation(Operation operation, int maxAttempts) {
+  void startOperation(Operation operation, int maxAttempts) {
     openOperationCount++;
     sendAttempt(operation, maxAttempts);
   }
@@ -65,7 +65,8 @@ void startOperation(Operation operation, int maxAttempts) {
   void startProbe(String objectId) {
     openOperationCount++;
     cluster
-        .submitRequest(selectGateway(), objectId, GatewayMessage.CallMode.READ, new ObjectRequest.Inspect())
+        .submitRequest(
+            selectGateway(), objectId, GatewayMessage.CallMode.READ, new ObjectRequest.Inspect())
         .thenAccept(
             reply ->
                 cluster.scheduler.schedule(
@@ -109,10 +110,10 @@ void startOperation(Operation operation, int maxAttempts) {
   }
 
   private SimulatedWorker selectGateway() {
- return fixedGateway != null ? fixedGateway : cluster.pickRandom(cluster.workers.values());
-}
+    return fixedGateway != null ? fixedGateway : cluster.pickRandom(cluster.workers.values());
+  }
 
-private void sendAttempt(Operation operation, int remainingAttempts) {
+  private void sendAttempt(Operation operation, int remainingAttempts) {
     SimulatedWorker worker = selectGateway();
     long attemptId = ++attemptCount;
     history.add(

@@ -1,11 +1,5 @@
 package dev.leasehold.testkit.simulation;
 
-import java.util.random.RandomGenerator;
-import dev.leasehold.transport.EventLoop;
-import dev.leasehold.store.group.StateMachine;
-import dev.leasehold.store.group.StorageView;
-import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -23,10 +17,13 @@ import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.protocol.shard.WorldSettings;
 import dev.leasehold.store.group.GroupHost;
+import dev.leasehold.store.group.StateMachine;
+import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.group.StoreServer;
 import dev.leasehold.store.shard.Shard;
 import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.EventLoop;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import dev.leasehold.worker.executor.WorkerMetrics;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -39,7 +36,10 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
@@ -52,7 +52,7 @@ import java.util.stream.IntStream;
 public final class SimulatedCluster {
   static final long LARGE_HEAP_BYTES = 1L << 31;
 
-private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   final Scheduler scheduler = new Scheduler();
   final SplittableRandom random;
@@ -62,7 +62,7 @@ private static final Duration TIMEOUT = Duration.ofSeconds(60);
   final Map<String, SimulatedWorker> workers = new TreeMap<>();
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
   private final List<ReplicaComparison> comparisons = new ArrayList<>();
-private final SimulatedWorld world;
+  private final SimulatedWorld world;
   private final Options options;
   private final WorkerMetrics workerMetrics = new WorkerMetrics(new CompositeMeterRegistry());
   private final List<ScriptLogEntry> scriptLog = new ArrayList<>();
@@ -86,8 +86,19 @@ private final SimulatedWorld world;
       ToLongFunction<RandomGenerator> shardHeapBytes,
       boolean checksState) {
     public Options(
-        int storeCount, int shardCount, int workerCount, long maxLatencyNanos, ExecutorLimits limits) {
-      this(storeCount, shardCount, workerCount, maxLatencyNanos, limits, _ -> LARGE_HEAP_BYTES, false);
+        int storeCount,
+        int shardCount,
+        int workerCount,
+        long maxLatencyNanos,
+        ExecutorLimits limits) {
+      this(
+          storeCount,
+          shardCount,
+          workerCount,
+          maxLatencyNanos,
+          limits,
+          _ -> LARGE_HEAP_BYTES,
+          false);
     }
 
     public static Options createDefault(ExecutorLimits limits) {
@@ -105,7 +116,7 @@ private final SimulatedWorld world;
         IntStream.range(0, options.storeCount()).mapToObj(index -> "store-" + index).toList();
     for (int shardId = 0; shardId < options.shardCount(); shardId++) {
       shards.add(new SimulatedGroup(scheduler, network, random.split()));
-comparisons.add(new ReplicaComparison(shardId));
+      comparisons.add(new ReplicaComparison(shardId));
     }
     storeNames.forEach(this::startNode);
     for (int index = 0; index < options.workerCount(); index++) {
@@ -133,7 +144,8 @@ comparisons.add(new ReplicaComparison(shardId));
     SimulatedProcess process =
         new SimulatedProcess(name, scheduler, random.nextLong(-(1L << 60), 1L << 60));
     processes.put(name, process);
-    Function<EventLoop, ClusterRouter> routerFactory = loop -> new ClusterRouter(loop, network, storeNames);
+    Function<EventLoop, ClusterRouter> routerFactory =
+        loop -> new ClusterRouter(loop, network, storeNames);
     if (storeNames.contains(name)) {
       startStore(process, () -> routerFactory.apply(process));
     } else {
@@ -205,7 +217,9 @@ comparisons.add(new ReplicaComparison(shardId));
 
   public CompletableFuture<ObjectReply> submitCall(
       String objectId, String method, String arguments, CallKey key) {
-    return submit(findRunningWorker(), Call.createInvocation(
+    return submit(
+        findRunningWorker(),
+        Call.createInvocation(
             Role.SERVICE,
             objectId,
             method,
@@ -220,8 +234,12 @@ comparisons.add(new ReplicaComparison(shardId));
   }
 
   CompletableFuture<ObjectReply> submitRequest(
-      SimulatedWorker gateway, String objectId, GatewayMessage.CallMode mode, ObjectRequest request) {
-    return submit(gateway,
+      SimulatedWorker gateway,
+      String objectId,
+      GatewayMessage.CallMode mode,
+      ObjectRequest request) {
+    return submit(
+        gateway,
         new Call(
             objectId,
             createCallKey(),
@@ -299,14 +317,14 @@ comparisons.add(new ReplicaComparison(shardId));
   }
 
   ReplicaComparison getComparison(int shardId) {
- return comparisons.get(shardId);
-}
+    return comparisons.get(shardId);
+  }
 
-boolean checksState() {
- return options.checksState();
-}
+  boolean checksState() {
+    return options.checksState();
+  }
 
-boolean hasNextRelease() {
+  boolean hasNextRelease() {
     return settings.activeRelease() < world.getReleaseCount();
   }
 
@@ -331,7 +349,10 @@ boolean hasNextRelease() {
   }
 
   private SimulatedWorker findRunningWorker() {
-    return workers.values().stream().filter(worker -> worker.process.isRunning()).findFirst().orElseThrow();
+    return workers.values().stream()
+        .filter(worker -> worker.process.isRunning())
+        .findFirst()
+        .orElseThrow();
   }
 
   private static CompletableFuture<ObjectReply> submit(SimulatedWorker gateway, Call call) {
@@ -352,7 +373,8 @@ boolean hasNextRelease() {
   private StateMachine createShard(String storeName, ShardContext context, StorageView view) {
     SimulatedGroup group = shards.get(context.shardId());
     return options.checksState()
-        ? new CheckedShard(context, view, getComparison(context.shardId()), () -> group.getAppliedCount(storeName))
+        ? new CheckedShard(
+            context, view, getComparison(context.shardId()), () -> group.getAppliedCount(storeName))
         : new Shard(context, view);
   }
 
@@ -362,11 +384,14 @@ boolean hasNextRelease() {
       ShardContext context =
           new ShardContext(
               shardId,
-              shards.size(), new SimulatedThread(process), task -> process.schedule(5 * network.drawLatencyNanos(), task),
+              shards.size(),
+              new SimulatedThread(process),
+              task -> process.schedule(5 * network.drawLatencyNanos(), task),
               routerFactory,
               new CompositeMeterRegistry(),
               options.shardHeapBytes().applyAsLong(random));
-      GroupHost host = new GroupHost(shardId, context.loop(), view -> createShard(process.name, context, view));
+      GroupHost host =
+          new GroupHost(shardId, context.loop(), view -> createShard(process.name, context, view));
       shards.get(shardId).startReplica(process.name, host);
       server.addGroup(host);
     }

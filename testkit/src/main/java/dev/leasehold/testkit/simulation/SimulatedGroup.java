@@ -1,7 +1,7 @@
 package dev.leasehold.testkit.simulation;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.store.group.GroupHost;
 import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.store.group.StorageView;
@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -143,10 +144,10 @@ final class SimulatedGroup {
   }
 
   private boolean canLead(SimulatedReplica replica) {
- return hasQuorum(replica) && mayLead.test(replica.process.name);
-}
+    return hasQuorum(replica) && mayLead.test(replica.process.name);
+  }
 
-private boolean canReach(SimulatedReplica from, SimulatedReplica to) {
+  private boolean canReach(SimulatedReplica from, SimulatedReplica to) {
     return from.process.isRunning()
         && to.process.isRunning()
         && !network.isBlocked(from.process.name, to.process.name)
@@ -172,7 +173,8 @@ private boolean canReach(SimulatedReplica from, SimulatedReplica to) {
     @Override
     public void propose(byte[] entry) {
       proposals.add(entry);
-awaitQuorum(commitDelayNanos + drawRoundTripNanos(),
+      awaitQuorum(
+          commitDelayNanos + drawRoundTripNanos(),
           () -> {
             committedEntries.add(proposals.remove());
             leader.applyEntries(committedEntries.size());
@@ -205,10 +207,10 @@ awaitQuorum(commitDelayNanos + drawRoundTripNanos(),
     }
 
     private long drawRoundTripNanos() {
- return network.drawLatencyNanos() + network.drawLatencyNanos();
-}
+      return network.drawLatencyNanos() + network.drawLatencyNanos();
+    }
 
-private void awaitQuorum(long delayNanos, Runnable callback) {
+    private void awaitQuorum(long delayNanos, Runnable callback) {
       scheduler.schedule(
           delayNanos,
           () -> {

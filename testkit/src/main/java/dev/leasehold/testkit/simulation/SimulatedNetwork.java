@@ -102,7 +102,8 @@ final class SimulatedNetwork implements Network {
 
   @Override
   public void connect(String address, EventLoop loop, Connection.Listener listener) {
-    SimulatedThread thread = loop instanceof SimulatedThread own ? own : new SimulatedThread((SimulatedProcess) loop);
+    SimulatedThread thread =
+        loop instanceof SimulatedThread own ? own : new SimulatedThread((SimulatedProcess) loop);
     SimulatedProcess process = thread.process;
     thread.schedule(
         2 * drawLatencyNanos(),
@@ -114,7 +115,8 @@ final class SimulatedNetwork implements Network {
             thread.schedule(Scheduler.SECOND, listener::onClosed);
           } else {
             Endpoint client = new Endpoint(thread, listener);
-            Endpoint accepted = new Endpoint(new SimulatedThread(server.process()), server.listenerFactory().get());
+            Endpoint accepted =
+                new Endpoint(new SimulatedThread(server.process()), server.listenerFactory().get());
             client.peer = accepted;
             accepted.peer = client;
             endpoints.add(client);
@@ -129,7 +131,7 @@ final class SimulatedNetwork implements Network {
 
   private final class Endpoint implements Connection {
     private final SimulatedThread thread;
-private final SimulatedProcess process;
+    private final SimulatedProcess process;
     private final Listener listener;
     private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
     private Endpoint peer = this;
@@ -137,7 +139,9 @@ private final SimulatedProcess process;
     private boolean isStalled;
     private boolean isClosed;
 
-    Endpoint(SimulatedThread thread, Listener listener) { this.thread = thread; this.process = thread.process;
+    Endpoint(SimulatedThread thread, Listener listener) {
+      this.thread = thread;
+      this.process = thread.process;
       this.listener = listener;
     }
 

@@ -5,7 +5,8 @@ import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * One incarnation of a node. It can be paused or killed, and is the event loop of everything in it that has no {@link SimulatedThread}.
+ * One incarnation of a node. It can be paused or killed, and is the event loop of everything in it
+ * that has no {@link SimulatedThread}.
  */
 final class SimulatedProcess implements EventLoop {
   /** The wall-clock time at the start of every simulation. */
@@ -95,6 +96,8 @@ final class SimulatedProcess implements EventLoop {
   }
 
   long getTimeMillisAfter(long delayNanos) {
-    return START_TIME_MILLIS + clockOffsetMillis + (scheduler.getNanoTime() + delayNanos) / Scheduler.MILLISECOND;
+    return START_TIME_MILLIS
+        + clockOffsetMillis
+        + (scheduler.getNanoTime() + delayNanos) / Scheduler.MILLISECOND;
   }
 }

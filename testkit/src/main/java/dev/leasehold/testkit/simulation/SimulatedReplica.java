@@ -1,6 +1,5 @@
 package dev.leasehold.testkit.simulation;
 
-import org.jspecify.annotations.Nullable;
 import dev.leasehold.store.group.Checkpoint;
 import dev.leasehold.store.group.GroupHost;
 import dev.leasehold.store.group.StorageView;
@@ -8,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica of a group: it applies committed entries, and writes checkpoints to a disk that
@@ -21,7 +21,7 @@ final class SimulatedReplica {
   final SimulatedProcess process;
   final GroupHost host;
   private @Nullable Checkpoint latestCheckpoint;
-private DiskImage written;
+  private DiskImage written;
   private DiskImage flushed;
   private int appliedCount;
 
@@ -32,7 +32,10 @@ private DiskImage written;
   SimulatedReplica(
       GroupHost host, DiskImage disk, List<byte[]> committedEntries, RandomGenerator random) {
     this.host = host;
-    this.process = host.getLoop() instanceof SimulatedThread thread ? thread.process : (SimulatedProcess) host.getLoop();
+    this.process =
+        host.getLoop() instanceof SimulatedThread thread
+            ? thread.process
+            : (SimulatedProcess) host.getLoop();
     this.committedEntries = committedEntries;
     this.random = random;
     meanCheckpointEntries = 1 << random.nextInt(6, 11);
@@ -47,16 +50,18 @@ private DiskImage written;
   }
 
   int getAppliedCount() {
- return appliedCount;
-}
+    return appliedCount;
+  }
 
-void applyEntries(int entryCount) {
+  void applyEntries(int entryCount) {
     while (appliedCount < entryCount) {
       host.apply(committedEntries.get(appliedCount++));
-      if (latestCheckpoint != null && random.nextInt(8) == 0 && !latestCheckpoint.continueCapture()) {
- latestCheckpoint = null;
- }
- if (random.nextInt(meanCheckpointEntries) == 0) {
+      if (latestCheckpoint != null
+          && random.nextInt(8) == 0
+          && !latestCheckpoint.continueCapture()) {
+        latestCheckpoint = null;
+      }
+      if (random.nextInt(meanCheckpointEntries) == 0) {
         startCheckpoint(StorageView::close);
       }
     }
@@ -65,7 +70,7 @@ void applyEntries(int entryCount) {
   void startCheckpoint(Consumer<StorageView> callback) {
     Checkpoint checkpoint = host.captureCheckpoint();
     latestCheckpoint = checkpoint;
-int capturedCount = appliedCount;
+    int capturedCount = appliedCount;
     pendingWrites.add(
         () -> {
           written = new DiskImage(written.storage().writeCheckpoint(checkpoint), capturedCount);
@@ -75,7 +80,7 @@ int capturedCount = appliedCount;
           checkpoint.complete(written.storage().openView());
           callback.accept(written.storage().openView());
         });
-    host.getLoop().schedule(
-        random.nextLong(300 * Scheduler.MILLISECOND), () -> pendingWrites.remove().run());
+    host.getLoop()
+        .schedule(random.nextLong(300 * Scheduler.MILLISECOND), () -> pendingWrites.remove().run());
   }
 }

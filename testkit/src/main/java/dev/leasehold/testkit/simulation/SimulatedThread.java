@@ -5,8 +5,8 @@ import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * One event loop of a process. Simulated code takes no time, unless its thread has a turn cost: then
- * the thread's clock runs ahead during a task, and later tasks wait until time has caught up.
+ * One event loop of a process. Simulated code takes no time, unless its thread has a turn cost:
+ * then the thread's clock runs ahead during a task, and later tasks wait until time has caught up.
  */
 final class SimulatedThread implements EventLoop {
   final SimulatedProcess process;

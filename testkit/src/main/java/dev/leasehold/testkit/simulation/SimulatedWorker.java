@@ -1,10 +1,9 @@
 package dev.leasehold.testkit.simulation;
 
-import dev.leasehold.transport.EventLoop;
-import java.util.function.Function;
 import dev.leasehold.gateway.forwarding.Forwarder;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.EventLoop;
 import dev.leasehold.worker.executor.ExecutorContext;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import dev.leasehold.worker.executor.ObjectExecutor;
@@ -13,7 +12,7 @@ import dev.leasehold.worker.executor.WorkerMetrics;
 import dev.leasehold.worker.lease.LeaseRenewer;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** One incarnation of a worker: the production lease renewer, executor and call forwarder. */
@@ -21,7 +20,7 @@ final class SimulatedWorker {
   private static final long HEAP_BYTES = 128 << 20;
   final SimulatedProcess process;
   final SimulatedThread executorThread;
-final LeaseRenewer renewer;
+  final LeaseRenewer renewer;
   final ObjectExecutor executor;
   final Forwarder forwarder;
 
@@ -38,11 +37,12 @@ final LeaseRenewer renewer;
       Consumer<ScriptLogEntry> scriptLog) {
     this.process = process;
     executorThread = new SimulatedThread(process);
-renewer = new LeaseRenewer(routerFactory.apply(process));
+    renewer = new LeaseRenewer(routerFactory.apply(process));
     executor =
         new ObjectExecutor(
             new ExecutorContext(
-                process.name, routerFactory.apply(executorThread),
+                process.name,
+                routerFactory.apply(executorThread),
                 renewer,
                 random,
                 world.getEngine(),

@@ -24,7 +24,7 @@ public final class SimulatedWorld implements AutoCloseable {
     }
   }
 
-  public ScriptEngine getEngine() {
+  ScriptEngine getEngine() {
     return engine;
   }
 
@@ -32,7 +32,7 @@ public final class SimulatedWorld implements AutoCloseable {
     return releases.get(number - 1);
   }
 
-  public int getReleaseCount() {
+  int getReleaseCount() {
     return releases.size();
   }
 

@@ -1,6 +1,5 @@
 package dev.leasehold.testkit.simulation;
 
-import java.util.random.RandomGenerator;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.testkit.history.CheckReport;
@@ -17,14 +16,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One seeded run of the test world. The safety phase has load and faults, and may end with a lasting fault of a minority. In the liveness phase the
- * faults have ended, and every operation must finish, ticks must catch up and the world must become
- * idle. The history is then checked against every promise.
+ * One seeded run of the test world. The safety phase has load and faults, and may end with a
+ * lasting fault of a minority. In the liveness phase the faults have ended, and every operation
+ * must finish, ticks must catch up and the world must become idle. The history is then checked
+ * against every promise.
  */
 public final class Simulation {
   private static final int RELEASE_COUNT = 4;
@@ -50,12 +51,13 @@ public final class Simulation {
       @Nullable CheckReport report,
       @Nullable String failure) {}
 
-  private Simulation(long seed, SimulatedWorld world, List<HistoryEvent> history, boolean checksState) {
+  private Simulation(
+      long seed, SimulatedWorld world, List<HistoryEvent> history, boolean checksState) {
     this.history = history;
     SplittableRandom random = new SplittableRandom(seed);
     ExecutorLimits limits = ExecutorLimits.DEFAULT.withIdleTimeout(50L << random.nextInt(10));
     int shardCount = random.nextBoolean() ? 1 : random.nextInt(2, 6);
-cluster =
+    cluster =
         new SimulatedCluster(
             random.nextLong(),
             world,
@@ -68,7 +70,8 @@ cluster =
                 generator -> drawHeapBytes(generator, shardCount),
                 checksState));
     // With most seeds, a commit takes as long as several hops.
-    long commitDelayNanos = random.nextInt(4) == 0 ? 0 : Scheduler.MILLISECOND << random.nextInt(1, 5);
+    long commitDelayNanos =
+        random.nextInt(4) == 0 ? 0 : Scheduler.MILLISECOND << random.nextInt(1, 5);
     cluster.shards.forEach(shard -> shard.addCommitDelay(commitDelayNanos));
     workload =
         new Workload(
@@ -123,7 +126,8 @@ cluster =
     long maxIntervalNanos = (30L << cluster.random.nextInt(3)) * Scheduler.MILLISECOND;
     while (cluster.scheduler.getNanoTime() < endNanos || !faults.hasInjectedFault()) {
       int loadFactor = faults.isOverloaded() ? 2 : 1;
- for (int count = loadFactor * cluster.random.nextInt(1, 6); count > 0 && client.getOpenOperationCount() < loadFactor * MAX_OPEN_OPERATIONS;
+      for (int count = loadFactor * cluster.random.nextInt(1, 6);
+          count > 0 && client.getOpenOperationCount() < loadFactor * MAX_OPEN_OPERATIONS;
           count--) {
         client.startOperation(
             createOperation(), cluster.random.nextInt(10) == 0 ? 1 : Integer.MAX_VALUE);
@@ -131,9 +135,9 @@ cluster =
       cluster.scheduler.runFor(cluster.random.nextLong(maxIntervalNanos));
     }
     faults.stop();
-if (cluster.random.nextBoolean()) {
- runWithFaultyMinority();
-}
+    if (cluster.random.nextBoolean()) {
+      runWithFaultyMinority();
+    }
     return Duration.ofNanos(cluster.scheduler.getNanoTime() - startNanos);
   }
 
@@ -144,7 +148,9 @@ if (cluster.random.nextBoolean()) {
     client.setGateway(faults.injectMinorityFaults());
     Workload.listObjectIds(history).forEach(client::startProbe);
     client.runOperations(
-        workload.listCounterIds().stream().map(id -> workload.createOperation(id, "append")).toList());
+        workload.listCounterIds().stream()
+            .map(id -> workload.createOperation(id, "append"))
+            .toList());
     client.setGateway(null);
     faults.stop();
   }

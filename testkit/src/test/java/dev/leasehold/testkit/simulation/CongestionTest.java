@@ -171,10 +171,12 @@ broadcast(targets, 1, 100_000);
     callMethod("box/holder", "createItems", formatIds(items));
     lockItems(items);
     long initialBytes = cluster.network.getSentBytes();
-    items.forEach(item -> broadcast(List.of(item), 1, 4_000_000));
+    for (int index = 0; index < items.size(); index += 5) {
+broadcast(items.subList(index, index + 5), 1, 4_000_000);
+}
     cluster.runFor(Duration.ofMillis(200));
     assertThat(countQueuedInputs()).isGreaterThan(items.size());
-    assertThat(cluster.network.getSentBytes() - initialBytes).as("of 84 MB").isLessThan(73_000_000);
+    assertThat(cluster.network.getSentBytes() - initialBytes).as("16 MB of records, and part of 80 MB of deliveries").isLessThan(16_000_000 + (64 << 20));
     assertOtherObjectAnswers();
 
     setReserved(PAYEE, false);

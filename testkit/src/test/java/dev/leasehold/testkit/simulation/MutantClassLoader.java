@@ -1,5 +1,6 @@
 package dev.leasehold.testkit.simulation;
 
+import java.util.List;
 import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,9 +16,9 @@ import javax.tools.ToolProvider;
  * tests.
  */
 final class MutantClassLoader extends ClassLoader {
-  /** These use no mutated class, so all mutants share their compiled code and the scripts'. */
-  private static final Pattern SHARED_CLASSES =
-      Pattern.compile("dev.leasehold.(protocol|transport|script|testkit.history|testkit.simulation.SimulatedWorld)");
+  private static final String SIMULATOR = "dev.leasehold.testkit.simulation.";
+
+  private final List<String> reloadedPrefixes;
 
   private final Path classDirectory;
 
@@ -25,6 +26,7 @@ final class MutantClassLoader extends ClassLoader {
       throws IOException {
     super(MutantClassLoader.class.getClassLoader());
     this.classDirectory = classDirectory;
+reloadedPrefixes = selectReloadedPrefixes(sourceFile.getParent());
     String source = Files.readString(sourceFile);
     for (Map.Entry<String, String> replacement : replacements.entrySet()) {
       assertThat(source).containsOnlyOnce(replacement.getKey());
@@ -46,10 +48,23 @@ final class MutantClassLoader extends ClassLoader {
         .isZero();
   }
 
+  /**
+   * Sharing the other classes saves their loading and compilation. That is impossible if a reloaded
+   * record has a codec, which only its own class loader can generate.
+   */
+  private static List<String> selectReloadedPrefixes(Path packageDirectory) {
+    if (packageDirectory.endsWith("shard/leader")) {
+      return List.of(SIMULATOR, "dev.leasehold.store.shard.leader.", "dev.leasehold.store.shard.Shard");
+    }
+    return packageDirectory.endsWith("gateway/forwarding")
+        ? List.of(SIMULATOR, "dev.leasehold.gateway.")
+        : List.of("dev.leasehold.");
+  }
+
   @Override
   protected synchronized Class<?> loadClass(String name, boolean resolve)
       throws ClassNotFoundException {
-    if (!name.startsWith("dev.leasehold.") || SHARED_CLASSES.matcher(name).lookingAt()) {
+    if (reloadedPrefixes.stream().noneMatch(name::startsWith)) {
       return super.loadClass(name, resolve);
     }
     Class<?> loaded = findLoadedClass(name);

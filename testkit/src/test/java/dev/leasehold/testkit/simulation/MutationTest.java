@@ -24,34 +24,29 @@ class MutationTest {
   private static final String WORKER = "worker/src/main/java/dev/leasehold/worker/";
   private static final String GATEWAY = "gateway/src/main/java/dev/leasehold/gateway/";
   private static final int MAX_SEED = 60;
-private static final SimulatedWorld WORLD = Simulation.createWorld();
+
 
   @TempDir Path classDirectory;
 
   /** Loaded by the mutant's class loader. */
-  public static final class SeedSearch implements BiPredicate<SimulatedWorld, Check> {
+  public static final class SeedSearch implements Predicate<String> {
     @Override
-    public boolean test(SimulatedWorld world, Check check) {
+    public boolean test(String checkName) {
+      Check check = Check.valueOf(checkName);
       // An invariant could end a run before its history is checked.
-      return LongStream.rangeClosed(1, MAX_SEED)
-          .mapToObj(seed -> Simulation.runSeed(seed, world, /* checksState= */ false).report())
-          .anyMatch(report -> report != null && !report.violations().get(check).isEmpty());
+      return searchSeeds(
+          /* checksState= */ false,
+          result -> result.report() != null && !result.report().violations().get(check).isEmpty());
     }
   }
 
   /** Loaded by the mutant's class loader. */
-  public static final class FailureSearch implements BiPredicate<SimulatedWorld, String> {
+  public static final class FailureSearch implements Predicate<String> {
     @Override
-    public boolean test(SimulatedWorld world, String expectedMessage) {
-      return LongStream.rangeClosed(1, MAX_SEED)
-          .mapToObj(seed -> Simulation.runSeed(seed, world).failure())
-          .anyMatch(failure -> failure != null && failure.contains(expectedMessage));
+    public boolean test(String expectedMessage) {
+      return searchSeeds(
+          /* checksState= */ true, result -> result.failure() != null && result.failure().contains(expectedMessage));
     }
-  }
-
-  @AfterAll
-  static void closeWorld() {
-    WORLD.close();
   }
 
   @Test
@@ -264,17 +259,25 @@ private static final SimulatedWorld WORLD = Simulation.createWorld();
                   """));
   }
 
+  private static boolean searchSeeds(boolean checksState, Predicate<Simulation.Result> isDetected) {
+    try (SimulatedWorld world = Simulation.createWorld()) {
+      return LongStream.rangeClosed(1, MAX_SEED)
+          .peek(seed -> System.out.print(seed == 1 ? "\nTMP 1" : " " + seed))
+          .mapToObj(seed -> Simulation.runSeed(seed, world, checksState))
+          .anyMatch(isDetected);
+    }
+  }
+
   private void assertDetected(Check check, String sourcePath, Map<String, String> replacements)
       throws Exception {
-    assertFound(SeedSearch.class, check, sourcePath, replacements);
+    assertFound(SeedSearch.class, check.name(), sourcePath, replacements);
   }
 
   @SuppressWarnings("unchecked")
-  private <T> void assertFound(
-      Class<? extends BiPredicate<SimulatedWorld, T>> searchClass, T expected, String sourcePath, Map<String, String> replacements)
+  private void assertFound(Class<? extends Predicate<String>> searchClass, String expected, String sourcePath, Map<String, String> replacements)
       throws Exception {
-    var search = (BiPredicate<SimulatedWorld, T>) createInMutant(searchClass, sourcePath, replacements);
-    assertThat(search.test(WORLD, expected)).as("%s is reported within %d seeds", expected, MAX_SEED).isTrue();
+    var search = (Predicate<String>) createInMutant(searchClass, sourcePath, replacements);
+    assertThat(search.test(expected)).as("%s is reported within %d seeds", expected, MAX_SEED).isTrue();
   }
 
   /** Expects the assertion with {@code description} of one {@link EarlyDeliveryTest} to fail. */

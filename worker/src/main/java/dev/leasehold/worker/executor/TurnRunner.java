@@ -29,8 +29,8 @@ final class TurnRunner {
    */
   private static final int MAX_LOCKED_RESPONSE_COUNT = 256;
 
-/** The shard's limit counts bytes too, so a larger response is never held. */
-private static final int MAX_LOCKED_RESPONSE_BYTES = 1024;
+  /** The shard's limit counts bytes too, so a larger response is never held. */
+  private static final int MAX_LOCKED_RESPONSE_BYTES = 1024;
 
   private final WorkerMetrics metrics;
   private final TurnClock clock;
@@ -304,7 +304,9 @@ private static final int MAX_LOCKED_RESPONSE_BYTES = 1024;
           switch (message.message()) {
             case ObjectMessage.Request _ -> true;
             case ObjectMessage.Result _, ObjectMessage.Rejection _ ->
-                activation.mailbox.getHeldCount() < MAX_LOCKED_RESPONSE_COUNT && ObjectMessage.CODEC.encode(message.message()).length <= MAX_LOCKED_RESPONSE_BYTES;
+                activation.mailbox.getHeldCount() < MAX_LOCKED_RESPONSE_COUNT
+                    && ObjectMessage.CODEC.encode(message.message()).length
+                        <= MAX_LOCKED_RESPONSE_BYTES;
             case ObjectMessage.ExchangeMessage _ -> false;
           };
     };

@@ -10,10 +10,8 @@ import dev.leasehold.store.shard.state.Outbox;
 import dev.leasehold.store.shard.state.StoredObject;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -43,8 +41,8 @@ final class Backpressure {
   private final Map<Outbox, Receiver> outboxes = new LinkedHashMap<>();
 
   /**
-   * For each stopped root, the receiver of its chains that has been congested longest. Keeping every
-   * receiver would take memory for each pair of a wide fan-out.
+   * For each stopped root, the receiver of its chains that has been congested longest. Keeping
+   * every receiver would take memory for each pair of a wide fan-out.
    */
   private final Map<ChainRoot, Receiver> stoppedRoots = new LinkedHashMap<>();
 
@@ -61,7 +59,9 @@ final class Backpressure {
     void addRoot(byte[] content, String target) {
       if (stoppedRoots.size() < MAX_ROOTS) {
         stoppedRoots.merge(
-            ChainRoot.findRoot(content, target), this, (other, _) -> other.number < number ? other : this);
+            ChainRoot.findRoot(content, target),
+            this,
+            (other, _) -> other.number < number ? other : this);
       }
     }
   }

@@ -1,12 +1,13 @@
 package dev.leasehold.store.shard.leader;
 
+import static dev.leasehold.store.shard.state.StateInvariants.require;
+
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.store.shard.state.InboxMessage;
+import dev.leasehold.store.shard.state.Registration;
 import dev.leasehold.store.shard.state.StoredObject;
 import java.util.HashMap;
-import dev.leasehold.protocol.shard.ObjectFlags;
-import dev.leasehold.store.shard.state.Registration;
-import dev.leasehold.store.shard.state.InboxMessage;
 import java.util.Map;
-import static dev.leasehold.store.shard.state.StateInvariants.require;
 
 /**
  * Checks a leader's queues against each other and the replicated state, between two tasks. It
@@ -48,7 +49,8 @@ final class LeaderInvariants {
           "an unowned object with an input waits for an owner");
     }
     hasBacklog |= queue.hasBacklog();
-    require(!queue.hasBacklog() || queue.size > 0, object.id, "a backlog waits only behind an input");
+    require(
+        !queue.hasBacklog() || queue.size > 0, object.id, "a backlog waits only behind an input");
     checkInputs(queue);
   }
 
@@ -70,26 +72,41 @@ final class LeaderInvariants {
         committedMessageCount += message == null || message.isCommitted() ? 1 : 0;
       }
     }
-    require(size == queue.size && storedCount == queue.storedCount, objectId, "size and storedCount match its list");
+    require(
+        size == queue.size && storedCount == queue.storedCount,
+        objectId,
+        "size and storedCount match its list");
     WorkerSession session = queue.getSession();
     if (session != null) {
-      require(session.registration.equals(queue.object.getOwner()), objectId, "only its owner gets its inputs");
-      require(!hasUndelivered || session.isBlocking(queue), objectId, "an undelivered input waits for its session's window");
+      require(
+          session.registration.equals(queue.object.getOwner()),
+          objectId,
+          "only its owner gets its inputs");
+      require(
+          !hasUndelivered || session.isBlocking(queue),
+          objectId,
+          "an undelivered input waits for its session's window");
       deliveredBytes.merge(session, byteCount, Long::sum);
     }
   }
 
   private void checkTotals(Placement placement) {
-    require(waitingObjectCount == placement.getUnownedCount(), "unownedCount", "it counts the objects that wait for an owner");
+    require(
+        waitingObjectCount == placement.getUnownedCount(),
+        "unownedCount",
+        "it counts the objects that wait for an owner");
     long unconsumedCount = term.state.messages.getCount();
     require(
-        hasBacklog ? committedMessageCount <= unconsumedCount : committedMessageCount == unconsumedCount,
+        hasBacklog
+            ? committedMessageCount <= unconsumedCount
+            : committedMessageCount == unconsumedCount,
         "the queues",
         "they have each unconsumed message once");
     for (WorkerSession session : term.queues.getSessions()) {
       Registration registration = session.registration;
       require(
-          session.isAttached() && registration.equals(term.state.registrations.get(registration.id)),
+          session.isAttached()
+              && registration.equals(term.state.registrations.get(registration.id)),
           registration.workerName,
           "a session belongs to a live registration");
       require(

@@ -26,7 +26,7 @@ final class MessageRouter {
     queues = term.queues;
     this.placement = placement;
     this.backpressure = backpressure;
-queues.setRefillAction(this::refillWindows);
+    queues.setRefillAction(this::refillWindows);
     for (String objectId : stored.listTargets()) {
       ObjectQueue queue = queues.getQueue(objects.load(objectId));
       queue.getBacklog(false).markStored();
@@ -111,8 +111,8 @@ queues.setRefillAction(this::refillWindows);
             boolean hasRoom = queue.hasRoom(isRequest);
             if (hasRoom && storedInWindows.get(id) == null) {
               QueuedMessage queued = new QueuedMessage(id, isRequest, stored.readContentLength(id));
- storedInWindows.put(id, queued);
- placement.addInput(queue, queued);
+              storedInWindows.put(id, queued);
+              placement.addInput(queue, queued);
             }
             return hasRoom;
           });

@@ -2,9 +2,9 @@ package dev.leasehold.store.shard.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.store.shard.leader.WorkerSession.Priority;
 import dev.leasehold.store.shard.state.StoredMessages;
 import dev.leasehold.store.shard.state.StoredObject;
-import dev.leasehold.store.shard.leader.WorkerSession.Priority;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +21,9 @@ final class ObjectQueue {
 
   private static final int MIN_WINDOW_BYTES_PER_MESSAGE = WINDOW_BYTES / 1024;
 
-// The limits of Priority.SHORT_QUEUE.
-private static final int SHORT_QUEUE_SIZE = 16;
-private static final int SMALL_INPUT_BYTES = 4 << 10;
+  // The limits of Priority.SHORT_QUEUE.
+  private static final int SHORT_QUEUE_SIZE = 16;
+  private static final int SMALL_INPUT_BYTES = 4 << 10;
 
   /** An unowned object passes these in order, possibly without one of the two that wait. */
   enum PlacementState {
@@ -44,7 +44,7 @@ private static final int SMALL_INPUT_BYTES = 4 << 10;
 
   private int requestWindowBytes;
   private int continuationWindowBytes;
-private int undeliveredContinuationCount;
+  private int undeliveredContinuationCount;
   private @Nullable Backlog requestBacklog;
   private @Nullable Backlog continuationBacklog;
   private @Nullable QueuedInput last;
@@ -129,7 +129,7 @@ private int undeliveredContinuationCount;
       QueuedInput input = firstUndelivered;
       firstUndelivered = input.next;
       input.isDelivered = true;
-countUndelivered(input, -1);
+      countUndelivered(input, -1);
       input.deliverTo(current, object.getEpoch(), stored);
     }
   }
@@ -180,7 +180,8 @@ countUndelivered(input, -1);
     if (undeliveredContinuationCount > 0) {
       advanceContinuation();
       priority = Priority.CONTINUATION;
-    } else if (size <= SHORT_QUEUE_SIZE && requireNonNull(firstUndelivered).getByteCount() <= SMALL_INPUT_BYTES) {
+    } else if (size <= SHORT_QUEUE_SIZE
+        && requireNonNull(firstUndelivered).getByteCount() <= SMALL_INPUT_BYTES) {
       priority = Priority.SHORT_QUEUE;
     }
     if (!current.hasRoom(priority)) {
@@ -224,13 +225,13 @@ countUndelivered(input, -1);
 
   private void releaseDelivery(QueuedInput input) {
     input.isDelivered = false;
-countUndelivered(input, 1);
+    countUndelivered(input, 1);
     requireNonNull(session).releaseDelivery(input.getByteCount());
   }
 
   private void countInput(QueuedInput input, int sign) {
     size += sign;
-countUndelivered(input, sign);
+    countUndelivered(input, sign);
     if (input instanceof QueuedMessage message) {
       int difference = sign * Math.max(MIN_WINDOW_BYTES_PER_MESSAGE, message.getByteCount());
       requestWindowBytes += message.isRequest ? difference : 0;

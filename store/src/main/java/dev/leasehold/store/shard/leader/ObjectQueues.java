@@ -1,6 +1,5 @@
 package dev.leasehold.store.shard.leader;
 
-import java.util.function.Consumer;
 import dev.leasehold.store.shard.state.Registration;
 import dev.leasehold.store.shard.state.StoredMessages;
 import dev.leasehold.store.shard.state.StoredObject;
@@ -8,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -34,10 +34,10 @@ final class QueuedMessage extends QueuedInput implements InboxMessage.Attachment
   }
 
   @Nullable InboxMessage getMessage() {
- return message;
-}
+    return message;
+  }
 
-boolean isStored() {
+  boolean isStored() {
     return message == null;
   }
 

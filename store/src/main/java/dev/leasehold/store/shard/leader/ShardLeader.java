@@ -103,10 +103,10 @@ public final class ShardLeader implements Leader, ShardObserver {
   }
 
   public void checkInvariants() {
- LeaderInvariants.checkTerm(term, placement);
-}
+    LeaderInvariants.checkTerm(term, placement);
+  }
 
-public void applyProposal(byte[] entry, CommandApplier applier) {
+  public void applyProposal(byte[] entry, CommandApplier applier) {
     term.proposer.applyProposal(entry, applier);
     pendingCalls.sendReadyAnswers();
   }

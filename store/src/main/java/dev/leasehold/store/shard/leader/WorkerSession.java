@@ -1,7 +1,5 @@
 package dev.leasehold.store.shard.leader;
 
-import java.util.Map;
-import java.util.EnumMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.shard.Delivery;
@@ -12,8 +10,10 @@ import dev.leasehold.store.shard.state.StoredObject;
 import dev.leasehold.transport.Link;
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -73,7 +73,8 @@ final class WorkerSession extends FramePacer.Output {
 
   private final LeaderTerm term;
   private final Link link;
-  private final Map<Priority, SequencedSet<ObjectQueue>> blockedQueues = new EnumMap<>(Priority.class);
+  private final Map<Priority, SequencedSet<ObjectQueue>> blockedQueues =
+      new EnumMap<>(Priority.class);
 
   /** Evaluated on the socket thread. */
   private List<Supplier<Delivery>> deliveries = new ArrayList<>();
@@ -165,13 +166,13 @@ final class WorkerSession extends FramePacer.Output {
 
   boolean isBlocking(ObjectQueue queue) {
     return blockedQueues.values().stream().anyMatch(blocked -> blocked.contains(queue));
-}
+  }
 
-long getWindowBytes() {
- return windowBytes;
-}
+  long getWindowBytes() {
+    return windowBytes;
+  }
 
-void addDelivery(Supplier<Delivery> delivery, int byteCount) {
+  void addDelivery(Supplier<Delivery> delivery, int byteCount) {
     deliveries.add(delivery);
     deliveryBytes += byteCount;
     windowBytes += byteCount;

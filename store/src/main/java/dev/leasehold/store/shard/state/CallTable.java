@@ -1,6 +1,5 @@
 package dev.leasehold.store.shard.state;
 
-import java.util.function.BiConsumer;
 import dev.leasehold.protocol.CallIds;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.store.group.Checkpoint;
@@ -14,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -121,7 +121,8 @@ public final class CallTable {
   /** Visits the key and value of each call that {@link #canConsume} depends on, in any order. */
   void forEachCall(BiConsumer<byte[], byte[]> visitor) {
     runningDigests.forEach(
-        (call, digest) -> visitor.accept(call.bytes, SavedCall.CODEC.encode(new SavedCall(digest, null))));
+        (call, digest) ->
+            visitor.accept(call.bytes, SavedCall.CODEC.encode(new SavedCall(digest, null))));
     long expiryMillis = Math.max(0, watermarkMillis - EXPIRY_MARGIN_MILLIS);
     for (Int2LongOpenHashMap index : indexes) {
       for (long position : index.values().toLongArray()) {

@@ -10,13 +10,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A map by message ID, in insertion order if indexes rise. It has one hash entry and one array for each group of consecutive messages of a batch.
+ * A map by message ID, in insertion order if indexes rise. It has one hash entry and one array for
+ * each group of consecutive messages of a batch.
  */
 public final class MessageMap<V> {
   /** Limits the array that the last waiting message of a wide fan-out retains. */
-private static final int GROUP_SIZE = 128;
+  private static final int GROUP_SIZE = 128;
 
-private final Object2ObjectLinkedOpenHashMap<Group, Group> groups =
+  private final Object2ObjectLinkedOpenHashMap<Group, Group> groups =
       new Object2ObjectLinkedOpenHashMap<>(512, 0.5f);
   private final Group probe = new Group();
 
@@ -26,19 +27,21 @@ private final Object2ObjectLinkedOpenHashMap<Group, Group> groups =
   private static final class Group {
     long sourceId;
     long batchNumber;
-int baseIndex;
+    int baseIndex;
     @Nullable Object[] values = new Object[16];
     int count;
     int firstIndex;
 
     boolean contains(TurnInput.MessageId id) {
-      return sourceId == id.sourceId() && batchNumber == id.batchNumber() && baseIndex == id.index() - getSlot(id);
+      return sourceId == id.sourceId()
+          && batchNumber == id.batchNumber()
+          && baseIndex == id.index() - getSlot(id);
     }
 
     Group selectBatch(TurnInput.MessageId id) {
       sourceId = id.sourceId();
       batchNumber = id.batchNumber();
-baseIndex = id.index() - getSlot(id);
+      baseIndex = id.index() - getSlot(id);
       return this;
     }
 
@@ -46,7 +49,8 @@ baseIndex = id.index() - getSlot(id);
     public boolean equals(@Nullable Object other) {
       return other instanceof Group group
           && sourceId == group.sourceId
-          && batchNumber == group.batchNumber && baseIndex == group.baseIndex;
+          && batchNumber == group.batchNumber
+          && baseIndex == group.baseIndex;
     }
 
     @Override
@@ -118,10 +122,10 @@ baseIndex = id.index() - getSlot(id);
   }
 
   private static int getSlot(TurnInput.MessageId id) {
- return id.index() & (GROUP_SIZE - 1);
-}
+    return id.index() & (GROUP_SIZE - 1);
+  }
 
-private @Nullable Group findGroup(TurnInput.MessageId id) {
+  private @Nullable Group findGroup(TurnInput.MessageId id) {
     if (recentGroup == null || !recentGroup.contains(id)) {
       recentGroup = groups.get(probe.selectBatch(id));
     }

@@ -54,10 +54,10 @@ public final class Outbox {
   }
 
   public long getTrimmedCount() {
- return trimmedSequence;
-}
+    return trimmedSequence;
+  }
 
-public long getSentCount() {
+  public long getSentCount() {
     return nextSequence;
   }
 

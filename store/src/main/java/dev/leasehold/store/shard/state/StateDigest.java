@@ -1,19 +1,19 @@
 package dev.leasehold.store.shard.state;
 
-import dev.leasehold.protocol.shard.ShardRequest;
-import java.util.ArrayList;
-import java.util.List;
-import dev.leasehold.store.group.StorageView;
-import java.util.HashMap;
-import java.util.zip.CRC32C;
-import dev.leasehold.protocol.shard.ObjectFlags;
-import java.util.Objects;
-import dev.leasehold.protocol.shard.ShardResponse;
-import java.util.Map;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.leasehold.store.shard.state.StateInvariants.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.store.group.StorageView;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.zip.CRC32C;
 
 /**
  * Hashes the logical content of a {@link ShardState}, for comparisons between replicas. The result
@@ -47,10 +47,17 @@ public final class StateDigest {
             state.localMessageCount);
     for (int shardId = 0; shardId < state.outboxes.length; shardId++) {
       Outbox outbox = state.outboxes[shardId];
-      sum += hashNumbers(shardId, outbox.getSentCount(), outbox.getEnvelopeCount(), state.getReceivedEnd(shardId));
+      sum +=
+          hashNumbers(
+              shardId,
+              outbox.getSentCount(),
+              outbox.getEnvelopeCount(),
+              state.getReceivedEnd(shardId));
     }
     for (Registration registration : state.registrations.values()) {
-      sum += hashNumbers(registration.id, registration.workerName.hashCode(), registration.lastBatchNumber);
+      sum +=
+          hashNumbers(
+              registration.id, registration.workerName.hashCode(), registration.lastBatchNumber);
     }
     for (StoredObject object : state.objects.getCachedObjects()) {
       sum += object.isResident() ? hashHeader(object) : 0;
@@ -58,7 +65,9 @@ public final class StateDigest {
     return sum;
   }
 
-  /** Returns a hash of each named part of the state, and checks the counters against the content. */
+  /**
+   * Returns a hash of each named part of the state, and checks the counters against the content.
+   */
   public static Map<String, Long> computeParts(ShardState state) {
     StateDigest digest = new StateDigest(state);
     digest.addHash("headers or counters", computeSummary(state));
@@ -66,9 +75,13 @@ public final class StateDigest {
     digest.addMessages();
     digest.addOutboxes();
     digest.addDeadLetters();
-    state.calls.forEachCall((key, value) -> digest.addHash("calls", hashBytes(key), hashBytes(value)));
+    state.calls.forEachCall(
+        (key, value) -> digest.addHash("calls", hashBytes(key), hashBytes(value)));
     require(digest.objectCount == state.objectCount, "objectCount", "it counts the EXISTS flags");
-    require(digest.messageCount == state.messages.getCount(), "the message count", "it counts the queued messages");
+    require(
+        digest.messageCount == state.messages.getCount(),
+        "the message count",
+        "it counts the queued messages");
     return digest.parts;
   }
 
@@ -82,7 +95,10 @@ public final class StateDigest {
           if (state.objects.getCached(StorageKeys.decodeObjectKey(key)) == null) {
             StoredObject.Row row = StoredObject.Row.CODEC.decode(value);
             StoredObject object = new StoredObject(row, null);
-            require(row.registrationId() == 0 && !object.isResident(), object.id, "a resident object is in memory");
+            require(
+                row.registrationId() == 0 && !object.isResident(),
+                object.id,
+                "a resident object is in memory");
             objects.add(object);
           }
           return true;
@@ -96,7 +112,9 @@ public final class StateDigest {
       addHash(object.id, hashHeader(object), log.getValue());
       objectCount += object.hasAnyFlag(ObjectFlags.EXISTS) ? 1 : 0;
       if (object.owner == null && object.wakeTimeMillis != 0) {
-        byte[] key = StorageKeys.encodeTimedKey(StorageKeys.TIMER, object.wakeTimeMillis, object.id.getBytes(UTF_8));
+        byte[] key =
+            StorageKeys.encodeTimedKey(
+                StorageKeys.TIMER, object.wakeTimeMillis, object.id.getBytes(UTF_8));
         require(
             state.objects.getUnownedWithTimers().contains(object) || view.get(key) != null,
             object.id,
@@ -106,7 +124,10 @@ public final class StateDigest {
   }
 
   private void addMessages() {
-    state.messages.listRecentMessages().forEach(message -> addMessage(message.getPosition(), message));
+    state
+        .messages
+        .listRecentMessages()
+        .forEach(message -> addMessage(message.getPosition(), message));
     StoredMessages stored = state.messages.stored;
     for (String target : stored.listTargets()) {
       for (boolean isRequest : List.of(false, true)) {
@@ -124,7 +145,11 @@ public final class StateDigest {
 
   private void addMessage(long position, InboxMessage message) {
     messageCount++;
-    addHash("messages to " + message.toObjectId(), position, message.id.hashCode(), hashBytes(message.content));
+    addHash(
+        "messages to " + message.toObjectId(),
+        position,
+        message.id.hashCode(),
+        hashBytes(message.content));
   }
 
   private void addOutboxes() {
@@ -132,7 +157,11 @@ public final class StateDigest {
       outbox.scanEnvelopes(
           0,
           envelope -> {
-            addHash("outboxes", envelope.firstSequence(), envelope.targets().hashCode(), hashBytes(envelope.encodeContent()));
+            addHash(
+                "outboxes",
+                envelope.firstSequence(),
+                envelope.targets().hashCode(),
+                hashBytes(envelope.encodeContent()));
             return true;
           });
     }
@@ -142,14 +171,19 @@ public final class StateDigest {
     List<ShardResponse.DeadLetter> page = listDeadLetters("", 0);
     while (!page.isEmpty()) {
       for (ShardResponse.DeadLetter letter : page) {
-        addHash("dead letters", letter.objectId().hashCode(), letter.version(), hashBytes(letter.payload()));
+        addHash(
+            "dead letters",
+            letter.objectId().hashCode(),
+            letter.version(),
+            hashBytes(letter.payload()));
       }
       page = listDeadLetters(page.getLast().objectId(), page.getLast().version());
     }
   }
 
   private List<ShardResponse.DeadLetter> listDeadLetters(String afterObjectId, long afterVersion) {
-    return state.deadLetters.listPage(new ShardRequest.ListDeadLetters(afterObjectId, afterVersion, Integer.MAX_VALUE));
+    return state.deadLetters.listPage(
+        new ShardRequest.ListDeadLetters(afterObjectId, afterVersion, Integer.MAX_VALUE));
   }
 
   /** The order of the calls does not affect the result. */

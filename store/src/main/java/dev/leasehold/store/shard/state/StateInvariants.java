@@ -1,7 +1,7 @@
 package dev.leasehold.store.shard.state;
 
-import java.util.HashMap;
 import dev.leasehold.protocol.shard.ObjectFlags;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -18,7 +18,9 @@ public final class StateInvariants {
     this.state = state;
   }
 
-  /** Throws unless {@code condition}, which {@code invariant} describes, holds for {@code subject}. */
+  /**
+   * Throws unless {@code condition}, which {@code invariant} describes, holds for {@code subject}.
+   */
   public static void require(boolean condition, Object subject, String invariant) {
     if (!condition) {
       throw new IllegalStateException("Invariant violated by %s: %s".formatted(subject, invariant));
@@ -42,7 +44,9 @@ public final class StateInvariants {
     require(openWorkCount == state.openWorkCount, "openWorkCount", "it counts the OPEN_WORK flags");
     for (StoredObject object : state.objects.getUnownedWithTimers()) {
       require(
-          object.owner == null && object.wakeTimeMillis != 0 && object.equals(state.objects.getCached(object.id)),
+          object.owner == null
+              && object.wakeTimeMillis != 0
+              && object.equals(state.objects.getCached(object.id)),
           object.id,
           "the timer index has only unowned objects in memory with a timer");
     }
@@ -51,10 +55,12 @@ public final class StateInvariants {
 
   private void checkLease(StoredObject object, Registration owner) {
     require(
-        owner.equals(state.registrations.get(owner.id)) && object.equals(owner.objects.get(object.ownerIndex)),
+        owner.equals(state.registrations.get(owner.id))
+            && object.equals(owner.objects.get(object.ownerIndex)),
         object.id,
         "its owner is a live registration that lists it");
-    require(!object.hasAnyFlag(ObjectFlags.IMPORT_RESERVED), object.id, "a reserved ID has no owner");
+    require(
+        !object.hasAnyFlag(ObjectFlags.IMPORT_RESERVED), object.id, "a reserved ID has no owner");
     ObservedLease previous =
         leases.put(object.id, new ObservedLease(object.epoch, owner.id, object.version));
     if (previous != null) {
@@ -70,10 +76,14 @@ public final class StateInvariants {
     long position = 0;
     long byteCount = 0;
     for (InboxMessage message : state.messages.listRecentMessages()) {
-      require(message.getPosition() > position, message.id, "messages in memory are in commit order");
+      require(
+          message.getPosition() > position, message.id, "messages in memory are in commit order");
       position = message.getPosition();
       byteCount += MessageTable.MESSAGE_OVERHEAD_BYTES + message.contentLength;
     }
-    require(byteCount == state.messages.getRecentBytes(), "recentBytes", "it sums the messages in memory");
+    require(
+        byteCount == state.messages.getRecentBytes(),
+        "recentBytes",
+        "it sums the messages in memory");
   }
 }

@@ -69,10 +69,10 @@ public final class StoredMessages {
   }
 
   public int readContentLength(TurnInput.MessageId id) {
- return readRow(id).contentLength();
-}
+    return readRow(id).contentLength();
+  }
 
-/** Reads a message that is stored. */
+  /** Reads a message that is stored. */
   public InboxMessage readMessage(TurnInput.MessageId id) {
     Row row = readRow(id);
     byte[] content = table.get(encodeKey(StorageKeys.CONTENT, id, row.contentIndex()));
@@ -121,10 +121,10 @@ public final class StoredMessages {
   }
 
   private Row readRow(TurnInput.MessageId id) {
- return Row.CODEC.decode(table.get(encodeKey(StorageKeys.MESSAGE, id, id.index())));
-}
+    return Row.CODEC.decode(table.get(encodeKey(StorageKeys.MESSAGE, id, id.index())));
+  }
 
-private int changeReferenceCount(TurnInput.MessageId id, Row row, int difference) {
+  private int changeReferenceCount(TurnInput.MessageId id, Row row, int difference) {
     count += difference;
     byteCount += (long) difference * MessageTable.MESSAGE_OVERHEAD_BYTES;
     byte[] key = encodeKey(StorageKeys.REFERENCE_COUNT, id, row.contentIndex());

@@ -166,10 +166,10 @@ public final class StoredObject {
   }
 
   public boolean isIndexed() {
- return isIndexed;
-}
+    return isIndexed;
+  }
 
-public int getAttachmentIndex() {
+  public int getAttachmentIndex() {
     return attachmentIndex;
   }
 

@@ -1,31 +1,32 @@
 package dev.leasehold.store.shard.state;
 
-import org.junit.jupiter.api.BeforeEach;
-import dev.leasehold.protocol.shard.ObjectFlags;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.leasehold.protocol.shard.Quarantine;
-import dev.leasehold.protocol.shard.WorldSettings;
-import java.util.SplittableRandom;
-import java.util.List;
-import org.junit.jupiter.api.io.TempDir;
-import dev.leasehold.protocol.shard.RuntimeRecord;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.leasehold.protocol.CallIds;
+import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.ChannelMessage;
 import dev.leasehold.protocol.shard.Frame;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.leasehold.protocol.shard.TurnInput;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.Quarantine;
+import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.TurnInput;
+import dev.leasehold.protocol.shard.TurnRecord;
+import dev.leasehold.protocol.shard.WorldSettings;
+import dev.leasehold.store.shard.state.ReplicaPair.Lease;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import dev.leasehold.protocol.shard.ChannelMessage;
-import dev.leasehold.protocol.shard.TurnRecord;
-import java.nio.file.Path;
-import java.io.IOException;
-import dev.leasehold.protocol.shard.CallKey;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.leasehold.store.shard.state.ReplicaPair.Lease;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One test for each safety rule of the replicated state. */
 class CommandApplierTest {
@@ -167,7 +168,8 @@ class CommandApplierTest {
     TurnInput message = new TurnInput.MessageId(1, 0, 1);
     assertRejected(orc, message);
     Command receive =
-        new Command.Receive(1, List.of(new ChannelMessage.Envelope(0, REMOTE, List.of(ROOM, ORC), DATA)));
+        new Command.Receive(
+            1, List.of(new ChannelMessage.Envelope(0, REMOTE, List.of(ROOM, ORC), DATA)));
     shard.applyCommand(receive);
     assertNoEffect(receive, 0);
     Lease next = shard.acquireLease(ORC);
@@ -181,7 +183,8 @@ class CommandApplierTest {
     assertAccepted(orc, TurnInput.NONE);
     assertAccepted(orc, TurnInput.NONE);
     for (long endSequence : List.of(2L, 1L, 2L)) {
-      shard.applyCommand(new Command.TrimOutbox(1, new ChannelMessage.SequenceSet(endSequence, List.of())));
+      shard.applyCommand(
+          new Command.TrimOutbox(1, new ChannelMessage.SequenceSet(endSequence, List.of())));
       List<Long> remaining = new ArrayList<>();
       shard.state.outboxes[1].scanEnvelopes(0, envelope -> remaining.add(envelope.firstSequence()));
       assertThat(remaining).containsExactly(2L);
@@ -212,7 +215,10 @@ class CommandApplierTest {
   @Test
   void appliesNoPartOfMalformedBatch() {
     byte[] records = TurnRecord.CODEC.encode(createRecord(orc, TurnInput.NONE));
-    assertNoEffect(new Command.Batch(orc.registrationId(), 2, false, 0, Arrays.copyOf(records, records.length + 1)), 0);
+    assertNoEffect(
+        new Command.Batch(
+            orc.registrationId(), 2, false, 0, Arrays.copyOf(records, records.length + 1)),
+        0);
     assertThat(shard.state.registrations).isEmpty();
   }
 
@@ -250,13 +256,22 @@ class CommandApplierTest {
   }
 
   private TurnRecord createRecord(Lease lease, TurnInput input) {
-    return createRecord(lease, shard.getObject(lease.objectId()).version + 1, 1, input, ObjectFlags.EXISTS);
+    return createRecord(
+        lease, shard.getObject(lease.objectId()).version + 1, 1, input, ObjectFlags.EXISTS);
   }
 
   /** The record has every kind of effect, including one message to each shard. */
-  private static TurnRecord createRecord(Lease lease, long version, int release, TurnInput input, int flags) {
+  private static TurnRecord createRecord(
+      Lease lease, long version, int release, TurnInput input, int flags) {
     return new TurnRecord(
-        lease.objectId(), lease.epoch(), version, release, input, flags, 1_000 + version, DATA,
+        lease.objectId(),
+        lease.epoch(),
+        version,
+        release,
+        input,
+        flags,
+        1_000 + version,
+        DATA,
         List.of(new TurnRecord.OutgoingMessage(List.of(ROOM, REMOTE), DATA)),
         List.of(new TurnRecord.CallReply(null, DATA)),
         List.of(DATA),
@@ -272,10 +287,12 @@ class CommandApplierTest {
   }
 
   private static Command createRefusal(String callId) {
-    return new Command.RefuseCall(new RuntimeRecord.UsedCallId(ORC, createCall(callId).key(), 7, DATA));
+    return new Command.RefuseCall(
+        new RuntimeRecord.UsedCallId(ORC, createCall(callId).key(), 7, DATA));
   }
 
   private static Command createImport(String objectId) {
-    return new Command.Import(List.of(new ShardRequest.ImportedObject(objectId, ObjectFlags.EXISTS, 0, 0, DATA)));
+    return new Command.Import(
+        List.of(new ShardRequest.ImportedObject(objectId, ObjectFlags.EXISTS, 0, 0, DATA)));
   }
 }

@@ -1,14 +1,15 @@
 package dev.leasehold.store.shard.state;
 
-import java.util.SplittableRandom;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.protocol.shard.TurnInput.MessageId;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.leasehold.protocol.shard.TurnInput.MessageId;
 
 class MessageMapTest {
   private final SplittableRandom random = new SplittableRandom(1);
@@ -18,7 +19,9 @@ class MessageMapTest {
   void behavesLikeAMapInAnyOrder() {
     Set<MessageId> expected = new HashSet<>();
     for (int step = 0; step < 50_000; step++) {
-      MessageId id = new MessageId(random.nextInt(3), random.nextInt(3), (1 << random.nextInt(12)) - random.nextInt(2));
+      MessageId id =
+          new MessageId(
+              random.nextInt(3), random.nextInt(3), (1 << random.nextInt(12)) - random.nextInt(2));
       if (expected.contains(id) || random.nextInt(4) > 0) {
         assertThat(map.remove(id)).isEqualTo(expected.remove(id) ? id : null);
       } else {

@@ -1,20 +1,21 @@
 package dev.leasehold.store.shard.state;
 
-import java.util.Map;
-import dev.leasehold.store.group.StorageView;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.leasehold.protocol.shard.TurnRecord;
-import dev.leasehold.store.group.Checkpoint;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.TurnInput;
+import dev.leasehold.protocol.shard.TurnRecord;
+import dev.leasehold.store.group.Checkpoint;
+import dev.leasehold.store.group.StorageView;
 import java.io.IOException;
-import org.junit.jupiter.api.Test;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ObjectCaptureTest {
   private static final List<String> OBJECT_IDS =
@@ -26,7 +27,8 @@ class ObjectCaptureTest {
   private record Capture(Checkpoint checkpoint, Map<String, Long> expected) {}
 
   @Test
-  void overlappingCheckpointsIgnoreTheEntriesBetweenTheirSteps(@TempDir Path directory) throws IOException {
+  void overlappingCheckpointsIgnoreTheEntriesBetweenTheirSteps(@TempDir Path directory)
+      throws IOException {
     try (TestStorage storage = new TestStorage(directory)) {
       state = new ShardState(storage.createView(), ReplicaPair.SHARD_COUNT, 0);
       applyCommand(new Command.Register("worker"));
@@ -53,7 +55,8 @@ class ObjectCaptureTest {
   private void completeCapture(TestStorage storage, Capture capture) throws IOException {
     storage.writeCheckpoint(capture.checkpoint());
     StorageView view = storage.createView();
-    assertThat(StateDigest.computeParts(new ShardState(view, ReplicaPair.SHARD_COUNT, 0))).isEqualTo(capture.expected());
+    assertThat(StateDigest.computeParts(new ShardState(view, ReplicaPair.SHARD_COUNT, 0)))
+        .isEqualTo(capture.expected());
     Map<String, Long> current = StateDigest.computeParts(state);
     capture.checkpoint().complete(view);
     assertThat(StateDigest.computeParts(state)).isEqualTo(current);
@@ -64,7 +67,8 @@ class ObjectCaptureTest {
         random.ints(drawCount, 0, OBJECT_IDS.size()).distinct().mapToObj(OBJECT_IDS::get).toList();
     applyCommand(new Command.Acquire(1, objectIds));
     byte[] records = ReplicaPair.encodeRecords(objectIds.stream().map(this::createRecord).toList());
-    applyCommand(new Command.Batch(1, state.registrations.get(1L).lastBatchNumber + 1, false, 0, records));
+    applyCommand(
+        new Command.Batch(1, state.registrations.get(1L).lastBatchNumber + 1, false, 0, records));
     assertThat(state.rejectedRecordCount).isZero();
   }
 
@@ -77,7 +81,18 @@ class ObjectCaptureTest {
             | (random.nextInt(3) == 0 ? ObjectFlags.RELEASE : 0)
             | (random.nextInt(5) == 0 ? ObjectFlags.BEGIN_SNAPSHOT | ObjectFlags.END_SNAPSHOT : 0);
     return new TurnRecord(
-        objectId, object.epoch, object.version + 1, 1, TurnInput.NONE, flags, random.nextInt(3), data, List.of(), List.of(), List.of(), null);
+        objectId,
+        object.epoch,
+        object.version + 1,
+        1,
+        TurnInput.NONE,
+        flags,
+        random.nextInt(3),
+        data,
+        List.of(),
+        List.of(),
+        List.of(),
+        null);
   }
 
   private void applyCommand(Command command) {

@@ -1,16 +1,17 @@
 package dev.leasehold.store.shard.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.HashMap;
-import java.util.SplittableRandom;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Map;
-import java.util.stream.Collectors;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ObjectIndexTest {
   /** "Aa" and "BB" have the same hash code, and a zero byte equals the padding of a short key. */
@@ -21,7 +22,8 @@ class ObjectIndexTest {
   @Test
   void keyDependsOnTheWholeIdAndOnNoSurroundingByte() {
     List<String> objectIds = createObjectIds();
-    List<StoredObject> objects = objectIds.stream().map(id -> new StoredObject(ObjectKey.of(id))).toList();
+    List<StoredObject> objects =
+        objectIds.stream().map(id -> new StoredObject(ObjectKey.of(id))).toList();
     for (String objectId : objectIds) {
       byte[] bytes = objectId.getBytes(UTF_8);
       int offset = random.nextInt(10);
@@ -33,7 +35,8 @@ class ObjectIndexTest {
 
       assertThat(key.toObjectId()).isEqualTo(objectId);
       assertThat(key.computeHash()).isNotZero().isEqualTo(ObjectKey.of(objectId).computeHash());
-      assertThat(objects.stream().filter(object -> object.hasKey(key)).map(object -> object.id)).containsExactly(objectId);
+      assertThat(objects.stream().filter(object -> object.hasKey(key)).map(object -> object.id))
+          .containsExactly(objectId);
     }
   }
 
@@ -65,7 +68,10 @@ class ObjectIndexTest {
     return Stream.generate(
             () ->
                 "x".repeat(random.nextInt(18))
-                    + random.ints(random.nextInt(4), 0, ID_PARTS.size()).mapToObj(ID_PARTS::get).collect(Collectors.joining()))
+                    + random
+                        .ints(random.nextInt(4), 0, ID_PARTS.size())
+                        .mapToObj(ID_PARTS::get)
+                        .collect(Collectors.joining()))
         .distinct()
         .limit(1_000)
         .toList();

@@ -1,21 +1,22 @@
 package dev.leasehold.store.shard.state;
 
-import dev.leasehold.store.group.StorageView;
-import java.util.SplittableRandom;
-import java.util.HexFormat;
-import java.util.stream.Stream;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.leasehold.store.group.Checkpoint;
+import dev.leasehold.store.group.StorageView;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import java.io.IOException;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.ArrayDeque;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class OverlayTableTest {
   private static final HexFormat HEX = HexFormat.of();
@@ -26,7 +27,8 @@ class OverlayTableTest {
   private final TreeMap<String, String> expected = new TreeMap<>();
 
   @Test
-  void behavesLikeASortedMapAcrossOverlappingCheckpoints(@TempDir Path directory) throws IOException {
+  void behavesLikeASortedMapAcrossOverlappingCheckpoints(@TempDir Path directory)
+      throws IOException {
     try (TestStorage storage = new TestStorage(directory)) {
       StorageView view = storage.createView();
       OverlayTable table = new OverlayTable(view);
@@ -63,7 +65,8 @@ class OverlayTableTest {
   private void compareRandomReads(OverlayTable table) {
     List<String> range = Stream.of(drawKey(), drawKey()).sorted().toList();
     byte[] fromKey = HEX.parseHex(range.getFirst());
-    assertThat(HEX.formatHex(table.get(fromKey))).isEqualTo(expected.getOrDefault(range.getFirst(), ""));
+    assertThat(HEX.formatHex(table.get(fromKey)))
+        .isEqualTo(expected.getOrDefault(range.getFirst(), ""));
     int limit = random.nextInt(1, 20);
     List<Map.Entry<String, String>> visited = new ArrayList<>();
     table.scan(
@@ -74,7 +77,10 @@ class OverlayTableTest {
           return visited.size() < limit;
         });
     assertThat(visited)
-        .isEqualTo(expected.subMap(range.getFirst(), range.getLast()).entrySet().stream().limit(limit).toList());
+        .isEqualTo(
+            expected.subMap(range.getFirst(), range.getLast()).entrySet().stream()
+                .limit(limit)
+                .toList());
   }
 
   private String drawKey() {

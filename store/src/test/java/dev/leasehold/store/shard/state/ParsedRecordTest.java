@@ -1,27 +1,28 @@
 package dev.leasehold.store.shard.state;
 
-import java.util.stream.Stream;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.SplittableRandom;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.function.Supplier;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-import dev.leasehold.protocol.shard.Frame;
-import java.util.HexFormat;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.leasehold.protocol.codec.DecodingException;
-import dev.leasehold.protocol.shard.TurnInput;
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.leasehold.protocol.shard.ChannelMessage;
-import dev.leasehold.protocol.shard.TurnRecord;
-import dev.leasehold.protocol.ObjectIds;
-import dev.leasehold.protocol.shard.CallKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.ChannelMessage;
+import dev.leasehold.protocol.shard.Frame;
+import dev.leasehold.protocol.shard.TurnInput;
+import dev.leasehold.protocol.shard.TurnRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The shard's parser must agree with the codec that workers write records with. */
 class ParsedRecordTest {
@@ -35,14 +36,19 @@ class ParsedRecordTest {
     for (int round = 0; round < 300; round++) {
       List<TurnRecord> records = drawList(this::drawRecord);
       byte[] buffer = ReplicaPair.encodeRecords(records);
-      PreparedCommand batch = PreparedCommand.prepare(new Command.Batch(5, 9, false, 0, buffer), 0, shardCount);
+      PreparedCommand batch =
+          PreparedCommand.prepare(new Command.Batch(5, 9, false, 0, buffer), 0, shardCount);
 
       assertThat(batch.records).hasSameSizeAs(records);
       int messageIndex = 0;
       for (int index = 0; index < records.size(); index++) {
         ParsedRecord parsed = batch.records.get(index);
         compareFields(parsed, buffer, records.get(index));
-        compareMessages(parsed, batch.messages.subList(messageIndex, parsed.messageEndIndex), records.get(index), shardCount);
+        compareMessages(
+            parsed,
+            batch.messages.subList(messageIndex, parsed.messageEndIndex),
+            records.get(index),
+            shardCount);
         messageIndex = parsed.messageEndIndex;
       }
       assertThat(batch.messages.stream().map(message -> message.id).toList())
@@ -58,7 +64,8 @@ class ParsedRecordTest {
     for (int round = 0; round < 10; round++) {
       byte[] buffer = TurnRecord.CODEC.encode(drawRecord());
       for (int length = 1; length < buffer.length; length++) {
-        var parser = new BatchParser(new Command.Batch(5, 9, false, 0, Arrays.copyOf(buffer, length)), 0, 1);
+        var parser =
+            new BatchParser(new Command.Batch(5, 9, false, 0, Arrays.copyOf(buffer, length)), 0, 1);
         assertThatThrownBy(parser::readRecords).isInstanceOf(DecodingException.class);
       }
     }
@@ -68,27 +75,52 @@ class ParsedRecordTest {
     ParsedRecord.Extras extras = parsed.getExtras();
     TurnRecord rebuilt =
         new TurnRecord(
-            parsed.toObjectId(), parsed.epoch, parsed.version, parsed.release, parsed.input, parsed.flags, parsed.wakeTimeMillis,
+            parsed.toObjectId(),
+            parsed.epoch,
+            parsed.version,
+            parsed.release,
+            parsed.input,
+            parsed.flags,
+            parsed.wakeTimeMillis,
             Arrays.copyOfRange(buffer, parsed.dataOffset, parsed.dataOffset + parsed.dataLength),
-            expected.messages(), expected.replies(), extras.events, extras.deadLetter);
+            expected.messages(),
+            expected.replies(),
+            extras.events,
+            extras.deadLetter);
     assertThat(TurnRecord.CODEC.encode(rebuilt)).isEqualTo(TurnRecord.CODEC.encode(expected));
 
     StoredCallKey consumed =
-        expected.input() instanceof TurnInput.Call call ? new StoredCallKey(expected.objectId(), call.key()) : null;
+        expected.input() instanceof TurnInput.Call call
+            ? new StoredCallKey(expected.objectId(), call.key())
+            : null;
     assertThat(extras.consumedCall).isEqualTo(consumed);
-    assertThat(extras.replies.stream().map(reply -> Map.entry(reply.call(), HEX.formatHex(reply.reply()))).toList())
+    assertThat(
+            extras.replies.stream()
+                .map(reply -> Map.entry(reply.call(), HEX.formatHex(reply.reply())))
+                .toList())
         .isEqualTo(
             expected.replies().stream()
                 .filter(reply -> reply.key() != null || consumed != null)
-                .map(reply -> Map.entry(reply.key() == null ? consumed : new StoredCallKey(expected.objectId(), reply.key()), HEX.formatHex(reply.reply())))
+                .map(
+                    reply ->
+                        Map.entry(
+                            reply.key() == null
+                                ? consumed
+                                : new StoredCallKey(expected.objectId(), reply.key()),
+                            HEX.formatHex(reply.reply())))
                 .toList());
   }
 
-  private static void compareMessages(ParsedRecord parsed, List<InboxMessage> localMessages, TurnRecord record, int shardCount) {
+  private static void compareMessages(
+      ParsedRecord parsed, List<InboxMessage> localMessages, TurnRecord record, int shardCount) {
     Map<Integer, List<String>> expected = new HashMap<>();
     for (TurnRecord.OutgoingMessage message : record.messages()) {
       for (String target : message.targets()) {
-        addMessage(expected, ObjectIds.getShardId(target, shardCount), target, encodeContent(record.objectId(), message.payload()));
+        addMessage(
+            expected,
+            ObjectIds.getShardId(target, shardCount),
+            target,
+            encodeContent(record.objectId(), message.payload()));
       }
     }
     Map<Integer, List<String>> actual = new HashMap<>();
@@ -96,14 +128,18 @@ class ParsedRecordTest {
     for (ParsedRecord.RemoteMessage message : parsed.getExtras().remoteMessages) {
       assertThat(message.shardId()).isPositive();
       for (String target : message.targets()) {
-        addMessage(actual, message.shardId(), target, encodeContent(message.sender(), message.payload()));
+        addMessage(
+            actual, message.shardId(), target, encodeContent(message.sender(), message.payload()));
       }
     }
     assertThat(actual).isEqualTo(expected);
   }
 
-  private static void addMessage(Map<Integer, List<String>> messagesByShard, int shardId, String target, byte[] content) {
-    messagesByShard.computeIfAbsent(shardId, _ -> new ArrayList<>()).add(target + " " + HEX.formatHex(content));
+  private static void addMessage(
+      Map<Integer, List<String>> messagesByShard, int shardId, String target, byte[] content) {
+    messagesByShard
+        .computeIfAbsent(shardId, _ -> new ArrayList<>())
+        .add(target + " " + HEX.formatHex(content));
   }
 
   private static byte[] encodeContent(String sender, byte[] payload) {
@@ -112,9 +148,19 @@ class ParsedRecordTest {
 
   private TurnRecord drawRecord() {
     return new TurnRecord(
-        drawId(), drawNumber(), drawNumber(), random.nextInt(300), drawInput(), random.nextInt(1 << 11), drawNumber(), drawBytes(),
+        drawId(),
+        drawNumber(),
+        drawNumber(),
+        random.nextInt(300),
+        drawInput(),
+        random.nextInt(1 << 11),
+        drawNumber(),
+        drawBytes(),
         drawList(() -> new TurnRecord.OutgoingMessage(drawList(this::drawId), drawBytes())),
-        drawList(() -> new TurnRecord.CallReply(random.nextBoolean() ? null : new CallKey(drawId(), drawId()), drawBytes())),
+        drawList(
+            () ->
+                new TurnRecord.CallReply(
+                    random.nextBoolean() ? null : new CallKey(drawId(), drawId()), drawBytes())),
         drawList(this::drawBytes),
         random.nextBoolean() ? null : drawBytes());
   }

@@ -1,17 +1,18 @@
 package dev.leasehold.store.shard.state;
 
-import java.util.ArrayList;
-import dev.leasehold.protocol.shard.ChannelMessage;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.leasehold.protocol.shard.TurnRecord;
-import java.nio.file.Path;
-import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.shard.ChannelMessage;
+import dev.leasehold.protocol.shard.TurnRecord;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.IntStream;
 
 /**
  * Applies each command to two replicas of shard 0, and compares them. The first keeps everything in
@@ -82,7 +83,8 @@ final class ReplicaPair implements ShardObserver, AutoCloseable {
   }
 
   boolean isCurrent(Lease lease) {
-    return getObject(lease.objectId()).isLeasedTo(state.registrations.get(lease.registrationId()), lease.epoch());
+    return getObject(lease.objectId())
+        .isLeasedTo(state.registrations.get(lease.registrationId()), lease.epoch());
   }
 
   StoredObject getObject(String objectId) {
@@ -92,7 +94,8 @@ final class ReplicaPair implements ShardObserver, AutoCloseable {
   Command.Batch createBatch(Lease lease, TurnRecord... records) {
     Registration registration = state.registrations.get(lease.registrationId());
     long batchNumber = registration == null ? 1 : registration.lastBatchNumber + 1;
-    return new Command.Batch(lease.registrationId(), batchNumber, false, 0, encodeRecords(List.of(records)));
+    return new Command.Batch(
+        lease.registrationId(), batchNumber, false, 0, encodeRecords(List.of(records)));
   }
 
   @Override

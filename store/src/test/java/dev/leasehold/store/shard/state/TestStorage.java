@@ -1,12 +1,12 @@
 package dev.leasehold.store.shard.state;
 
+import dev.leasehold.store.group.Checkpoint;
+import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.storage.DatabaseOptions;
 import dev.leasehold.store.storage.GroupDatabase;
-import dev.leasehold.store.group.StorageView;
-import java.nio.file.Files;
-import dev.leasehold.store.group.Checkpoint;
-import java.nio.file.Path;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /** A database that tests write checkpoints to. */
 final class TestStorage implements AutoCloseable {
