@@ -52,7 +52,7 @@ commands was not measured.
 
 **The snapshots use a query.** Inspecting 300,000 objects took one HTTP request each and returned their padding. A reader
 object now queries 200 at a time for their counters. The check no longer waits 11 s for orcs to respawn: it leaves out
-those that a reply showed to have died since then. Tokens are created during the import.
+those that a reply showed to have died since then. (A review found this weaker and undid it; see [simulator-state-checks.md](simulator-state-checks.md).) Tokens are created during the import.
 
 **Another version runs through its own command line.** Putting its jars on our nodes' class path would have given it our JVM
 options and node arguments, and our importer's binary requests.

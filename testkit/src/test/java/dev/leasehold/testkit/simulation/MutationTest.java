@@ -262,7 +262,7 @@ class MutationTest {
   private static boolean searchSeeds(boolean checksState, Predicate<Simulation.Result> isDetected) {
     try (SimulatedWorld world = Simulation.createWorld()) {
       return LongStream.rangeClosed(1, MAX_SEED)
-          .peek(seed -> System.out.print(seed == 1 ? "\nTMP 1" : " " + seed))
+          
           .mapToObj(seed -> Simulation.runSeed(seed, world, checksState))
           .anyMatch(isDetected);
     }
