@@ -142,7 +142,13 @@ class BacklogTest {
             1,
             world,
             new SimulatedCluster.Options(
-                3, shardCount, 2, 500_000, ExecutorLimits.DEFAULT, _ -> HEAP_BYTES, /* checksState= */ true));
+                3,
+                shardCount,
+                2,
+                500_000,
+                ExecutorLimits.DEFAULT,
+                _ -> HEAP_BYTES,
+                /* checksState= */ true));
   }
 
   private void restartStores() {

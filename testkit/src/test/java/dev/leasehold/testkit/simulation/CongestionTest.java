@@ -1,25 +1,26 @@
 package dev.leasehold.testkit.simulation;
 
-import dev.leasehold.worker.executor.ExecutorLimits;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.AfterAll;
-import dev.leasehold.protocol.shard.Quarantine;
-import java.lang.management.ManagementFactory;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Collectors;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
 import dev.leasehold.protocol.object.ObjectReply;
-import org.junit.jupiter.params.provider.ValueSource;
+import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.worker.executor.ExecutorLimits;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
-import dev.leasehold.protocol.shard.ShardResponse;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import com.sun.management.ThreadMXBean;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Receivers that are slow, quarantined, numerous or locked, on a shard with a heap of 4 MiB. */
 class CongestionTest {
@@ -73,14 +74,18 @@ class CongestionTest {
         },
       });
       """;
-  private static final SimulatedWorld WORLD = new SimulatedWorld(List.of(Map.of("scripts/box.js", SCRIPT)));
+  private static final SimulatedWorld WORLD =
+      new SimulatedWorld(List.of(Map.of("scripts/box.js", SCRIPT)));
   private static final List<String> SINK = List.of("box/sink");
   private static final List<String> PAYEE = List.of("box/payee");
   private static final List<String> ROOTS = createIds(10);
 
   private final SimulatedCluster cluster =
       new SimulatedCluster(
-          1, WORLD, new SimulatedCluster.Options(3, 1, 1, 500_000, ExecutorLimits.DEFAULT, _ -> 4 << 20, /* checksState= */ false));
+          1,
+          WORLD,
+          new SimulatedCluster.Options(
+              3, 1, 1, 500_000, ExecutorLimits.DEFAULT, _ -> 4 << 20, /* checksState= */ false));
 
   @AfterAll
   static void closeWorld() {
@@ -99,7 +104,10 @@ class CongestionTest {
     }
     setActions("none");
     cluster.waitUntilIdle();
-    assertThat(sumCounts(SINK)).as("the roots resume after each pause").isGreaterThan(3_000).isEqualTo(sumCounts(ROOTS));
+    assertThat(sumCounts(SINK))
+        .as("the roots resume after each pause")
+        .isGreaterThan(3_000)
+        .isEqualTo(sumCounts(ROOTS));
   }
 
   @Test
@@ -113,7 +121,9 @@ class CongestionTest {
     restartStores();
     cluster.waitUntilIdle();
 
-    var page = (ShardResponse.DeadLetterPage) cluster.sendRequest(0, new ShardRequest.ListDeadLetters("", 0, 10_000));
+    var page =
+        (ShardResponse.DeadLetterPage)
+            cluster.sendRequest(0, new ShardRequest.ListDeadLetters("", 0, 10_000));
     assertThat((long) page.deadLetters().size()).isGreaterThan(1_000).isEqualTo(sumCounts(ROOTS));
   }
 
@@ -145,7 +155,7 @@ class CongestionTest {
     List<String> targets = createIds(200);
     setReserved(targets, true);
     broadcast(targets, 1, 100_000);
-broadcast(targets, 1, 100_000);
+    broadcast(targets, 1, 100_000);
 
     assertThat(measureElectionBytes()).as("of 40 MB of deliveries").isLessThan(10_000_000);
     setReserved(targets, false);
@@ -172,11 +182,13 @@ broadcast(targets, 1, 100_000);
     lockItems(items);
     long initialBytes = cluster.network.getSentBytes();
     for (int index = 0; index < items.size(); index += 5) {
-broadcast(items.subList(index, index + 5), 1, 4_000_000);
-}
+      broadcast(items.subList(index, index + 5), 1, 4_000_000);
+    }
     cluster.runFor(Duration.ofMillis(200));
     assertThat(countQueuedInputs()).isGreaterThan(items.size());
-    assertThat(cluster.network.getSentBytes() - initialBytes).as("16 MB of records, and part of 80 MB of deliveries").isLessThan(16_000_000 + (64 << 20));
+    assertThat(cluster.network.getSentBytes() - initialBytes)
+        .as("16 MB of records, and part of 80 MB of deliveries")
+        .isLessThan(16_000_000 + (64 << 20));
     assertOtherObjectAnswers();
 
     setReserved(PAYEE, false);
@@ -217,7 +229,10 @@ broadcast(items.subList(index, index + 5), 1, 4_000_000);
   }
 
   private void broadcast(List<String> targets, int count, int length) {
-    callMethod("box/sender", "broadcast", "{'targets': %s, 'count': %d, 'length': %d}".formatted(formatIds(targets), count, length));
+    callMethod(
+        "box/sender",
+        "broadcast",
+        "{'targets': %s, 'count': %d, 'length': %d}".formatted(formatIds(targets), count, length));
   }
 
   /** The items stay locked until {@link #PAYEE} can answer. */
@@ -260,14 +275,18 @@ broadcast(items.subList(index, index + 5), 1, 4_000_000);
   }
 
   private long countQueuedInputs() {
-    return ((ShardResponse.Status) cluster.sendRequest(0, new ShardRequest.GetStatus())).queuedInputCount();
+    return ((ShardResponse.Status) cluster.sendRequest(0, new ShardRequest.GetStatus()))
+        .queuedInputCount();
   }
 
   private long sumCounts(List<String> objectIds) {
-    return objectIds.stream().mapToLong(id -> Long.parseLong(callMethod(id, "getCount", "{}"))).sum();
+    return objectIds.stream()
+        .mapToLong(id -> Long.parseLong(callMethod(id, "getCount", "{}")))
+        .sum();
   }
 
-  private CompletableFuture<ObjectReply> submitCall(String objectId, String method, String arguments) {
+  private CompletableFuture<ObjectReply> submitCall(
+      String objectId, String method, String arguments) {
     return cluster.submitCall(objectId, method, arguments.replace('\'', '"'));
   }
 

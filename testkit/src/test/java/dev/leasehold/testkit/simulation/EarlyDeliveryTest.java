@@ -1,28 +1,29 @@
 package dev.leasehold.testkit.simulation;
 
-import dev.leasehold.worker.executor.ExecutorLimits;
-import java.util.stream.Stream;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterAll;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Collectors;
-import dev.leasehold.protocol.object.ObjectReply;
-import dev.leasehold.protocol.shard.ShardRequest;
-import dev.leasehold.testkit.history.HistoryEvent;
-import dev.leasehold.protocol.control.ScriptLogEntry;
-import java.time.Duration;
-import java.util.ArrayList;
-import dev.leasehold.protocol.ObjectIds;
-import dev.leasehold.protocol.shard.ShardResponse;
-import dev.leasehold.protocol.shard.ObjectHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.control.ScriptLogEntry;
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.shard.ObjectHeader;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.testkit.history.HistoryEvent;
+import dev.leasehold.worker.executor.ExecutorLimits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+
 /**
- * Messages are delivered when they are appended to the log, and nothing else leaves the shard before
- * its commit. {@code box/N} runs on {@code worker-N}, and {@code worker-0} is the gateway.
+ * Messages are delivered when they are appended to the log, and nothing else leaves the shard
+ * before its commit. {@code box/N} runs on {@code worker-N}, and {@code worker-0} is the gateway.
  */
 class EarlyDeliveryTest {
   private static final String SCRIPT =
@@ -55,7 +56,8 @@ class EarlyDeliveryTest {
       """;
   private static final int BOX_COUNT = 5;
   private static final long STALL_NANOS = 1_000 * Scheduler.SECOND;
-  private static final SimulatedWorld WORLD = new SimulatedWorld(List.of(Map.of("scripts/box.js", SCRIPT)));
+  private static final SimulatedWorld WORLD =
+      new SimulatedWorld(List.of(Map.of("scripts/box.js", SCRIPT)));
 
   private SimulatedCluster cluster;
   private SimulatedGroup shard;
@@ -203,7 +205,13 @@ class EarlyDeliveryTest {
             1,
             WORLD,
             new SimulatedCluster.Options(
-                3, shardCount, BOX_COUNT + 1, 200_000, ExecutorLimits.DEFAULT, _ -> SimulatedCluster.LARGE_HEAP_BYTES, /* checksState= */ true));
+                3,
+                shardCount,
+                BOX_COUNT + 1,
+                200_000,
+                ExecutorLimits.DEFAULT,
+                _ -> SimulatedCluster.LARGE_HEAP_BYTES,
+                /* checksState= */ true));
     shard = cluster.shards.getFirst();
     IntStream.rangeClosed(1, BOX_COUNT).forEach(box -> createBox(box, "worker-" + box));
   }
@@ -211,14 +219,20 @@ class EarlyDeliveryTest {
   private void createBox(int box, String workerName) {
     String objectId = "box/" + box;
     assertThat(readField(box, "visitCount")).isZero();
-    assertThat(cluster.sendRequest(ObjectIds.getShardId(objectId, cluster.shards.size()), new ShardRequest.MoveObject(objectId, workerName)))
+    assertThat(
+            cluster.sendRequest(
+                ObjectIds.getShardId(objectId, cluster.shards.size()),
+                new ShardRequest.MoveObject(objectId, workerName)))
         .isInstanceOf(ShardResponse.Done.class);
     cluster.runFor(Duration.ofMillis(300));
     initialEpochs = listEpochs();
   }
 
   private static int findBoxOfShard(int shardId) {
-    return IntStream.rangeClosed(1, BOX_COUNT).filter(box -> ObjectIds.getShardId("box/" + box, 2) == shardId).findFirst().orElseThrow();
+    return IntStream.rangeClosed(1, BOX_COUNT)
+        .filter(box -> ObjectIds.getShardId("box/" + box, 2) == shardId)
+        .findFirst()
+        .orElseThrow();
   }
 
   private static List<Integer> createLongRoute(int length) {
@@ -226,7 +240,8 @@ class EarlyDeliveryTest {
   }
 
   private CompletableFuture<ObjectReply> startChain(String method, List<Integer> route) {
-    return cluster.submitCall("box/" + route.getFirst(), method, "{\"route\":" + route.subList(1, route.size()) + "}");
+    return cluster.submitCall(
+        "box/" + route.getFirst(), method, "{\"route\":" + route.subList(1, route.size()) + "}");
   }
 
   private long measureChainMicros() {
@@ -250,14 +265,18 @@ class EarlyDeliveryTest {
 
   private void assertVisitedOnceInOrder(int... boxes) {
     for (int index = 1; index < boxes.length; index++) {
-      assertThat(List.of(readField(boxes[index], "visitCount"), readField(boxes[index], "received")))
+      assertThat(
+              List.of(readField(boxes[index], "visitCount"), readField(boxes[index], "received")))
           .as("visit count and nonce of box/%d", boxes[index])
           .containsExactly(1L, readField(boxes[index - 1], "sent"));
     }
   }
 
   private long readField(int box, String field) {
-    return SimulatedClient.parseJson(awaitSuccess(cluster.submitCall("box/" + box, "getState", "{}"))).required(field).longValue();
+    return SimulatedClient.parseJson(
+            awaitSuccess(cluster.submitCall("box/" + box, "getState", "{}")))
+        .required(field)
+        .longValue();
   }
 
   private byte[] awaitSuccess(CompletableFuture<ObjectReply> reply) {
@@ -266,7 +285,8 @@ class EarlyDeliveryTest {
   }
 
   private long getRejectedRecordCount() {
-    return ((ShardResponse.Status) cluster.sendRequest(0, new ShardRequest.GetStatus())).rejectedRecordCount();
+    return ((ShardResponse.Status) cluster.sendRequest(0, new ShardRequest.GetStatus()))
+        .rejectedRecordCount();
   }
 
   private Map<String, Long> listEpochs() {

@@ -1,13 +1,12 @@
 package dev.leasehold.testkit.simulation;
 
-import java.util.List;
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import javax.tools.ToolProvider;
 
@@ -26,7 +25,7 @@ final class MutantClassLoader extends ClassLoader {
       throws IOException {
     super(MutantClassLoader.class.getClassLoader());
     this.classDirectory = classDirectory;
-reloadedPrefixes = selectReloadedPrefixes(sourceFile.getParent());
+    reloadedPrefixes = selectReloadedPrefixes(sourceFile.getParent());
     String source = Files.readString(sourceFile);
     for (Map.Entry<String, String> replacement : replacements.entrySet()) {
       assertThat(source).containsOnlyOnce(replacement.getKey());
@@ -54,7 +53,8 @@ reloadedPrefixes = selectReloadedPrefixes(sourceFile.getParent());
    */
   private static List<String> selectReloadedPrefixes(Path packageDirectory) {
     if (packageDirectory.endsWith("shard/leader")) {
-      return List.of(SIMULATOR, "dev.leasehold.store.shard.leader.", "dev.leasehold.store.shard.Shard");
+      return List.of(
+          SIMULATOR, "dev.leasehold.store.shard.leader.", "dev.leasehold.store.shard.Shard");
     }
     return packageDirectory.endsWith("gateway/forwarding")
         ? List.of(SIMULATOR, "dev.leasehold.gateway.")

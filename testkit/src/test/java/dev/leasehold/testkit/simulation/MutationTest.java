@@ -1,13 +1,11 @@
 package dev.leasehold.testkit.simulation;
 
-import java.util.function.BiPredicate;
-import java.lang.reflect.Method;
-import org.junit.jupiter.api.AfterAll;
-import java.lang.reflect.Constructor;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.testkit.history.Check;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -16,7 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Plants one defect per promise in the production code, and expects that promise's checker to report it. Each rule of early delivery has a defect too, which its directed test must detect.
+ * Plants one defect per promise in the production code, and expects that promise's checker to
+ * report it. Each rule of early delivery has a defect too, which its directed test must detect.
  */
 class MutationTest {
   private static final String SHARD = "store/src/main/java/dev/leasehold/store/shard/";
@@ -24,7 +23,6 @@ class MutationTest {
   private static final String WORKER = "worker/src/main/java/dev/leasehold/worker/";
   private static final String GATEWAY = "gateway/src/main/java/dev/leasehold/gateway/";
   private static final int MAX_SEED = 60;
-
 
   @TempDir Path classDirectory;
 
@@ -45,7 +43,8 @@ class MutationTest {
     @Override
     public boolean test(String expectedMessage) {
       return searchSeeds(
-          /* checksState= */ true, result -> result.failure() != null && result.failure().contains(expectedMessage));
+          /* checksState= */ true,
+          result -> result.failure() != null && result.failure().contains(expectedMessage));
     }
   }
 
@@ -148,7 +147,7 @@ class MutationTest {
     assertDetected(
         Check.EVENTS,
         GATEWAY + "forwarding/Subscription.java",
-        Map.of("position == FROM_NOW ? eventCount : position", "eventCount"));
+        Map.of("position == FROM_NOW ? lastNumber : position", "lastNumber"));
   }
 
   @Test
@@ -173,7 +172,10 @@ class MutationTest {
   @Test
   void detectsBackupThatHoldsNoChannel() throws Exception {
     assertFound(
-        FailureSearch.class, "In the backup", SHARD + "leader/CutService.java", Map.of("receiver.holdChannels();", ""));
+        FailureSearch.class,
+        "In the backup",
+        SHARD + "leader/CutService.java",
+        Map.of("receiver.holdChannels();", ""));
   }
 
   @Test
@@ -191,7 +193,11 @@ class MutationTest {
         "pausedReceiverCannotConsumeTheMessageOfAReloadedSender",
         "visit count and nonce",
         SHARD + "state/BatchParser.java",
-        Map.of("batch.registrationId()", "(record.computeHash() >>> 1)", "batch.batchNumber()", "record.version"));
+        Map.of(
+            "batch.registrationId()",
+            "(record.computeHash() >>> 1)",
+            "batch.batchNumber()",
+            "record.version"));
   }
 
   @Test
@@ -262,7 +268,6 @@ class MutationTest {
   private static boolean searchSeeds(boolean checksState, Predicate<Simulation.Result> isDetected) {
     try (SimulatedWorld world = Simulation.createWorld()) {
       return LongStream.rangeClosed(1, MAX_SEED)
-          
           .mapToObj(seed -> Simulation.runSeed(seed, world, checksState))
           .anyMatch(isDetected);
     }
@@ -274,14 +279,21 @@ class MutationTest {
   }
 
   @SuppressWarnings("unchecked")
-  private void assertFound(Class<? extends Predicate<String>> searchClass, String expected, String sourcePath, Map<String, String> replacements)
+  private void assertFound(
+      Class<? extends Predicate<String>> searchClass,
+      String expected,
+      String sourcePath,
+      Map<String, String> replacements)
       throws Exception {
     var search = (Predicate<String>) createInMutant(searchClass, sourcePath, replacements);
-    assertThat(search.test(expected)).as("%s is reported within %d seeds", expected, MAX_SEED).isTrue();
+    assertThat(search.test(expected))
+        .as("%s is reported within %d seeds", expected, MAX_SEED)
+        .isTrue();
   }
 
   /** Expects the assertion with {@code description} of one {@link EarlyDeliveryTest} to fail. */
-  private void assertTestFails(String testName, String description, String sourcePath, Map<String, String> replacements)
+  private void assertTestFails(
+      String testName, String description, String sourcePath, Map<String, String> replacements)
       throws Exception {
     Object test = createInMutant(EarlyDeliveryTest.class, sourcePath, replacements);
     assertThatThrownBy(() -> invokeMethod(test, testName))
@@ -291,10 +303,13 @@ class MutationTest {
     invokeMethod(test, "closeWorld");
   }
 
-  private Object createInMutant(Class<?> type, String sourcePath, Map<String, String> replacements) throws Exception {
+  private Object createInMutant(Class<?> type, String sourcePath, Map<String, String> replacements)
+      throws Exception {
     Path sourceFile = Path.of(System.getProperty("leasehold.home"), sourcePath);
     Constructor<?> constructor =
-        new MutantClassLoader(sourceFile, replacements, classDirectory).loadClass(type.getName()).getDeclaredConstructor();
+        new MutantClassLoader(sourceFile, replacements, classDirectory)
+            .loadClass(type.getName())
+            .getDeclaredConstructor();
     constructor.setAccessible(true);
     return constructor.newInstance();
   }
