@@ -3,9 +3,9 @@ import { defineObject } from "leasehold";
 export default defineObject({
   init: () => ({ callCount: 0 }),
   methods: {
-    work(ctx) {
+    work(ctx, { count = 2500 }) {
       let length = 0;
-      for (let index = 0; index < 2500; index++) length += JSON.stringify([index]).length;
+      for (let index = 0; index < count; index++) length += JSON.stringify([index]).length;
       ctx.state.callCount += 1;
       return length;
     },
@@ -13,6 +13,6 @@ export default defineObject({
   },
   queries: {
     getCallCount: (ctx) => ctx.state.callCount,
-    getLargeResult: () => "x".repeat(100_000),
+    getLargeResult: (_ctx, { length = 100_000 }) => "x".repeat(length),
   },
 });
