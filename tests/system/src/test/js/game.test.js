@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
+import { get } from "node:http";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
@@ -29,6 +30,8 @@ test("several players share a world across a worker kill", async (context) => {
   context.after(() => browser.close());
   // The killed worker may be the one at `url`, and the prompt follows its restart.
   await readUntil(/Press Enter/);
+  const [rebound] = await once(get(`${url}/guest-token`, { headers: { host: "site.example" } }), "response");
+  assert.equal(rebound.resume().statusCode, 403);
   const pageErrors = [];
   const ann = await joinGame(browser, url, "Ann", pageErrors);
   const bob = await joinGame(browser, url, "Bob", pageErrors);

@@ -8,6 +8,8 @@ import dev.leasehold.protocol.CallIds;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.transport.machine.Polling;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -157,6 +159,23 @@ class HttpApiTest {
     for (int index = 0; index < 100; index++) {
       assertThat(client.readResponse().body())
           .contains(index % 3 == 0 ? "unauthenticated" : "\"result\":" + index + ",");
+    }
+  }
+
+  @Test
+  void startsEveryConnectionOfBurstInWhichSomeCloseAtOnce() throws Exception {
+    List<RawClient> open = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      RawClient next = gateway.connect();
+      next.writeBytes(RawClient.formatRequest(ECHO, token, " ".repeat(5000) + 1).getBytes(UTF_8));
+      if (index % 2 == 0) {
+        next.close();
+      } else {
+        open.add(next);
+      }
+    }
+    for (RawClient next : open) {
+      assertThat(next.readResponse().status()).isEqualTo(200);
     }
   }
 

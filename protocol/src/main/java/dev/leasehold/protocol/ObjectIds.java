@@ -1,5 +1,7 @@
 package dev.leasehold.protocol;
 
+import org.jspecify.annotations.Nullable;
+
 /** Object IDs are strings of the form {@code type/key}. */
 public final class ObjectIds {
   public static final int MAX_LENGTH = 256;
@@ -33,6 +35,16 @@ public final class ObjectIds {
       index += Character.charCount(next);
     }
     return true;
+  }
+
+  /**
+   * Returns why no new object may have the valid ID {@code objectId}, or null. Stored objects with
+   * such an ID remain usable.
+   */
+  public static @Nullable String findCreationError(String objectId) {
+    return objectId.endsWith("/.") || objectId.endsWith("/..")
+        ? objectId + " cannot be created, because a URL cannot contain the key '.' or '..'"
+        : null;
   }
 
   public static String getType(String objectId) {

@@ -35,7 +35,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
 
   /** The time in which a connection must begin a request, and then must complete it. */
-  private static final int REQUEST_TIMEOUT_SECONDS = 120;
+  static final int REQUEST_TIMEOUT_SECONDS = 120;
 
   /** An estimate. A pipelined request of 18 bytes becomes two parts and a header table. */
   private static final int DECODED_PART_BYTES = 256;

@@ -41,8 +41,8 @@ public final class HttpServer implements AutoCloseable {
   public record Reactor(EventLoop loop, ClientConnections connections, Endpoint endpoint) {}
 
   private final List<Reactor> reactors;
-  private final @Nullable NettyEventLoop handshakeLoop;
-  private final @Nullable TlsHandshakes handshakes;
+  private final NettyEventLoop acceptLoop = new NettyEventLoop("http-accept");
+  private final NewConnections newConnections;
   private final Channel listener;
   private volatile Runnable closeOwnLoop = () -> {};
 
@@ -56,20 +56,13 @@ public final class HttpServer implements AutoCloseable {
       InetSocketAddress address, @Nullable Supplier<SslContext> sslContext, List<Reactor> reactors)
       throws IOException {
     this.reactors = List.copyOf(reactors);
-    EventLoop acceptLoop = reactors.getFirst().loop();
-    if (sslContext == null) {
-      handshakeLoop = null;
-      handshakes = null;
-    } else {
-      handshakeLoop = new NettyEventLoop("tls-handshake");
-      acceptLoop = handshakeLoop.getNettyLoop();
-      handshakes = new TlsHandshakes(acceptLoop, sslContext);
-    }
+
     listener = new ReflectiveChannelFactory<>(NettyEventLoop.getServerChannelClass()).newChannel();
     listener.config().setOption(ChannelOption.SO_REUSEADDR, true);
     PortReservation.permitSharing(listener.config());
+    newConnections = new NewConnections(listener, acceptLoop, sslContext);
     listener.pipeline().addLast(new Acceptor());
-    acceptLoop.register(listener).syncUninterruptibly();
+    acceptLoop.getNettyLoop().register(listener).syncUninterruptibly();
     Throwable failure = listener.bind(address).awaitUninterruptibly().cause();
     if (failure != null) {
       stopListening();
@@ -123,9 +116,7 @@ public final class HttpServer implements AutoCloseable {
     if (listener.isOpen()) {
       listener.close().awaitUninterruptibly();
     }
-    if (handshakeLoop != null) {
-      handshakeLoop.close();
-    }
+    acceptLoop.close();
   }
 
   private final class Acceptor extends ChannelInboundHandlerAdapter {
@@ -136,12 +127,7 @@ public final class HttpServer implements AutoCloseable {
       Channel channel = (Channel) message;
       Reactor reactor = reactors.get(nextReactorIndex);
       nextReactorIndex = (nextReactorIndex + 1) % reactors.size();
-      if (handshakes == null) {
-        configurePipeline(channel, reactor.connections(), reactor.endpoint());
-        reactor.loop().register(channel);
-      } else {
-        handshakes.startHandshake(channel, reactor);
-      }
+      newConnections.addConnection(channel, reactor);
     }
 
     /** Pauses, because an error such as running out of file descriptors would repeat at once. */

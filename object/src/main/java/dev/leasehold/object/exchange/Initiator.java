@@ -73,7 +73,7 @@ final class Initiator {
 
   void startCreate(
       OperationId operation, String item, @Nullable String holder, byte[] initRequest) {
-    Failure failure = holder == null ? Plans.validateIds(item) : Plans.validateIds(item, holder);
+    Failure failure = Plans.validateCreation(item, holder);
     if (failure != null) {
       rejectOperation(operation, failure);
       return;

@@ -77,6 +77,13 @@ final class Plans {
     }
     Map<String, Legs> shares = splitByParticipant(legs);
     for (ObjectLeg leg : legs.objectLegs()) {
+      Failure failure =
+          leg instanceof ObjectLeg.Creation creation
+              ? validateCreation(creation.item(), creation.holder())
+              : null;
+      if (failure != null) {
+        return failure;
+      }
       Legs share = Objects.requireNonNull(shares.get(leg.item()));
       if (leg instanceof ObjectLeg.Creation
           && !share.equals(new Legs(List.of(), List.of(), List.of(), List.of(leg)))) {
@@ -89,6 +96,13 @@ final class Plans {
       }
     }
     return null;
+  }
+
+  static @Nullable Failure validateCreation(String item, @Nullable String holder) {
+    String error = ObjectIds.findCreationError(item);
+    return error == null
+        ? validateIds(item, Objects.requireNonNullElse(holder, item))
+        : Refusals.invalidMove(item, error);
   }
 
   static @Nullable Failure validateIds(@Nullable String... objectIds) {

@@ -130,6 +130,17 @@ class ClientsClusterTest {
   }
 
   @Test
+  void createsNoObjectThatUrlsCannotName() throws Exception {
+    try (LeaseholdClient admin = connectAdmin()) {
+      for (String key : List.of(".", "..")) {
+        assertFails(ErrorCode.INVALID_REQUEST, () -> admin.call("counter/" + key, "add", null));
+        assertFails(
+            ErrorCode.REFUSED, () -> admin.call("counter/creator", "write", Map.of("text", key)));
+      }
+    }
+  }
+
+  @Test
   void runsEverySpellingOfCallIdOnce() throws Exception {
     String uuid = CallIds.createUuidV7(System.currentTimeMillis(), new SplittableRandom(1));
     try (LeaseholdClient admin = connectAdmin()) {

@@ -8,6 +8,8 @@ import dev.leasehold.object.exchange.OperationId;
 import dev.leasehold.object.schedule.ObjectTimer;
 import dev.leasehold.object.schedule.Schedule;
 import dev.leasehold.object.schedule.SleepTable;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.object.ObjectRequest;
@@ -241,9 +243,14 @@ final class TurnRunner {
                   : ""));
     }
     boolean isQuery = method.kind == HandlerKind.QUERY;
-    if (!activation.exists()
-        && (isQuery || activation.isDestroyed() || !type.manifest.autoCreate())) {
-      return RequestFailures.createMissingObject(activation);
+    if (!activation.exists()) {
+      if (isQuery || activation.isDestroyed() || !type.manifest.autoCreate()) {
+        return RequestFailures.createMissingObject(activation);
+      }
+      String creationError = ObjectIds.findCreationError(activation.objectId);
+      if (creationError != null) {
+        return new Failure(ErrorCode.INVALID_REQUEST, creationError);
+      }
     }
     if (activation.isDestructionPending()) {
       return RequestFailures.createPendingDestruction(activation);
