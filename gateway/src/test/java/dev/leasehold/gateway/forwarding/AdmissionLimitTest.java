@@ -87,6 +87,15 @@ class AdmissionLimitTest {
   }
 
   @Test
+  void refusesNothingOfClientsThatWaitForEachReply() {
+    for (int index = 0; index < 2000; index++) {
+      sendInClosedLoop(index);
+    }
+    loop.advanceMillis(15_000);
+    assertThat(forwardedCount).isGreaterThan(15 * CAPACITY);
+  }
+
+  @Test
   void refusesNothingOfFunctionThatIsSlowByDesign() {
     baseLatencyNanos = 2000 * MILLI;
     runPlayers(0.25, 5);
@@ -133,6 +142,25 @@ class AdmissionLimitTest {
     assertThat(healthy.failureCount).isZero();
     assertThat(forwardedCount).isLessThan(5 * CAPACITY / 2);
     assertThat(congested.successCount).isGreaterThan(5 * CAPACITY / EXECUTOR_COUNT * 9 / 10);
+  }
+
+  private void sendInClosedLoop(int key) {
+    forwarder.submitCall(
+        createCall(key, "echo"),
+        reply -> {
+          assertThat(reply).isInstanceOf(ObjectReply.Success.class);
+          sendInClosedLoop(key);
+        });
+  }
+
+  private Call createCall(int key, String method) {
+    return Call.createInvocation(
+        Role.SERVICE,
+        "orc/" + key,
+        method,
+        Arguments.EMPTY,
+        new CallKey("service", "call-" + ++lastCallId),
+        10_000);
   }
 
   private void runPlayers(double loadFactor, int seconds) {
@@ -199,14 +227,7 @@ class AdmissionLimitTest {
 
     private final class Command {
       private final long startNanos = loop.getNanoTime();
-      private final Call call =
-          Call.createInvocation(
-              Role.SERVICE,
-              "orc/" + keys.getAsInt(),
-              method,
-              Arguments.EMPTY,
-              new CallKey("service", "call-" + ++lastCallId),
-              10_000);
+      private final Call call = createCall(keys.getAsInt(), method);
       private boolean isAnswered;
 
       void sendAttempt() {

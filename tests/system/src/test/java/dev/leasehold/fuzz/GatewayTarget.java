@@ -34,6 +34,7 @@ import dev.leasehold.protocol.shard.WorldSettings;
 import dev.leasehold.transport.EventLoop;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -43,6 +44,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -131,14 +133,18 @@ final class GatewayTarget implements FuzzTarget, EventLoop {
         .pipeline()
         .context(WebSocket13FrameDecoder.class)
         .fireChannelRead(new TextWebSocketFrame(Unpooled.copiedBuffer(message, ISO_8859_1)));
-    String frame = exchangeBytes(channel, "");
-    int headerBytes =
-        switch (frame.charAt(1)) {
-          case 126 -> 4;
-          case 127 -> 10;
-          default -> 2;
-        };
-    JsonNode response = MAPPER.readTree(frame.substring(headerBytes).getBytes(ISO_8859_1));
+    EmbeddedChannel client =
+        new EmbeddedChannel(new WebSocket13FrameDecoder(false, false, 1 << 24));
+    client.writeInbound(Unpooled.copiedBuffer(exchangeBytes(channel, ""), ISO_8859_1));
+    List<JsonNode> messages = new ArrayList<>();
+    for (TextWebSocketFrame frame = client.readInbound();
+        frame != null;
+        frame = client.readInbound()) {
+      messages.add(MAPPER.readTree(ByteBufUtil.getBytes(frame.content())));
+      frame.release();
+    }
+    JsonNode response = messages.removeFirst();
+    assertThat(messages).allMatch(later -> !later.has("id") && later.has("gap"));
     assertThat(response.has("id") && response.has("result") != response.has("error")).isTrue();
     return response.has("result");
   }
