@@ -195,13 +195,15 @@ export class LeaseholdClient {
   }
 
   /** @param {Notification} notification */
-  #handleNotification({ object, eventId, event, data, gap, error }) {
+  #handleNotification({ object, eventId, event, data, gap, after, error }) {
     const subscription = this.#subscriptions.get(object);
     // Until the start is confirmed, notifications belong to an earlier subscription to the object.
     if (!subscription || subscription.settleStart) return;
     if (event !== undefined) {
       subscription.after = eventId;
       subscription.listener.onEvent({ eventId, name: event, data });
+    } else if (after !== undefined) {
+      subscription.after = after;
     } else if (gap) {
       subscription.after = gap.to;
       if (subscription.listener.onGap) subscription.listener.onGap(gap);

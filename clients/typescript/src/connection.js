@@ -2,7 +2,7 @@
 
 /**
  * @typedef {{ result: any, version: number, error?: Problem }} Response
- * @typedef {{ object: string, eventId: number, event?: string, data?: unknown, gap?: { from: number, to: number }, error?: Problem }} Notification
+ * @typedef {{ object: string, eventId: number, event?: string, data?: unknown, gap?: { from: number, to: number }, after?: number, error?: Problem }} Notification
  *
  * @typedef {object} Listener
  * @property {() => void} onOpen

@@ -29,6 +29,8 @@ export class Connector {
   lastFailure = "no response";
   #options;
   #listener;
+  /** Lets every connection of this client continue the same session. */
+  #sessionKey = crypto.getRandomValues(new Uint32Array(3)).join("-");
   /** @type {Attempt | undefined} */
   #current;
   /** @type {Attempt[]} Not authenticated yet; oldest first. */
@@ -154,8 +156,10 @@ export class Connector {
     const source = this.#options.token;
     try {
       const token = typeof source === "function" ? await source() : source;
-      attempt.connection.sendRequest("authenticate", { token, acceptsParts: true }, (response) =>
-        this.#handleAuthentication(attempt, response),
+      attempt.connection.sendRequest(
+        "authenticate",
+        { token, session: this.#sessionKey, acceptsParts: true },
+        (response) => this.#handleAuthentication(attempt, response),
       );
     } catch (error) {
       this.#handleFailure(attempt, `the token function threw ${error}`);

@@ -72,7 +72,7 @@ export interface ObjectEvent {
   data: unknown;
 }
 
-/** Events and gaps cover every event ID once, in ascending order. */
+/** Events and gaps cover every event ID once, in ascending order, except those of other players' private events. */
 export interface SubscribeOptions {
   /** Start at event `after + 1` instead of the object's next event. */
   after?: number;

@@ -1,5 +1,6 @@
 package dev.leasehold.script;
 
+import dev.leasehold.protocol.object.ObjectEvent;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +84,7 @@ public interface ScriptHost {
 
   void send(List<String> targets, String method, byte[] arguments);
 
-  void emit(String name, byte[] data);
+  void emit(ObjectEvent event);
 
   /** Sets or replaces a timer. {@code method} is a method of the object's type. */
   void setTimer(String name, long delayMillis, String method, byte[] arguments);

@@ -177,8 +177,15 @@ declare module "leasehold" {
     /** Runs `method` once after `delayMs`, replacing any timer with this name. */
     setTimer(name: string, delayMs: number, method: string, args?: unknown): void;
     cancelTimer(name: string): void;
-    /** Publishes a numbered event to subscribed clients. */
-    emit(name: string, data?: unknown): void;
+    /** Sends a numbered event to subscribed clients. With `to`, no other player receives it. */
+    emit(name: string, data?: unknown, options?: { to: ObjectId | readonly ObjectId[] }): void;
+    /** Ends this player's subscriptions to the object, before any later event. */
+    revokeSubscriptions(subject: ObjectId): void;
+  }
+
+  /** One client of a player, across its reconnects. */
+  export interface Session {
+    readonly id: string;
   }
 
   export interface ObjectDefinition<S> {
@@ -198,6 +205,12 @@ declare module "leasehold" {
     queries?: Record<string, (ctx: QueryContext<NoInfer<S>>, args: any) => unknown>;
     /** What player tokens may call: on any object, or only their own. The key `events` permits subscribing. */
     playerAccess?: Record<string, "any" | "self">;
+    /** Runs on the object that is a player token's subject, before that client's calls. */
+    onConnect?(ctx: Context<NoInfer<S>>, session: Session): unknown;
+    /** Runs once for each `onConnect`, when the client has had no connection for 10 s. */
+    onDisconnect?(ctx: Context<NoInfer<S>>, session: Session): unknown;
+    /** Decides a player's subscription that `playerAccess.events` permits. Only `true` allows it. */
+    canSubscribe?(ctx: QueryContext<NoInfer<S>>, subject: ObjectId): boolean | Promise<boolean>;
     /** Returning `false` refuses the exchange. */
     canGive?(ctx: QueryContext<NoInfer<S>>, leg: Leg): boolean | void;
     canReceive?(ctx: QueryContext<NoInfer<S>>, leg: Leg): boolean | void;

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -51,6 +52,9 @@ final class Connector implements Connection.Listener {
   private final HttpClient httpClient;
   private final ScheduledExecutorService executor;
   private final Listener listener;
+
+  /** Lets every connection of this client continue the same session. */
+  private final String sessionKey = UUID.randomUUID().toString();
 
   /** Not authenticated yet; oldest first. */
   private final Queue<Connection> attempts = new ArrayDeque<>();
@@ -160,7 +164,9 @@ final class Connector implements Connection.Listener {
                 onFailure(attempt, "token supplier threw " + error.getCause());
               } else if (attempts.contains(attempt)) {
                 attempt.sendRequest(
-                    Json.createRequest("authenticate").put("token", token),
+                    Json.createRequest("authenticate")
+                        .put("token", token)
+                        .put("session", sessionKey),
                     response -> handleAuthentication(attempt, response));
               }
             },

@@ -110,6 +110,8 @@ final class Session implements Connector.Listener {
               message.path("eventId").asLong(),
               message.path("event").asText(),
               message.path("data")));
+    } else if (message.has("after")) {
+      subscription.advancePosition(message.path("after").asLong());
     } else if (message.has("gap")) {
       JsonNode gap = message.path("gap");
       subscription.enqueueNotification(

@@ -66,6 +66,13 @@ public final class Subscription implements AutoCloseable {
     }
   }
 
+  /** Skips events that were not meant for this client. */
+  synchronized void advancePosition(long afterEventId) {
+    if (started.isDone()) {
+      receivedEventId = afterEventId;
+    }
+  }
+
   void reportFailure(LeaseholdException error) {
     if (!started.completeExceptionally(error)) {
       enqueueNotification(new Notification.Failure(error));

@@ -23,6 +23,7 @@ final class EventStream implements Subscriber, HttpExchange.StreamListener {
   private final BooleanSupplier isTokenValid;
   private @Nullable Subscription subscription;
   private boolean isStarted;
+  private boolean isPositionOutdated;
   private int silentSeconds;
 
   EventStream(HttpExchange exchange, BooleanSupplier isTokenValid) {
@@ -39,7 +40,19 @@ final class EventStream implements Subscriber, HttpExchange.StreamListener {
   public void onStarted(long afterNumber) {
     isStarted = true;
     exchange.beginStream("text/event-stream");
-    // A block without data dispatches no event, but sets the position from which a client resumes.
+    writePosition(afterNumber);
+  }
+
+  @Override
+  public void onHiddenEvent() {
+    isPositionOutdated = true;
+  }
+
+  /**
+   * A block without data dispatches no event, but sets the position from which a client resumes.
+   */
+  private void writePosition(long afterNumber) {
+    isPositionOutdated = false;
     writeText("id: " + afterNumber + "\n\n");
   }
 
@@ -74,6 +87,8 @@ final class EventStream implements Subscriber, HttpExchange.StreamListener {
     if (!isTokenValid.getAsBoolean()) {
       onClosed();
       onFailure(new ObjectReply.Failure(ErrorCode.UNAUTHENTICATED, "the token is no longer valid"));
+    } else if (isPositionOutdated) {
+      writePosition(requireNonNull(subscription).getReportedNumber());
     } else if (isStarted && silentSeconds >= KEEP_ALIVE_SECONDS) {
       writeText(":\n\n");
     }

@@ -6,6 +6,7 @@ import dev.leasehold.gateway.auth.Principal;
 import dev.leasehold.gateway.forwarding.Call;
 import dev.leasehold.gateway.forwarding.CallPlan;
 import dev.leasehold.gateway.forwarding.Forwarder;
+import dev.leasehold.gateway.forwarding.SessionRegistry;
 import dev.leasehold.gateway.forwarding.Subscriber;
 import dev.leasehold.gateway.forwarding.Subscription;
 import dev.leasehold.gateway.json.JsonInput;
@@ -40,6 +41,7 @@ public final class ObjectApi {
   /** Other assigned call IDs need only be unique across gateways. */
   private final RandomGenerator random = new SplittableRandom(secureRandom.nextLong());
 
+  private final SessionRegistry sessions;
   private boolean isStopping;
 
   public ObjectApi(EventLoop loop, Forwarder forwarder, PlayerQuotas quotas, CallMetrics metrics) {
@@ -47,6 +49,7 @@ public final class ObjectApi {
     this.forwarder = forwarder;
     this.quotas = quotas;
     this.metrics = metrics;
+    sessions = new SessionRegistry(loop, forwarder, random);
   }
 
   /** Sends later calls and subscriptions to other gateways. */
@@ -123,6 +126,21 @@ public final class ObjectApi {
       subscription.addEndAction(() -> quotas.releaseSubscription(principal.subject()));
     }
     return subscription;
+  }
+
+  /**
+   * See {@link SessionRegistry#attachConnection}. Returns null if {@code principal} has no
+   * sessions.
+   */
+  SessionRegistry.@Nullable Attachment attachConnection(
+      Principal principal,
+      @Nullable String sessionKey,
+      Consumer<ObjectReply.@Nullable Failure> listener) {
+    if (principal.role() != Role.PLAYER || !forwarder.hasSessionHook(principal.subject())) {
+      return null;
+    }
+    admitRequest(principal, 0, loop.getNanoTime());
+    return sessions.attachConnection(principal.subject(), sessionKey, listener);
   }
 
   void startSubscription(Subscription subscription) {

@@ -21,6 +21,7 @@ final class WebSocketRequest {
   @Nullable String operation;
   @Nullable String objectId;
   @Nullable String token;
+  @Nullable String sessionKey;
   boolean acceptsParts;
   long afterNumber = Subscription.FROM_NOW;
 
@@ -86,6 +87,7 @@ final class WebSocketRequest {
         case "caller" -> caller = readString(parser);
         case "timeoutMs" -> timeoutMillis = readInteger(parser);
         case "after" -> afterNumber = readInteger(parser);
+        case "session" -> sessionKey = readString(parser);
         case "token" -> token = readString(parser);
         case "acceptsParts" -> acceptsParts = parser.currentToken() == JsonToken.VALUE_TRUE;
         default -> parser.skipChildren();

@@ -18,8 +18,10 @@ import dev.leasehold.protocol.object.ObjectReply;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,11 @@ final class WebSocketSession implements WebSocketConnection.Listener {
   private final ObjectApi api;
   private final Authenticator authenticator;
   private final Map<String, SocketSubscriber> subscribers = new HashMap<>();
+
+  /** The subscribers whose latest events were not meant for them. */
+  private final Set<SocketSubscriber> outdatedSubscribers = new LinkedHashSet<>();
+
+  private final PlayerSession session;
   private @Nullable Principal principal;
   private int unauthenticatedSeconds;
   private boolean hasSkippedEvents;
@@ -51,6 +58,7 @@ final class WebSocketSession implements WebSocketConnection.Listener {
     this.api = api;
     this.authenticator = authenticator;
     this.principal = principal;
+    session = new PlayerSession(api);
   }
 
   @Override
@@ -64,14 +72,15 @@ final class WebSocketSession implements WebSocketConnection.Listener {
       request.parseMessage(message);
       byte[] idJson = request.getIdJson();
       switch (WebSocketRequest.requireMember("op", request.operation)) {
-        case "call" ->
-            api.submitCall(
-                requirePrincipal(), request.toInvocation(), reply -> sendReply(idJson, reply));
-        case "subscribe" -> subscribe(request);
-        case "unsubscribe" -> {
-          requirePrincipal();
-          cancelSubscription(WebSocketRequest.requireMember("object", request.objectId));
-          socket.sendMessage(beginResult(idJson).endObject());
+        case "call", "subscribe", "unsubscribe" -> {
+          if (session.admitRequest(requirePrincipal())) {
+            runObjectRequest(request);
+          } else {
+            session.deferRequest(
+                message.length,
+                () -> runObjectRequest(request),
+                failure -> refuseRequest(request, new ApiException(failure)));
+          }
         }
         case "authenticate" -> authenticate(request);
         case "ping" ->
@@ -83,6 +92,33 @@ final class WebSocketSession implements WebSocketConnection.Listener {
       }
     } catch (ApiException error) {
       refuseRequest(request, error);
+    }
+  }
+
+  private void runObjectRequest(WebSocketRequest request) {
+    byte[] idJson = request.getIdJson();
+    try {
+      switch (requireNonNull(request.operation)) {
+        case "call" ->
+            api.submitCall(
+                requirePrincipal(), request.toInvocation(), reply -> sendReply(idJson, reply));
+        case "subscribe" -> subscribe(request);
+        default -> {
+          cancelSubscription(WebSocketRequest.requireMember("object", request.objectId));
+          socket.sendMessage(beginResult(idJson).endObject());
+        }
+      }
+    } catch (ApiException error) {
+      refuseRequest(request, error);
+    }
+  }
+
+  private void attachToSession(Principal current) {
+    try {
+      session.attachIfNeeded(current);
+    } catch (ApiException error) {
+      // The next request or timer event tries again, and a request reports the error.
+      api.countRefusal(error);
     }
   }
 
@@ -100,6 +136,10 @@ final class WebSocketSession implements WebSocketConnection.Listener {
         ? unauthenticatedSeconds > AUTHENTICATION_TIMEOUT_SECONDS
         : !authenticator.isValid(principal)) {
       socket.close(WebSocketCloseStatus.POLICY_VIOLATION, "no valid token");
+    } else if (principal != null) {
+      attachToSession(principal);
+      List.copyOf(outdatedSubscribers).forEach(SocketSubscriber::sendPosition);
+      outdatedSubscribers.clear();
     }
   }
 
@@ -113,6 +153,7 @@ final class WebSocketSession implements WebSocketConnection.Listener {
 
   @Override
   public void onClosed() {
+    session.close();
     List.copyOf(subscribers.values()).forEach(subscriber -> subscriber.subscription.cancel());
   }
 
@@ -160,7 +201,9 @@ final class WebSocketSession implements WebSocketConnection.Listener {
         && !(principal.role() == next.role() && principal.subject().equals(next.subject()))) {
       throw new ApiException(ErrorCode.FORBIDDEN, "a connection cannot change its subject or role");
     }
+    session.setKey(request.sessionKey);
     principal = next;
+    attachToSession(next);
     if (request.acceptsParts) {
       socket.enableParts();
     }
@@ -187,7 +230,8 @@ final class WebSocketSession implements WebSocketConnection.Listener {
     SocketSubscriber subscriber =
         new SocketSubscriber(request.getIdJson(), objectId, request.afterNumber);
     subscribers.put(objectId, subscriber);
-    subscriber.subscription.addEndAction(() -> subscribers.remove(objectId));
+    subscriber.subscription.addEndAction(
+        () -> outdatedSubscribers.remove(subscribers.remove(objectId)));
     api.startSubscription(subscriber.subscription);
   }
 
@@ -262,6 +306,17 @@ final class WebSocketSession implements WebSocketConnection.Listener {
               .putNumber("eventId", number)
               .putString("event", event.name())
               .putJson("data", event.data()));
+    }
+
+    @Override
+    public void onHiddenEvent() {
+      outdatedSubscribers.add(this);
+    }
+
+    void sendPosition() {
+      if (!socket.isCongested()) {
+        socket.sendMessage(beginMessage(0).putNumber("after", subscription.getReportedNumber()));
+      }
     }
 
     @Override

@@ -58,6 +58,11 @@ public final class Forwarder implements Link.Listener {
     return shardCalls.stream().anyMatch(ShardCalls::isReachable);
   }
 
+  /** Returns whether the type of {@code objectId} has {@code onConnect} or {@code onDisconnect}. */
+  public boolean hasSessionHook(String objectId) {
+    return world.hasSessionHook(objectId);
+  }
+
   public int getPendingCallCount() {
     return budget.getCallCount();
   }
@@ -151,11 +156,18 @@ public final class Forwarder implements Link.Listener {
     ObjectReply.Failure refusal = subscription.findRefusal(world);
     if (refusal != null) {
       subscription.fail(refusal);
+    } else {
+      updateGuard(subscription);
     }
+  }
+
+  private void updateGuard(Subscription subscription) {
+    subscription.setGuarded(world.hasSubscriptionHook(subscription.objectId), this::submitCall);
   }
 
   private void addSubscription(Subscription subscription) {
     if (!subscription.isEnded()) {
+      updateGuard(subscription);
       subscription.setNumberOffset(world.getEventNumberOffset());
       shardSubscriptions.get(getShardId(subscription.objectId)).addSubscription(subscription);
     }

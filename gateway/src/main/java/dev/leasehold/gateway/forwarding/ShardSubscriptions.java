@@ -101,8 +101,9 @@ final class ShardSubscriptions {
 
   private static void offerEvent(GatewayMessage.Event event, List<Subscription> subscriptions) {
     ObjectEvent content = ObjectEvent.CODEC.decode(event.payload());
+    Set<String> subjects = Set.copyOf(content.subjects());
     for (Subscription subscription : subscriptions) {
-      subscription.offerEvent(event.number(), content);
+      subscription.offerEvent(event.number(), content, subjects);
     }
   }
 

@@ -1,10 +1,14 @@
 package dev.leasehold.gateway.forwarding;
 
+import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.protocol.object.ObjectReply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +42,12 @@ public final class Subscription {
 
   /** The highest number that is known to exist and will not be offered again. */
   private long latestNumber;
+
+  /** The highest number that the shard has reported; -1 before its first response. */
+  private long receivedNumber = -1;
+
+  /** Null unless the subscriber is a player and the type has {@code canSubscribe}. */
+  private @Nullable SubscriptionGuard guard;
 
   /** Creates a subscription for {@link Forwarder#subscribe}, starting after {@code afterNumber}. */
   public Subscription(
@@ -74,6 +84,26 @@ public final class Subscription {
     }
   }
 
+  /** Returns the number from which the subscriber would resume. */
+  public long getReportedNumber() {
+    return position;
+  }
+
+  /**
+   * Follows the active release. One that adds {@code canSubscribe} also checks the existing
+   * subscriptions.
+   */
+  void setGuarded(boolean hasHook, BiConsumer<Call, Consumer<ObjectReply>> callSubmitter) {
+    if (guard == null && hasHook && role == Role.PLAYER) {
+      guard = new SubscriptionGuard(objectId, subject, callSubmitter, this::fail);
+      if (receivedNumber >= 0) {
+        guard.beginCheck();
+      }
+    } else if (guard != null && !hasHook && !guard.isChecking()) {
+      guard = null;
+    }
+  }
+
   boolean isEnded() {
     return phase == Phase.ENDED;
   }
@@ -101,10 +131,17 @@ public final class Subscription {
       replayObserver.accept(replayBytes);
       replayObserver = null;
     }
+    long lastNumber = eventCount + numberOffset;
+    if (phase == Phase.STARTING && receivedNumber < 0) {
+      position = position == FROM_NOW ? lastNumber : position;
+      checkUnseenEvents(lastNumber);
+      runWhenPermitted(() -> reportStart(lastNumber));
+    }
+  }
+
+  private void reportStart(long lastNumber) {
     if (phase == Phase.STARTING) {
       phase = Phase.STARTED;
-      long lastNumber = eventCount + numberOffset;
-      position = position == FROM_NOW ? lastNumber : position;
       if (position <= lastNumber) {
         subscriber.onStarted(position);
       } else {
@@ -116,25 +153,84 @@ public final class Subscription {
     }
   }
 
-  void offerEvent(long shardNumber, ObjectEvent event) {
+  /** {@code subjects} has those of {@code event}. */
+  void offerEvent(long shardNumber, ObjectEvent event, Set<String> subjects) {
+    if (phase == Phase.ENDED || receivedNumber < 0) {
+      return;
+    }
     long number = shardNumber + numberOffset;
+    boolean isListed = role == Role.PLAYER && subjects.contains(subject);
+    boolean isNew = number > receivedNumber;
+    checkUnseenEvents(number - 1);
+    receivedNumber = Math.max(receivedNumber, number);
+    boolean isVisible =
+        switch (event.kind()) {
+          case PUBLIC -> true;
+          case PRIVATE -> isListed || role != Role.PLAYER;
+          case REVOCATION -> false;
+        };
+    if (event.kind() == ObjectEvent.Kind.REVOCATION && isListed && isNew) {
+      runWhenPermitted(
+          () ->
+              fail(
+                  new ObjectReply.Failure(
+                      ErrorCode.FORBIDDEN,
+                      objectId + " has revoked the subscription",
+                      "revoked",
+                      null)));
+    } else if (guard != null && guard.isChecking()) {
+      guard.holdAction(event.data().length, () -> reportEvent(number, event, isVisible));
+    } else {
+      reportEvent(number, event, isVisible);
+    }
+  }
+
+  /** Records that the events up to {@code number} that have not arrived never will. */
+  private void checkUnseenEvents(long number) {
+    if (number > receivedNumber) {
+      receivedNumber = number;
+      if (guard != null && phase != Phase.ENDED) {
+        guard.beginCheck();
+      }
+    }
+  }
+
+  private void runWhenPermitted(Runnable action) {
+    if (guard != null && guard.isChecking()) {
+      guard.holdAction(0, action);
+    } else {
+      action.run();
+    }
+  }
+
+  private void reportEvent(long number, ObjectEvent event, boolean isVisible) {
     if (phase != Phase.STARTED || number <= position) {
       return;
     }
     latestNumber = Math.max(latestNumber, number);
-    if (!subscriber.shouldSkipEvents()) {
-      if (position < number - 1) {
-        reportGap(number - 1);
-      }
-      position = number;
+    if ((isVisible || position < number - 1) && subscriber.shouldSkipEvents()) {
+      return;
+    }
+    if (position < number - 1) {
+      reportGap(number - 1);
+    }
+    position = number;
+    if (isVisible) {
       subscriber.onEvent(number, event);
+    } else {
+      subscriber.onHiddenEvent();
     }
   }
 
   /** Records that no event up to {@code shardNumber} will be offered any more. */
   void skipTo(long shardNumber) {
-    latestNumber = Math.max(latestNumber, shardNumber + numberOffset);
-    resume();
+    long number = shardNumber + numberOffset;
+    checkUnseenEvents(number);
+    runWhenPermitted(
+        () -> {
+          latestNumber = Math.max(latestNumber, number);
+          resume();
+        });
   }
 
   void fail(ObjectReply.Failure failure) {

@@ -70,6 +70,16 @@ public final class WorldView {
         : CallPlan.PLAYER_ON_OTHER_OBJECT;
   }
 
+  boolean hasSessionHook(String objectId) {
+    TypeManifest type = types.get(ObjectIds.getType(objectId));
+    return type != null && type.hasSessionHook();
+  }
+
+  boolean hasSubscriptionHook(String objectId) {
+    TypeManifest type = types.get(ObjectIds.getType(objectId));
+    return type != null && type.hooks().contains(TypeManifest.CAN_SUBSCRIBE);
+  }
+
   ObjectReply.@Nullable Failure findSubscriptionRefusal(
       Role role, String subject, String objectId) {
     TypeManifest type = types.get(ObjectIds.getType(objectId));

@@ -126,6 +126,10 @@ public final class Schedule {
     }
   }
 
+  public @Nullable ObjectTimer findTimer(String name) {
+    return timers == null ? null : timers.byName().get(name);
+  }
+
   public @Nullable ObjectTimer getEarliestTimer() {
     return timers == null ? null : timers.byDueTime().first();
   }

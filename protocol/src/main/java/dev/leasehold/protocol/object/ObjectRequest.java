@@ -55,4 +55,13 @@ public sealed interface ObjectRequest {
    */
   @Tag(6)
   record RetryDeadLetter(DeadLetterContent letter) implements ObjectRequest {}
+
+  /**
+   * A gateway's own call of a hook or of a runtime type's method. Unlike {@link Invoke}, it is not
+   * shed under load.
+   */
+  @Tag(20)
+  record InvokeForGateway(
+      String function, boolean isHook, byte[] arguments, @Nullable String subject)
+      implements ObjectRequest {}
 }

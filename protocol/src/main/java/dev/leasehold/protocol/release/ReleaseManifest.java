@@ -14,13 +14,13 @@ public record ReleaseManifest(List<TypeManifest> types, @Added long loadTimeMill
     this(types, 0);
   }
 
-  /** Finds a type by linear search. */
+  /** Finds one of {@code types} or of the {@link RuntimeTypes}, by linear search. */
   public @Nullable TypeManifest findType(String name) {
     for (TypeManifest type : types) {
       if (type.name().equals(name)) {
         return type;
       }
     }
-    return null;
+    return RuntimeTypes.findType(name);
   }
 }

@@ -3,6 +3,8 @@ package dev.leasehold.script.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.object.ObjectEvent;
+import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.ScriptHost;
 import dev.leasehold.script.graal.NativeFunction;
@@ -29,6 +31,7 @@ final class ContextObject {
   private static final byte[] EMPTY_OBJECT = "{}".getBytes(UTF_8);
   private static final PropertyKey WHEN_IDLE = new PropertyKey("whenIdle");
   private static final PropertyKey HOLDER = new PropertyKey("holder");
+  private static final PropertyKey TO = new PropertyKey("to");
 
   private ContextObject() {}
 
@@ -66,6 +69,10 @@ final class ContextObject {
         context, "exchange", arguments -> beginExchange(steps.get(), arguments.get(0)));
     realm.defineFunction(context, "send", arguments -> sendMessage(steps.get(), arguments));
     realm.defineFunction(context, "emit", arguments -> emitEvent(steps.get(), arguments));
+    realm.defineFunction(
+        context,
+        "revokeSubscriptions",
+        arguments -> revokeSubscriptions(steps.get(), arguments.get(0)));
     realm.defineFunction(context, "setTimer", arguments -> setTimer(steps.get(), arguments));
     realm.defineFunction(context, "cancelTimer", arguments -> cancelTimer(steps.get(), arguments));
     realm.defineFunction(context, "startTicks", _ -> setTicking(steps.get(), true));
@@ -158,15 +165,7 @@ final class ContextObject {
 
   private static Object sendMessage(Step step, NativeFunction.Arguments arguments) {
     step.requireWritable("ctx.send");
-    Object receivers = arguments.get(0);
-    Object[] ids =
-        Values.isArray(receivers)
-            ? Values.requireArray("ids", receivers, HostAccess.MAX_EFFECT_COUNT)
-            : new Object[] {receivers};
-    List<String> targets = new ArrayList<>(ids.length);
-    for (Object id : ids) {
-      targets.add(requireObjectId("id", id));
-    }
+    List<String> targets = requireObjectIds("ids", "id", arguments.get(0));
     String method = Values.requireName("method", arguments.get(1), MAX_NAME_LENGTH);
     byte[] json = encodeArguments(step, arguments.get(2));
     if (!targets.isEmpty()) {
@@ -186,14 +185,61 @@ final class ContextObject {
       throw Values.createTypeError("name must not contain a line break");
     }
     byte[] json = step.stringify("data", arguments.get(1), 1 << 20);
-    step.hostAccess.addEffect(
-        1, json.length, name.hashCode() + json.length, host -> host.emit(name, json));
+    Object options = Values.requireOptions(arguments.get(2));
+    // A misspelled or undefined "to" must not make the event public.
+    ObjectEvent event =
+        Values.isAbsent(options)
+                || (Values.isPlainObject(options) && Values.getProperties(options).isEmpty())
+            ? new ObjectEvent(name, json)
+            : new ObjectEvent(
+                name,
+                json,
+                ObjectEvent.Kind.PRIVATE,
+                requireObjectIds("to", "to", Values.getProperty(options, TO)));
+    int byteCount = json.length;
+    for (int index = 0; index < event.subjects().size(); index++) {
+      byteCount += event.subjects().get(index).length();
+    }
+    step.hostAccess.addEffect(1, byteCount, name.hashCode() + byteCount, host -> host.emit(event));
     return Values.UNDEFINED;
+  }
+
+  private static Object revokeSubscriptions(Step step, Object value) {
+    step.requireWritable("ctx.revokeSubscriptions");
+    String subject = requireObjectId("subject", value);
+    step.hostAccess.addEffect(
+        1,
+        subject.length(),
+        subject.hashCode(),
+        host -> host.emit(ObjectEvent.createRevocation(subject)));
+    return Values.UNDEFINED;
+  }
+
+  /** Accepts one object ID or an array of them. */
+  private static List<String> requireObjectIds(String arrayName, String elementName, Object value) {
+    Object[] elements =
+        Values.isArray(value)
+            ? Values.requireArray(arrayName, value, HostAccess.MAX_EFFECT_COUNT)
+            : new Object[] {value};
+    List<String> objectIds = new ArrayList<>(elements.length);
+    for (Object element : elements) {
+      objectIds.add(requireObjectId(elementName, element));
+    }
+    return objectIds;
+  }
+
+  private static String requireTimerName(Object value) {
+    String name = Values.requireName("name", value, MAX_NAME_LENGTH);
+    if (name.startsWith(RuntimeTypes.SESSION_TIMER_PREFIX)) {
+      throw Values.createTypeError(
+          "A timer's name must not begin with " + RuntimeTypes.SESSION_TIMER_PREFIX);
+    }
+    return name;
   }
 
   private static Object setTimer(Step step, NativeFunction.Arguments arguments) {
     step.requireWritable("ctx.setTimer");
-    String name = Values.requireName("name", arguments.get(0), MAX_NAME_LENGTH);
+    String name = requireTimerName(arguments.get(0));
     long delayMillis = requireDelay(arguments.get(1), MAX_TIMER_MILLIS);
     String method = Values.requireString("method", arguments.get(2));
     if (!step.getType().manifest.methods().contains(method)) {
@@ -215,7 +261,7 @@ final class ContextObject {
 
   private static Object cancelTimer(Step step, NativeFunction.Arguments arguments) {
     step.requireWritable("ctx.cancelTimer");
-    String name = Values.requireName("name", arguments.get(0), MAX_NAME_LENGTH);
+    String name = requireTimerName(arguments.get(0));
     step.hostAccess.addEffect(1, 0, name.hashCode(), host -> host.cancelTimer(name));
     return Values.UNDEFINED;
   }

@@ -29,7 +29,14 @@ final class ObjectType {
   static final Pattern PATH = Pattern.compile("scripts/([^/]*)" + ModulePaths.EXTENSION_REGEX);
 
   private static final List<String> HOOKS =
-      List.of("canGive", "canReceive", "onGiven", "onReceived");
+      List.of(
+          "canGive",
+          "canReceive",
+          "onGiven",
+          "onReceived",
+          TypeManifest.ON_CONNECT,
+          TypeManifest.ON_DISCONNECT,
+          TypeManifest.CAN_SUBSCRIBE);
 
   final TypeManifest manifest;
   private final String path;
@@ -74,6 +81,11 @@ final class ObjectType {
             (Boolean) properties.apply("autoCreate"),
             playerAccess,
             HOOKS.stream().filter(members::containsKey).toList());
+    // These hooks run like methods and queries. The manifest omits them there, so nobody can call
+    // them.
+    methods.computeIfAbsent(TypeManifest.ON_CONNECT, members::get);
+    methods.computeIfAbsent(TypeManifest.ON_DISCONNECT, members::get);
+    queries.computeIfAbsent(TypeManifest.CAN_SUBSCRIBE, members::get);
   }
 
   private static Map<String, EntryPoint> readEntryPoints(Realm realm, Object owner) {

@@ -5,6 +5,7 @@ import dev.leasehold.protocol.release.ModulePaths;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.ReleaseError;
 import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.script.InvalidReleaseException;
 import dev.leasehold.script.ScriptLimits;
 import dev.leasehold.script.limits.Watchdog;
@@ -73,6 +74,10 @@ public final class ReleaseValidator {
         errors.add(
             new ReleaseError(
                 path, 0, "", "A type's name can have only letters, digits, '_' and '-'"));
+      } else if (typePath.matches() && typePath.group(1).startsWith(RuntimeTypes.PREFIX)) {
+        errors.add(
+            new ReleaseError(
+                path, 0, "", "A type's name must not begin with " + RuntimeTypes.PREFIX));
       } else if (typePath.matches() && !typeNames.add(typePath.group(1))) {
         errors.add(
             new ReleaseError(

@@ -1,7 +1,8 @@
 // The module that scripts import as "leasehold". `natives` holds the functions written in Java.
 const { natives } = globalThis;
 
-const FUNCTION_KEYS = ["init", "tick", "canGive", "canReceive", "onGiven", "onReceived"];
+const CLIENT_HOOKS = ["onConnect", "onDisconnect", "canSubscribe"];
+const FUNCTION_KEYS = ["init", "tick", "canGive", "canReceive", "onGiven", "onReceived", ...CLIENT_HOOKS];
 const TABLE_KEYS = ["methods", "queries", "migrations"];
 const OTHER_KEYS = ["stateVersion", "tickIntervalMs", "autoCreate", "playerAccess"];
 const MIN_TICK_INTERVAL_MS = 10;
@@ -31,7 +32,7 @@ export function defineObject(definition) {
   checkObject("The argument of defineObject", definition);
   for (const [key, value] of Object.entries(definition)) {
     if (FUNCTION_KEYS.includes(key)) {
-      checkFunction(key, value, key === "tick");
+      checkFunction(key, value, key === "tick" || CLIENT_HOOKS.includes(key));
     } else if (TABLE_KEYS.includes(key)) {
       checkObject(key, value);
       for (const name in value) checkFunction(`${key}.${name}`, value[name], key !== "migrations");
@@ -47,6 +48,12 @@ export function defineObject(definition) {
   check(typeof autoCreate === "boolean", "autoCreate must be true or false");
   for (const name in methods) {
     check(!Object.hasOwn(queries, name), `${name} is both a method and a query`);
+  }
+  for (const name of CLIENT_HOOKS) {
+    check(
+      !(name in definition && (Object.hasOwn(methods, name) || Object.hasOwn(queries, name))),
+      `${name} is both a hook and a method or query`,
+    );
   }
   for (const key in migrations) {
     check(

@@ -2,6 +2,7 @@ package dev.leasehold.script.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.script.LedgerView;
 import dev.leasehold.script.LoadedRelease;
 import dev.leasehold.script.ScriptHost;
@@ -105,8 +106,10 @@ class TestHost implements ScriptHost, LedgerView {
   }
 
   @Override
-  public void emit(String name, byte[] data) {
-    effects.add("emit " + name + " " + new String(data, UTF_8));
+  public void emit(ObjectEvent event) {
+    String audience =
+        event.kind() == ObjectEvent.Kind.PUBLIC ? "" : " " + event.kind() + event.subjects();
+    effects.add("emit " + event.name() + " " + new String(event.data(), UTF_8) + audience);
   }
 
   @Override

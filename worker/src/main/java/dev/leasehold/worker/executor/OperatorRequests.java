@@ -58,7 +58,9 @@ final class OperatorRequests {
         case ObjectRequest.Edit edit -> failure = editState(activation, edit);
         case ObjectRequest.CancelHandler cancel ->
             failure = cancelHandler(activation, cancel.handlerId());
-        case ObjectRequest.Invoke _, ObjectRequest.RetryDeadLetter _ ->
+        case ObjectRequest.Invoke _,
+            ObjectRequest.InvokeForGateway _,
+            ObjectRequest.RetryDeadLetter _ ->
             throw new IllegalArgumentException("request runs a script: " + request);
       }
     }

@@ -109,6 +109,7 @@ final class ReleaseCache {
             context
                 .releaseSource()
                 .fetchRelease(number)
+                .thenApply(RuntimeScripts::addToRelease)
                 .thenApplyAsync(context.engine()::loadRelease, context.backgroundExecutor())
                 .whenCompleteAsync(
                     (scripts, failure) -> {

@@ -36,7 +36,7 @@ sealed interface ReplyAddress {
   @Tag(5)
   record OneWay(@Nullable String sender, byte[] arguments) implements ReplyAddress {}
 
-  /** {@code onGiven} or {@code onReceived}. A failure becomes a dead letter. */
+  /** {@code onGiven}, {@code onReceived} or a session hook. A failure becomes a dead letter. */
   @Tag(10)
   record SettlementHook(byte[] leg) implements ReplyAddress {}
 }

@@ -273,8 +273,7 @@ final class ScriptBridge implements ScriptHost {
   }
 
   @Override
-  public void emit(String name, byte[] data) {
-    ObjectEvent event = new ObjectEvent(name, data);
+  public void emit(ObjectEvent event) {
     if (initEffectSink == null) {
       turn.addEvent(event);
     } else {

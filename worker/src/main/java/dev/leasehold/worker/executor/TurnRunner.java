@@ -44,6 +44,7 @@ final class TurnRunner {
   private final HandlerRunner handlers;
   private final ExchangeBridge exchangeHost;
   private final OperatorRequests operatorRequests;
+  private final SessionHooks sessions;
 
   TurnRunner(
       ExecutorContext context,
@@ -63,6 +64,7 @@ final class TurnRunner {
     this.handlers = handlers;
     metrics = context.metrics();
     exchangeHost = handlers.getExchangeHost();
+    sessions = new SessionHooks(clock, turn, handlers);
     operatorRequests = new OperatorRequests(context.workerName(), handlers);
   }
 
@@ -165,6 +167,9 @@ final class TurnRunner {
       Chain chain,
       ReplyAddress replyAddress) {
     MethodBinding method = findFunction(name, /* isHook= */ false);
+    if (method == null && sessions.tryRunRequest(name, arguments, caller, chain, replyAddress)) {
+      return;
+    }
     Failure failure = prepareHandler(name, method, caller, queryOnly, chain);
     if (failure == null) {
       handlers.startHandler(requireNonNull(method), arguments, caller, chain, replyAddress);
@@ -268,6 +273,7 @@ final class TurnRunner {
 
   private static boolean runsScript(ObjectRequest request) {
     return request instanceof ObjectRequest.Invoke
+        || request instanceof ObjectRequest.InvokeForGateway
         || request instanceof ObjectRequest.RetryDeadLetter;
   }
 
@@ -373,6 +379,14 @@ final class TurnRunner {
               invoke.arguments(),
               invoke.subject(),
               input.key().callId());
+      case ObjectRequest.InvokeForGateway invoke ->
+          invokeForClient(
+              input,
+              invoke.function(),
+              invoke.isHook(),
+              invoke.arguments(),
+              invoke.subject(),
+              null);
       case ObjectRequest.RetryDeadLetter(DeadLetterContent letter) ->
           invokeForClient(
               input,

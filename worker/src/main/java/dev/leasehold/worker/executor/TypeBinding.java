@@ -44,7 +44,15 @@ final class TypeBinding {
                 methodsAndQueries.put(name, new MethodBinding(typeName, name, HandlerKind.QUERY)));
     manifest
         .hooks()
-        .forEach(name -> hooks.put(name, new MethodBinding(typeName, name, HandlerKind.HOOK)));
+        .forEach(name -> hooks.put(name, new MethodBinding(typeName, name, getHookKind(name))));
+  }
+
+  private static HandlerKind getHookKind(String name) {
+    return switch (name) {
+      case TypeManifest.ON_CONNECT, TypeManifest.ON_DISCONNECT -> HandlerKind.METHOD;
+      case TypeManifest.CAN_SUBSCRIBE -> HandlerKind.QUERY;
+      default -> HandlerKind.HOOK;
+    };
   }
 
   boolean hasTick() {

@@ -1,0 +1,95 @@
+package dev.leasehold.gateway.api;
+
+import dev.leasehold.gateway.ApiException;
+import dev.leasehold.gateway.auth.Principal;
+import dev.leasehold.gateway.forwarding.SessionRegistry;
+import dev.leasehold.gateway.json.JsonInput;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.object.ObjectReply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Attaches a WebSocket to a session if its subject's type has session hooks. Requests wait until
+ * then, so that none runs before {@code onConnect}.
+ */
+final class PlayerSession {
+  private static final Pattern KEY = Pattern.compile("[\\w-]{1,64}");
+  private static final int MAX_WAITING_BYTES = 2 << 20;
+  private static final int REQUEST_OVERHEAD_BYTES = 4 << 10;
+
+  private record WaitingRequest(Runnable action, Consumer<ObjectReply.Failure> refusal) {}
+
+  private final ObjectApi api;
+  private final List<WaitingRequest> waitingRequests = new ArrayList<>(0);
+  private int waitingBytes;
+  private @Nullable String key;
+  private SessionRegistry.@Nullable Attachment attachment;
+  private boolean admitsRequests;
+  private boolean isClosed;
+
+  PlayerSession(ObjectApi api) {
+    this.api = api;
+  }
+
+  /** Sets the client's name for the session, which counts only until the attachment begins. */
+  void setKey(@Nullable String newKey) {
+    if (newKey != null && !KEY.matcher(newKey).matches()) {
+      throw JsonInput.createError("session must have 1 to 64 letters, digits, '_' or '-'");
+    }
+    key = newKey == null ? key : newKey;
+  }
+
+  /**
+   * Call it periodically too, because a new release may add the hooks. May throw an {@link
+   * ApiException}.
+   */
+  void attachIfNeeded(Principal principal) {
+    if (attachment == null && !isClosed) {
+      attachment = api.attachConnection(principal, key, this::completeAttempt);
+      admitsRequests = attachment == null;
+    }
+  }
+
+  /** Returns whether a request may run now. If not, pass it to {@link #deferRequest}. */
+  boolean admitRequest(Principal principal) {
+    if (!admitsRequests) {
+      attachIfNeeded(principal);
+    }
+    return admitsRequests;
+  }
+
+  void deferRequest(int byteCount, Runnable action, Consumer<ObjectReply.Failure> refusal) {
+    if (waitingBytes + byteCount > MAX_WAITING_BYTES) {
+      throw new ApiException(
+          ErrorCode.OVERLOADED, "too many requests wait for the session to start");
+    }
+    waitingBytes += byteCount + REQUEST_OVERHEAD_BYTES;
+    waitingRequests.add(new WaitingRequest(action, refusal));
+  }
+
+  void close() {
+    if (attachment != null && !isClosed) {
+      attachment.close();
+    }
+    isClosed = true;
+    waitingRequests.clear();
+  }
+
+  private void completeAttempt(ObjectReply.@Nullable Failure failure) {
+    admitsRequests |= failure == null;
+    List<WaitingRequest> requests = List.copyOf(waitingRequests);
+    waitingRequests.clear();
+    waitingBytes = 0;
+    for (WaitingRequest request : requests) {
+      if (failure == null) {
+        request.action().run();
+      } else {
+        request.refusal().accept(failure);
+      }
+    }
+  }
+}

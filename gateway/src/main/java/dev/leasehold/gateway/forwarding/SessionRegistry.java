@@ -1,0 +1,248 @@
+package dev.leasehold.gateway.forwarding;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.gateway.ApiException;
+import dev.leasehold.gateway.json.JsonOutput;
+import dev.leasehold.protocol.CallIds;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.release.RuntimeTypes;
+import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.transport.EventLoop;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Attaches the player connections of one loop to their sessions, through an object of type {@link
+ * RuntimeTypes#GATEWAY}. One renewal a second keeps all of them attached. If that object has
+ * expired, because this worker was paused or cut off, a new one attaches them again.
+ */
+public final class SessionRegistry {
+  private static final long RENEWAL_INTERVAL_NANOS = 1_000_000_000L;
+  private static final long MIN_RETRY_DELAY_NANOS = 100_000_000L;
+  private static final int MAX_CONNECTIONS_PER_SUBJECT = 16;
+
+  /** An object that refuses sessions is asked again after 1 s, doubling this many times. */
+  private static final int MAX_REFUSAL_DOUBLINGS = 5;
+
+  private static final String CALLER = "leasehold:gateway";
+  private static final byte[] JSON_TRUE = "true".getBytes(UTF_8);
+
+  private final EventLoop loop;
+  private final Forwarder forwarder;
+  private final RandomGenerator random;
+
+  /** Includes the closed connections that the gateway object may still list. */
+  private final Set<Attachment> attachments = new LinkedHashSet<>();
+
+  private final Map<String, Integer> countsBySubject = new HashMap<>();
+
+  /** The gateway object; null while there is none. */
+  private @Nullable String objectId;
+
+  public SessionRegistry(EventLoop loop, Forwarder forwarder, RandomGenerator random) {
+    this.loop = loop;
+    this.forwarder = forwarder;
+    this.random = random;
+  }
+
+  /**
+   * Begins to attach a connection, or throws an {@link ApiException}.
+   *
+   * @param sessionKey null for a session that cannot be resumed
+   * @param listener gets the retryable failure of each attempt, and null whenever the subject's
+   *     object has accepted or refused the connection; never before this method has returned
+   */
+  public Attachment attachConnection(
+      String subject,
+      @Nullable String sessionKey,
+      Consumer<ObjectReply.@Nullable Failure> listener) {
+    if (countsBySubject.getOrDefault(subject, 0) >= MAX_CONNECTIONS_PER_SUBJECT) {
+      throw new ApiException(
+          ErrorCode.OVERLOADED,
+          subject + " has too many connections to this worker",
+          "too_many_sessions",
+          null);
+    }
+    Attachment attachment =
+        new Attachment(subject, sessionKey == null ? createId() : sessionKey, listener);
+    attachments.add(attachment);
+    countsBySubject.merge(subject, 1, Integer::sum);
+    loop.execute(attachment::sendOpen);
+    return attachment;
+  }
+
+  private String getOrCreateObjectId() {
+    if (objectId == null) {
+      objectId = RuntimeTypes.GATEWAY.name() + "/" + createId();
+      scheduleRenewal(objectId);
+    }
+    return objectId;
+  }
+
+  private void scheduleRenewal(String target) {
+    loop.schedule(
+        RENEWAL_INTERVAL_NANOS,
+        () -> {
+          if (attachments.isEmpty()) {
+            abandonObject(target);
+          } else {
+            sendUntilAnswered(createCall(target, "renew"), _ -> {}, _ -> scheduleRenewal(target));
+          }
+        });
+  }
+
+  /** Lets {@code target} expire, and attaches the open connections through another object. */
+  private void abandonObject(String target) {
+    if (target.equals(objectId)) {
+      objectId = null;
+      List.copyOf(attachments)
+          .forEach(attachment -> attachment.scheduleOpen(drawRetryDelayNanos()));
+    }
+  }
+
+  private Call createCall(String target, String method, String... arguments) {
+    byte[] json =
+        Arrays.stream(arguments)
+            .map(text -> new String(JsonOutput.quoteString(text), UTF_8))
+            .collect(Collectors.joining(",", "[", "]"))
+            .getBytes(UTF_8);
+    // Shedding these calls would end the sessions of connected players.
+    return new Call(
+        target,
+        new CallKey(CALLER, createId()),
+        0,
+        new ObjectRequest.InvokeForGateway(method, false, json, null),
+        Call.DEFAULT_TIMEOUT_MILLIS,
+        _ -> CallPlan.allow(GatewayMessage.CallMode.CREATE));
+  }
+
+  /** Repeats {@code call} until it succeeds or its object is abandoned. */
+  private void sendUntilAnswered(
+      Call call, Consumer<ObjectReply.Failure> onRetry, Consumer<byte[]> onResult) {
+    if (!call.objectId().equals(objectId)) {
+      return;
+    }
+    forwarder.submitCall(
+        call,
+        reply -> {
+          if (!call.objectId().equals(objectId)) {
+            return;
+          }
+          switch (reply) {
+            case ObjectReply.Success success -> onResult.accept(success.result());
+            case ObjectReply.Failure failure when isRetryable(failure.code()) -> {
+              loop.schedule(
+                  drawRetryDelayNanos(), () -> sendUntilAnswered(call, onRetry, onResult));
+              onRetry.accept(failure);
+            }
+            case ObjectReply.Failure _ -> abandonObject(call.objectId());
+          }
+        });
+  }
+
+  private static boolean isRetryable(ErrorCode code) {
+    return code == ErrorCode.UNAVAILABLE
+        || code == ErrorCode.OVERLOADED
+        || code == ErrorCode.OUTCOME_UNKNOWN;
+  }
+
+  private long drawRetryDelayNanos() {
+    return random.nextLong(MIN_RETRY_DELAY_NANOS, RENEWAL_INTERVAL_NANOS);
+  }
+
+  private String createId() {
+    return CallIds.createUuidV7(loop.getTimeMillis(), random);
+  }
+
+  /** One client connection's share in a session. */
+  public final class Attachment {
+    private final String subject;
+    private final String sessionKey;
+    private final Consumer<ObjectReply.@Nullable Failure> listener;
+
+    /**
+     * Not null from when {@code open} is sent to the current gateway object, unless it is refused.
+     */
+    private @Nullable String connectionId;
+
+    private boolean isAttached;
+    private boolean isClosed;
+    private int refusalCount;
+
+    private Attachment(
+        String subject, String sessionKey, Consumer<ObjectReply.@Nullable Failure> listener) {
+      this.subject = subject;
+      this.sessionKey = sessionKey;
+      this.listener = listener;
+    }
+
+    /** Detaches the connection; call it once. An unanswered {@code open} is completed first. */
+    public void close() {
+      isClosed = true;
+      if (connectionId == null) {
+        removeAttachment();
+      } else if (isAttached) {
+        sendUntilAnswered(
+            createCall(requireNonNull(objectId), "close", connectionId),
+            _ -> {},
+            _ -> removeAttachment());
+      }
+    }
+
+    private void sendOpen() {
+      if (isClosed || connectionId != null) {
+        return;
+      }
+      connectionId = createId();
+      sendUntilAnswered(
+          createCall(getOrCreateObjectId(), "open", connectionId, subject, sessionKey),
+          failure ->
+              listener.accept(
+                  new ObjectReply.Failure(
+                      ErrorCode.UNAVAILABLE,
+                      "the session of " + subject + " has not started yet",
+                      failure.reason(),
+                      null)),
+          result -> completeOpen(Arrays.equals(result, JSON_TRUE)));
+    }
+
+    private void completeOpen(boolean isAccepted) {
+      isAttached = isAccepted;
+      if (!isAccepted) {
+        scheduleOpen(RENEWAL_INTERVAL_NANOS << Math.min(refusalCount++, MAX_REFUSAL_DOUBLINGS));
+      } else if (isClosed) {
+        close();
+      }
+      listener.accept(null);
+    }
+
+    private void scheduleOpen(long delayNanos) {
+      connectionId = null;
+      isAttached = false;
+      if (isClosed) {
+        removeAttachment();
+      } else {
+        loop.schedule(delayNanos, this::sendOpen);
+      }
+    }
+
+    private void removeAttachment() {
+      if (attachments.remove(this)) {
+        countsBySubject.computeIfPresent(subject, (_, count) -> count == 1 ? null : count - 1);
+      }
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package dev.leasehold.worker.executor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.release.ModulePaths;
+import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.protocol.release.RuntimeTypes;
+import dev.leasehold.protocol.release.TypeManifest;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * The sources of the {@link RuntimeTypes}. They are not stored with a release, so a later version
+ * of a function that suspends must replay the handlers of this one.
+ */
+final class RuntimeScripts {
+  private static final Map<String, String> SOURCES =
+      RuntimeTypes.ALL.stream()
+          .collect(
+              Collectors.toMap(
+                  type -> ModulePaths.SCRIPT_DIRECTORY + type.name() + ".js",
+                  RuntimeScripts::readSource));
+
+  private RuntimeScripts() {}
+
+  static Release addToRelease(Release release) {
+    Map<String, String> sources = new TreeMap<>(release.sources());
+    sources.putAll(SOURCES);
+    List<TypeManifest> types = new ArrayList<>(release.manifest().types());
+    types.addAll(RuntimeTypes.ALL);
+    return new Release(
+        release.number(), sources, new ReleaseManifest(types, release.manifest().loadTimeMillis()));
+  }
+
+  private static String readSource(TypeManifest type) {
+    try (InputStream input =
+        requireNonNull(
+            RuntimeScripts.class.getResourceAsStream(type.name() + ".js"), type.name())) {
+      return new String(input.readAllBytes(), UTF_8);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+}
