@@ -89,7 +89,7 @@ Single runs on two shared cores, at a load of at most 80 operations a second.
 | Planned transfer, from "stopped leading" to "leading" | Six processes | 12 to 55 ms once the code has run; 75 to 240 ms in a JVM that has just started or on saturated cores |
 
 The 248 ms came immediately after the previous fault had been repaired, probably while the third node was still
-reconnecting. No run logged an election without a fault.
+reconnecting. No run logged an election without a fault, including 40 s of overload with six JVMs on two cores.
 
 ### Restart of everything
 
