@@ -72,6 +72,11 @@ public final class FakeStore implements Network, Connection {
   }
 
   @Override
+  public long getUnsentBytes() {
+    return 0;
+  }
+
+  @Override
   public void close() {}
 
   private CallResponse answerCall(CallRequest call) {

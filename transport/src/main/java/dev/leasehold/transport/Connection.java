@@ -14,6 +14,9 @@ public interface Connection {
    */
   void send(byte[] frame);
 
+  /** Returns the approximate size of the frames that wait in this process. */
+  long getUnsentBytes();
+
   void close();
 
   /**

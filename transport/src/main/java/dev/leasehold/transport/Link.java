@@ -24,6 +24,14 @@ public interface Link {
     task.run();
   }
 
+  /** See {@link Connection#getUnsentBytes}. Returns 0 except at a leader's end. */
+  default long getUnsentBytes() {
+    return 0;
+  }
+
+  /** At a leader's end, closes the connection with all its links. */
+  default void closeConnection() {}
+
   /** Returns the link {@code linkId} to or from group {@code groupId} over {@code connection}. */
   static Link create(Connection connection, int groupId, long linkId) {
     return message -> connection.send(Frame.CODEC.encode(new Frame(groupId, linkId, message)));

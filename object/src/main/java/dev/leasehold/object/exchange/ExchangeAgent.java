@@ -88,6 +88,11 @@ public final class ExchangeAgent {
     return otherTargets;
   }
 
+  /** Returns whether {@link #deferUntilCreated} would defer a message to {@code target}. */
+  public boolean hasUnsentCreation(String target) {
+    return state != null && state.hasUnsentCreation() && state.findUnsentCreation(target) != null;
+  }
+
   /** Begins {@code ctx.destroy}. */
   public void startDestroy(ExchangeHost host, OperationId operation) {
     createInitiator(host).startExchange(operation, Exchange.Kind.DESTROY);

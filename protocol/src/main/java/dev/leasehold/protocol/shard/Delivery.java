@@ -16,9 +16,13 @@ public sealed interface Delivery {
   record Call(String objectId, long epoch, long deliveryId, TurnInput.Call input, byte[] payload)
       implements Delivery {}
 
-  /** A client's read: answer or reject it by {@code deliveryId}. It is never logged. */
+  /**
+   * A client's read: answer or reject it by {@code deliveryId}. Its handler, and the calls that it
+   * makes, are logged only if it suspends and {@code isLogged}.
+   */
   @Tag(1)
-  record Read(String objectId, long epoch, long deliveryId, CallKey key, byte[] payload)
+  record Read(
+      String objectId, long epoch, long deliveryId, CallKey key, boolean isLogged, byte[] payload)
       implements Delivery {}
 
   /**
@@ -29,4 +33,21 @@ public sealed interface Delivery {
   @Tag(2)
   record ObjectMessage(String objectId, long epoch, TurnInput.MessageId input, byte[] content)
       implements Delivery {}
+
+  /**
+   * An unlogged call of a query, to answer by {@code deliveryId}; or such an answer, for the query
+   * of {@code deliveryId}.
+   *
+   * @param content as in {@link ObjectMessage}
+   */
+  @Tag(3)
+  record QueryMessage(String objectId, long epoch, long deliveryId, byte[] content)
+      implements Delivery {}
+
+  /**
+   * Nobody waits for {@code deliveryId} any more: reject it, unless a record or answer has ended
+   * it.
+   */
+  @Tag(4)
+  record Withdrawal(String objectId, long epoch, long deliveryId) implements Delivery {}
 }

@@ -2,7 +2,6 @@ package dev.leasehold.protocol.shard;
 
 import dev.leasehold.protocol.codec.Tag;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Messages between a worker and a shard leader.
@@ -140,15 +139,9 @@ public sealed interface WorkerMessage extends Message {
   record Deliveries(long committedBatchNumber, List<Delivery> deliveries)
       implements WorkerMessage {}
 
-  /**
-   * The unlogged answer to a delivery. A null {@code reply} rejects a call or read as overloaded.
-   * The leader holds a read's reply until {@code version} is committed under {@code epoch}.
-   */
-  record ReadResponse(long deliveryId, long epoch, long version, byte @Nullable [] reply) {}
-
-  /** Executor to leader. A call is answered this way only to reject it; no reply is saved. */
+  /** Executor to leader. It follows the batches with the versions that it names. */
   @Tag(22)
-  record ReadResponses(List<ReadResponse> answers) implements WorkerMessage {}
+  record ReadResponses(List<UnloggedOutput> answers) implements WorkerMessage {}
 
   /** Executor to leader: acknowledge the batches sent so far as soon as they are committed. */
   @Tag(53)

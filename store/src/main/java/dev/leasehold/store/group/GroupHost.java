@@ -171,6 +171,16 @@ public final class GroupHost implements AutoCloseable {
           public void executeAfterReads(Runnable task) {
             connectionLoop.schedule(0, task);
           }
+
+          @Override
+          public long getUnsentBytes() {
+            return connection.getUnsentBytes();
+          }
+
+          @Override
+          public void closeConnection() {
+            connection.close();
+          }
         };
     links.put(connection, new AcceptedLink(linkId, leader.acceptLink(link)));
   }

@@ -136,6 +136,7 @@ final class SimulatedNetwork implements Network {
     private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
     private Endpoint peer = this;
     private int missedHeartbeats;
+    private long unreadBytes;
     private boolean isStalled;
     private boolean isClosed;
 
@@ -150,13 +151,20 @@ final class SimulatedNetwork implements Network {
       if (!isClosed) {
         traceHash = (traceHash * 31 + scheduler.getNanoTime()) * 31 + Arrays.hashCode(frame);
         sentBytes += frame.length;
+        unreadBytes += frame.length;
         peer.addArrival(
             () -> {
+              unreadBytes -= frame.length;
               if (!peer.isClosed) {
                 peer.listener.onFrame(frame);
               }
             });
       }
+    }
+
+    @Override
+    public long getUnsentBytes() {
+      return unreadBytes;
     }
 
     @Override

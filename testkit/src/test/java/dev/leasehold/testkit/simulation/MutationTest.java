@@ -10,8 +10,13 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /**
  * Plants one defect per promise in the production code, and expects that promise's checker to
@@ -276,6 +281,78 @@ class MutationTest {
   private void assertDetected(Check check, String sourcePath, Map<String, String> replacements)
       throws Exception {
     assertFound(SeedSearch.class, check.name(), sourcePath, replacements);
+  }
+
+  static Stream<Arguments> listScenarioDefects() {
+    return Stream.of(
+        Arguments.of(
+            "FailoverTest",
+            "ignoresPreloadedLogThatALateBatchHasOutdated",
+            "was not preloaded",
+            "Preloader",
+            "copy.version() == object.getVersion()",
+            "true"),
+        Arguments.of(
+            "FailoverTest",
+            "deposedLeaderExtendsNoLeasePastItsExpiry",
+            "expired lease is valid",
+            "LeaseMonitor",
+            "latest.endNanos() - now",
+            "HANDOVER_NANOS"),
+        Arguments.of(
+            "ClientRequestTest",
+            "neverAnswersWithNestedVersionThatIsLost",
+            "sum without the lost write",
+            "ReadSet",
+            "object.getVersion() >= number",
+            "number >= 0"),
+        Arguments.of(
+            "ClientRequestTest",
+            "runsQueryAgainWhoseNestedVersionAnotherEpochReuses",
+            "committed roll",
+            "ReadSet",
+            "object.getEpoch() != epoch",
+            "epoch < 0"),
+        Arguments.of(
+            "ClientRequestTest",
+            "deposedLeaderAnswersNoQuery",
+            "answer of a deposed leader",
+            "PendingCalls",
+            "!call.isConfirmed",
+            "false"),
+        Arguments.of(
+            "ClientRequestTest",
+            "nestedQueryFollowsSendsThatAreNotRoutedYet",
+            "sum after the sends",
+            "NestedQueries",
+            "callerStatus == ReadSet.Status.PENDING",
+            "false"));
+  }
+
+  /** Covers the rules whose interleavings random seeds rarely reach. */
+  @ParameterizedTest(name = "{1}")
+  @MethodSource("listScenarioDefects")
+  void detectsDefectInScenario(
+      String testClass,
+      String testMethod,
+      String expectedMessage,
+      String leaderClass,
+      String rule,
+      String defect)
+      throws Exception {
+    Path source =
+        Path.of(System.getProperty("leasehold.home"), SHARD + "leader/" + leaderClass + ".java");
+    Class<?> scenarios =
+        new MutantClassLoader(source, Map.of(rule, defect), classDirectory)
+            .loadClass(getClass().getPackageName() + "." + testClass);
+    try {
+      Method scenario = scenarios.getDeclaredMethod(testMethod);
+      Object instance = ReflectionSupport.newInstance(scenarios);
+      assertThatThrownBy(() -> ReflectionSupport.invokeMethod(scenario, instance))
+          .hasMessageContaining(expectedMessage);
+    } finally {
+      ReflectionSupport.invokeMethod(scenarios.getDeclaredMethod("closeWorld"), null);
+    }
   }
 
   @SuppressWarnings("unchecked")

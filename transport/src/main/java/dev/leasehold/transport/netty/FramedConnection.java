@@ -128,6 +128,13 @@ final class FramedConnection extends ChannelInboundHandlerAdapter implements Con
   }
 
   @Override
+  public long getUnsentBytes() {
+    return isClosed
+        ? 0
+        : queuedBytes.get() + Math.min(channel.bytesBeforeWritable(), MAX_UNSENT_BYTES);
+  }
+
+  @Override
   public void close() {
     isClosed = true;
     loop.execute(channel::close);

@@ -56,7 +56,6 @@ final class Activation extends SchedulerEntry {
   final Mailbox mailbox = new Mailbox();
   final CostCounter cost = new CostCounter();
 
-  private List<byte[]> encodedLog;
   private @Nullable ObjectLog log;
   private boolean isLogUnusable;
   private boolean isDeactivationRequested;
@@ -105,10 +104,9 @@ final class Activation extends SchedulerEntry {
   /** 0 while the heap is below the limits of {@link MemoryBudget}. */
   private long maxHeapBytes;
 
-  Activation(
-      ShardRegistration registration, ObjectHeader header, List<byte[]> encodedLog, long nowNanos) {
+  Activation(ShardRegistration registration, ObjectHeader header, long nowNanos) {
     this.registration = registration;
-    this.encodedLog = encodedLog;
+
     objectId = header.objectId();
     epoch = header.epoch();
     quarantine = header.quarantine();
@@ -157,13 +155,6 @@ final class Activation extends SchedulerEntry {
 
   boolean isLoaded() {
     return log != null;
-  }
-
-  /** Returns the granted log, once. */
-  List<byte[]> takeEncodedLog() {
-    List<byte[]> granted = encodedLog;
-    encodedLog = List.of();
-    return granted;
   }
 
   void completeLoad(ObjectLog loadedLog) {

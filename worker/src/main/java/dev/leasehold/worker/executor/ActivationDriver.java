@@ -25,7 +25,6 @@ final class ActivationDriver implements Scheduler.Tasks {
   private final Turn turn;
   private final Scheduler scheduler;
   private final ReleaseCache releases;
-  private final AdmissionControl admission;
   private final MemoryBudget memory;
   private final CrashLoopDetector crashLoops;
   private final RetainedLogLimit logLimit;
@@ -48,7 +47,6 @@ final class ActivationDriver implements Scheduler.Tasks {
     this.turn = turn;
     this.scheduler = scheduler;
     this.releases = releases;
-    this.admission = admission;
     this.memory = memory;
     this.crashLoops = crashLoops;
     this.logLimit = logLimit;
@@ -143,6 +141,8 @@ final class ActivationDriver implements Scheduler.Tasks {
         return false;
       }
     }
+    // Neither a migration nor the unloading of a release waits for these.
+    UnloggedQueries.abandonQueries(activation);
     boolean isFirstBinding = activation.getType() == null;
     TypeBinding type = releases.findType(activeNumber, activation.objectId);
     activation.bindType(activeNumber, type);
@@ -192,9 +192,6 @@ final class ActivationDriver implements Scheduler.Tasks {
         deactivateObject(activation);
         return;
       }
-      if (activation.mailbox.hasHeldInput()) {
-        admission.expireHeldCalls(activation);
-      }
     }
     if (activation.mailbox.hasRunnableInput() || turns.tryBeginExchangeTurn(activation)) {
       scheduler.scheduleInputs(activation);
@@ -214,7 +211,8 @@ final class ActivationDriver implements Scheduler.Tasks {
     if (activation.isTicking()
         || activation.getLog().hasOpenWork()
         || activation.mailbox.hasRunnableInput()
-        || activation.mailbox.hasHeldInput()) {
+        || activation.mailbox.hasHeldInput()
+        || !activation.getScript().listUnloggedQueries().isEmpty()) {
       return TimerWheel.NEVER;
     }
     long timeoutMillis = context.limits().idleTimeoutMillis();

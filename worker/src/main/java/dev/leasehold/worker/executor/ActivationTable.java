@@ -10,7 +10,11 @@ import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +37,9 @@ final class ActivationTable {
   private final LogLoader logs;
   private final ObjectMap<Activation> activations =
       new ObjectMap<>(activation -> activation.epoch + (activation.mailbox.hasHeldInput() ? 1 : 0));
+
+  /** Those of the current frame, so that each mailbox is scanned once. */
+  private final Map<Activation, Set<Long>> withdrawnIds = new LinkedHashMap<>();
 
   private int tickingCount;
 
@@ -77,12 +84,18 @@ final class ActivationTable {
     for (Delivery delivery : deliveries) {
       acceptDelivery(delivery);
     }
+    if (!withdrawnIds.isEmpty()) {
+      withdrawnIds.forEach(admission::withdrawInputs);
+      withdrawnIds.clear();
+      scheduler.requestSlice();
+    }
   }
 
   /** Drops what a closed link has delivered, because the next link delivers it again. */
   void discardDeliveries() {
     logs.discardUngranted();
     forEach(activation -> activation.mailbox.clear(admission::countRemoved));
+    forEach(UnloggedQueries::abandonQueries);
   }
 
   /** Returns the number of loaded activations that tick. */
@@ -100,7 +113,7 @@ final class ActivationTable {
     if (previous != null) {
       discardActivation(previous);
     }
-    Activation activation = new Activation(registration, header, List.of(), clock.getNanoTime());
+    Activation activation = new Activation(registration, header, clock.getNanoTime());
     activations.put(activation.objectId, activation);
     releases.activateRelease(header.release());
     return activation;
@@ -179,14 +192,35 @@ final class ActivationTable {
     if (activation == null || activation.epoch != delivery.epoch()) {
       return;
     }
-    Input input =
-        switch (delivery) {
-          case Delivery.ObjectMessage message -> decodeMessage(message);
-          case Delivery.Call call ->
-              decodeRequest(call.deliveryId(), call.input().key(), call.input(), call.payload());
-          case Delivery.Read read ->
-              decodeRequest(read.deliveryId(), read.key(), null, read.payload());
-        };
+    switch (delivery) {
+      case Delivery.ObjectMessage message -> addInput(activation, decodeMessage(message));
+      case Delivery.Call call ->
+          addInput(
+              activation,
+              decodeRequest(
+                  call.deliveryId(),
+                  call.input().key(),
+                  call.input(),
+                  /* isLogged= */ true,
+                  call.payload()));
+      case Delivery.Read read ->
+          addInput(
+              activation,
+              decodeRequest(read.deliveryId(), read.key(), null, read.isLogged(), read.payload()));
+      case Delivery.QueryMessage query -> {
+        ByteReader content = new ByteReader(query.content());
+        addInput(
+            activation,
+            new Input.FromQuery(query.deliveryId(), content.readString(), readMessage(content)));
+      }
+      case Delivery.Withdrawal withdrawal ->
+          withdrawnIds
+              .computeIfAbsent(activation, _ -> new HashSet<>())
+              .add(withdrawal.deliveryId());
+    }
+  }
+
+  private void addInput(Activation activation, Input input) {
     if (admission.admitInput(activation, input)) {
       activation.mailbox.add(input);
     }
@@ -197,21 +231,30 @@ final class ActivationTable {
     ByteReader content = new ByteReader(delivery.content());
     String sender = content.readString();
     ChainRoot root = ChainRoot.readPrefix(content, sender);
+    return new Input.FromObject(delivery.input(), sender, root, readMessage(content));
+  }
+
+  private ObjectMessage readMessage(ByteReader content) {
     ObjectMessage message = ObjectMessage.CODEC.read(content);
     if (message instanceof ObjectMessage.Request request) {
       releases.activateRelease(request.releaseNumber());
     } else if (message instanceof ObjectMessage.ExchangeMessage step) {
       releases.activateRelease(step.releaseNumber());
     }
-    return new Input.FromObject(delivery.input(), sender, root, message);
+    return message;
   }
 
   private Input decodeRequest(
-      long deliveryId, CallKey key, TurnInput.@Nullable Call call, byte[] payload) {
+      long deliveryId,
+      CallKey key,
+      TurnInput.@Nullable Call call,
+      boolean isLogged,
+      byte[] payload) {
     return new Input.FromClient(
         deliveryId,
         key,
         call,
+        isLogged,
         ObjectRequest.CODEC.decode(payload),
         payload.length,
         clock.getNanoTime());

@@ -4,25 +4,24 @@ import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.ChainRoot;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Rejects clients' calls under overload. Messages between objects are never rejected.
  *
  * <p>A burst may queue for up to {@link ExecutorLimits#maxQueueDelayMillis}. Once an object's
- * {@link OverloadDetector} reports overload, the limit drops to a twentieth until rejections stop.
- * If a call waits that long for an object that has not run meanwhile, the whole executor is the
+ * {@link OverloadDetector} reports overload, the limit drops to a twelfth until rejections stop. If
+ * a call waits that long for an object that has not run meanwhile, the whole executor is the
  * bottleneck, and the lower limit applies to all its objects.
  */
 final class AdmissionControl {
-  private static final long MAX_QUEUED_CLIENT_BYTES = 64 << 20;
+  /** Leaves half of a leader's delivery window to messages. */
+  private static final long MAX_QUEUED_CLIENT_BYTES = 32 << 20;
 
   /** The approximate heap use of a queued call beyond its payload. */
   private static final int CALL_OVERHEAD_BYTES = 384;
 
-  private static final int OVERLOAD_DELAY_DIVISOR = 20;
-
-  /** By this time the client of a held-back call has had its timeout. */
-  private static final long MAX_HOLD_NANOS = 30_000_000_000L;
+  private static final int OVERLOAD_DELAY_DIVISOR = 12;
 
   private final TurnClock clock;
   private final WorkerMetrics metrics;
@@ -109,17 +108,31 @@ final class AdmissionControl {
     return isOverloaded;
   }
 
-  void expireHeldCalls(Activation activation) {
-    activation.mailbox.removeHeldIf(
+  /**
+   * Rejects those of {@code deliveryIds} that wait in the mailbox or are suspended unlogged
+   * queries.
+   */
+  void withdrawInputs(Activation activation, Set<Long> deliveryIds) {
+    activation.mailbox.removeRequestsIf(
         input -> {
-          if (input instanceof Input.FromClient call
-              && clock.getNanoTime() - call.arrivalNanos() > MAX_HOLD_NANOS) {
-            countRemoved(call);
-            rejectCall(activation, call);
-            return true;
+          Long deliveryId =
+              switch (input) {
+                case Input.FromClient call -> call.deliveryId();
+                case Input.FromQuery query -> query.deliveryId();
+                case Input.FromObject _ -> null;
+              };
+          if (deliveryId == null || !deliveryIds.contains(deliveryId)) {
+            return false;
           }
-          return false;
+          countRemoved(input);
+          activation.registration.addAnswer(activation, deliveryId, null);
+          return true;
         });
+    for (long deliveryId : deliveryIds) {
+      if (UnloggedQueries.cancelQuery(activation, deliveryId)) {
+        activation.registration.addAnswer(activation, deliveryId, null);
+      }
+    }
   }
 
   private void rejectCall(Activation activation, Input.FromClient call) {

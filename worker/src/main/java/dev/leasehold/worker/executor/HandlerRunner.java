@@ -97,13 +97,14 @@ final class HandlerRunner {
     if (failure != null) {
       result = new StepResult(0, null, null, failure, true, false);
     } else {
+      Invocation invocation =
+          new Invocation(method.kind, method.name, arguments, caller, chain.callId());
+      ScriptInstance script = activation.getScript();
       result =
-          activation
-              .getScript()
-              .start(
-                  type.scripts,
-                  new Invocation(method.kind, method.name, arguments, caller, chain.callId()),
-                  host);
+          replyAddress instanceof ReplyAddress.UnloggedQuery query
+              ? script.startUnloggedQuery(
+                  type.scripts, invocation, UnloggedQueries.toHandlerId(query.deliveryId()), host)
+              : script.start(type.scripts, invocation, host);
       chargeIfOverrun(method, result);
     }
     completeStep(handler, result);
@@ -286,6 +287,8 @@ final class HandlerRunner {
       case ReplyAddress.ClientCall call ->
           turn.replyToCall(
               call.key(), new ObjectReply.Success(result, activation.getLog().advanceVersion()));
+      case ReplyAddress.UnloggedQuery query ->
+          replyToQuery(query, new ObjectReply.Success(result, activation.getLog().getVersion()));
       case ReplyAddress.ClientRead read ->
           replyToRead(read, new ObjectReply.Success(result, activation.getLog().getVersion()));
       case ReplyAddress.None _,
@@ -302,6 +305,7 @@ final class HandlerRunner {
               List.of(call.caller()), new ObjectMessage.Rejection(call.operation(), failure));
       case ReplyAddress.ClientCall call -> turn.replyToCall(call.key(), failure);
       case ReplyAddress.ClientRead read -> replyToRead(read, failure);
+      case ReplyAddress.UnloggedQuery query -> replyToQuery(query, failure);
       case ReplyAddress.OneWay send ->
           addDeadLetter(
               send.sender(), method, send.arguments(), callId, failure, /* isHook= */ false);
@@ -329,6 +333,24 @@ final class HandlerRunner {
             clock.getWallTimeMillis(),
             failure,
             isHook));
+  }
+
+  private void replyToQuery(ReplyAddress.UnloggedQuery query, ObjectReply reply) {
+    OperationId operation = query.operation();
+    if (operation == null) {
+      turn.replyToRead(query.deliveryId(), reply);
+    } else {
+      UnloggedQueries.sendResponse(
+          turn.getActivation(),
+          query.deliveryId(),
+          switch (reply) {
+            case ObjectReply.Success success ->
+                new ObjectMessage.Result(operation, success.result());
+            case Failure failure -> new ObjectMessage.Rejection(operation, failure);
+          });
+    }
+    // The leader forwards no response to a call that the query has not awaited.
+    UnloggedQueries.cancelQuery(turn.getActivation(), query.deliveryId());
   }
 
   private void replyToRead(ReplyAddress.ClientRead read, ObjectReply reply) {

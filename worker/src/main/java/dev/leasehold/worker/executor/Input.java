@@ -12,11 +12,15 @@ sealed interface Input {
       TurnInput.MessageId id, String sender, @Nullable ChainRoot root, ObjectMessage message)
       implements Input {}
 
-  /** {@code call} is null for an unlogged read. */
+  /** An unlogged query's call, or the response to one. */
+  record FromQuery(long deliveryId, String sender, ObjectMessage message) implements Input {}
+
+  /** {@code call} is null for a read, and {@code isLogged} then applies if its handler suspends. */
   record FromClient(
       long deliveryId,
       CallKey key,
       TurnInput.@Nullable Call call,
+      boolean isLogged,
       ObjectRequest request,
       int payloadBytes,
       long arrivalNanos)

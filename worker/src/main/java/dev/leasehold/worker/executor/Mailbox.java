@@ -9,18 +9,35 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The inputs of one activation. Responses and exchange steps overtake requests, so work that has
- * begun finishes first. Requests keep their order.
+ * begun finishes first. Requests from objects keep their order, and overtake clients' commands,
+ * which would begin more work.
  */
 final class Mailbox {
+  /** While commands wait, one of them joins the requests after this many. */
+  private static final int REQUESTS_PER_COMMAND = 8;
+
   // Each queue is null while it is empty: a new one costs less than the cache misses of an old one.
   private @Nullable ArrayDeque<Input> continuations;
   private @Nullable ArrayDeque<Input> requests;
+  private @Nullable ArrayDeque<Input> commands;
+  private int overtakingCount;
 
   /** Inputs that were taken from the other queues but may not run yet. */
   private @Nullable List<Input> held;
 
   void add(Input input) {
+    if (input instanceof Input.FromClient) {
+      if (commands == null) {
+        commands = new ArrayDeque<>(1);
+      }
+      commands.addLast(input);
+      return;
+    }
     getQueue(input).addLast(input);
+    if (commands != null && ++overtakingCount % REQUESTS_PER_COMMAND == 0) {
+      Input command = takeCommand(commands);
+      getQueue(command).addLast(command);
+    }
   }
 
   @Nullable Input poll() {
@@ -31,12 +48,18 @@ final class Mailbox {
     } else if (requests != null) {
       input = requests.removeFirst();
       requests = requests.isEmpty() ? null : requests;
+    } else if (commands != null) {
+      input = takeCommand(commands);
     }
     return input;
   }
 
   boolean hasRunnableInput() {
-    return continuations != null || requests != null;
+    return continuations != null || requests != null || commands != null;
+  }
+
+  boolean hasOnlyCommands() {
+    return commands != null && continuations == null && requests == null;
   }
 
   boolean hasHeldInput() {
@@ -79,9 +102,15 @@ final class Mailbox {
     return polled;
   }
 
-  void removeHeldIf(Predicate<Input> filter) {
+  void removeRequestsIf(Predicate<Input> filter) {
     if (held != null) {
       held.removeIf(filter);
+    }
+    if (requests != null && requests.removeIf(filter) && requests.isEmpty()) {
+      requests = null;
+    }
+    if (commands != null && commands.removeIf(filter) && commands.isEmpty()) {
+      commands = null;
     }
   }
 
@@ -93,9 +122,21 @@ final class Mailbox {
     }
   }
 
+  private Input takeCommand(ArrayDeque<Input> queue) {
+    Input command = queue.removeFirst();
+    commands = queue.isEmpty() ? null : queue;
+    return command;
+  }
+
+  private static boolean isContinuation(Input input) {
+    return input instanceof Input.FromObject message
+        ? !(message.message() instanceof ObjectMessage.Request)
+        : (input instanceof Input.FromQuery query
+            && !(query.message() instanceof ObjectMessage.Request));
+  }
+
   private ArrayDeque<Input> getQueue(Input input) {
-    if (input instanceof Input.FromObject message
-        && !(message.message() instanceof ObjectMessage.Request)) {
+    if (isContinuation(input)) {
       if (continuations == null) {
         continuations = new ArrayDeque<>(1);
       }

@@ -29,6 +29,12 @@ sealed interface ReplyAddress {
   @Tag(3)
   record ClientRead(long epoch, int linkNumber, long deliveryId) implements ReplyAddress {}
 
+  /**
+   * The client, or the calling query's {@code operation} if that is not null. It is never stored.
+   */
+  @Tag(20)
+  record UnloggedQuery(long deliveryId, @Nullable OperationId operation) implements ReplyAddress {}
+
   @Tag(4)
   record ObjectCall(String caller, OperationId operation) implements ReplyAddress {}
 

@@ -9,10 +9,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shares the executor's thread among activations.
  *
- * <p>Activations wait in three round-robin queues. Those that are loading get as much time as those
- * with inputs. Those with inputs come before those with a due tick or timer, because a tick begins
- * more work and can catch up later. Once ticks have waited too long, the last two queues get equal
- * time. See journal/executor-scheduling.md.
+ * <p>Activations wait in four round-robin queues. Those whose only inputs are clients' commands
+ * yield to those with messages, so that work that has begun finishes first. Those that are loading
+ * get as much time as those with inputs. Those with inputs come before those with a due tick or
+ * timer, because a tick begins more work and can catch up later. Once ticks have waited too long,
+ * ticks and inputs get equal time. See journal/executor-scheduling.md.
  *
  * <p>Work runs in slices. Between them, the executor sends what has accumulated and the loop reads
  * its connections.
@@ -23,6 +24,7 @@ final class Scheduler {
   /** Ends a slice under a simulated clock, which stands still while turns run. */
   private static final int MAX_VISITS_PER_SLICE = 256;
 
+  private static final int VISITS_PER_COMMAND_VISIT = 8;
   private static final int INPUT_TO_WAKE_TIME_RATIO = 6;
   private static final long MAX_WAKE_DELAY_NANOS = 1_000_000_000L;
 
@@ -43,6 +45,7 @@ final class Scheduler {
 
   private final TimerWheel wheel = new TimerWheel();
   private final RunQueue inputQueue = new RunQueue();
+  private final RunQueue commandQueue = new RunQueue();
   private final RunQueue wakeQueue = new RunQueue();
   private final RunQueue recoveryQueue = new RunQueue();
   private final Runnable slice = this::runSlice;
@@ -59,6 +62,7 @@ final class Scheduler {
   private boolean isSliceRequested;
   private long sliceEndNanos;
   private long alarmTimeMillis = TimerWheel.NEVER;
+  private int inputVisitCount;
   private long wakeCreditNanos;
   private long recoveryCreditNanos;
 
@@ -85,6 +89,7 @@ final class Scheduler {
   void addActivation(Activation activation) {
     activation.leaveInputQueue();
     activation.leaveWakeQueue();
+    activation.leaveCommandQueue();
     wakeNow(activation);
     if (activation.mailbox.hasRunnableInput()) {
       scheduleInputs(activation);
@@ -92,8 +97,9 @@ final class Scheduler {
   }
 
   void scheduleInputs(Activation activation) {
-    if (activation.enterInputQueue()) {
-      inputQueue.addLast(activation);
+    boolean hasOnlyCommands = activation.mailbox.hasOnlyCommands();
+    if (hasOnlyCommands ? activation.enterCommandQueue() : activation.enterInputQueue()) {
+      (hasOnlyCommands ? commandQueue : inputQueue).addLast(activation);
       requestSlice();
     }
   }
@@ -156,17 +162,29 @@ final class Scheduler {
   }
 
   private void runRound(Tasks current) {
-    if (inputQueue.isEmpty()) {
+    if (inputQueue.isEmpty() && commandQueue.isEmpty()) {
       runWithoutInputs(current);
       return;
     }
-    Activation withInput = inputQueue.removeFirst();
+    Activation withInput = takeNextWithInput();
     long startNanos = clock.getNanoTime();
-    withInput.leaveInputQueue();
+
     current.runInputs(withInput);
     long inputNanos = getCostNanos(startNanos);
     recoveryCreditNanos = runQueueFor(recoveryQueue, recoveryCreditNanos + inputNanos, current);
     runWakeShare(inputNanos, current);
+  }
+
+  private Activation takeNextWithInput() {
+    if (!commandQueue.isEmpty()
+        && (inputQueue.isEmpty() || ++inputVisitCount % VISITS_PER_COMMAND_VISIT == 0)) {
+      Activation activation = commandQueue.removeFirst();
+      activation.leaveCommandQueue();
+      return activation;
+    }
+    Activation activation = inputQueue.removeFirst();
+    activation.leaveInputQueue();
+    return activation;
   }
 
   private void runWithoutInputs(Tasks current) {
@@ -212,6 +230,7 @@ final class Scheduler {
 
   private boolean hasWork() {
     return !inputQueue.isEmpty()
+        || !commandQueue.isEmpty()
         || (mayFillIdleTime && !wakeQueue.isEmpty())
         || !recoveryQueue.isEmpty();
   }

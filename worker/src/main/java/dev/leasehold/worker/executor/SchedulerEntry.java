@@ -5,8 +5,9 @@ package dev.leasehold.worker.executor;
  * superclass and not a field of {@link Activation}, so that scheduling costs no further cache miss.
  */
 abstract sealed class SchedulerEntry permits Activation {
-  // Both begin as true, which keeps the entry out of the queues until its log is ready.
+  // All three begin as true, which keeps the entry out of the queues until its log is ready.
   private boolean isInInputQueue = true;
+  private boolean isInCommandQueue = true;
   private boolean isInWakeQueue = true;
 
   private long wokenAtNanos;
@@ -21,6 +22,17 @@ abstract sealed class SchedulerEntry permits Activation {
 
   final void leaveInputQueue() {
     isInInputQueue = false;
+  }
+
+  /** Returns false if the entry is in the command queue already. */
+  final boolean enterCommandQueue() {
+    boolean isNew = !isInCommandQueue;
+    isInCommandQueue = true;
+    return isNew;
+  }
+
+  final void leaveCommandQueue() {
+    isInCommandQueue = false;
   }
 
   /** Returns false if the entry is in a wake queue already. */
@@ -38,7 +50,7 @@ abstract sealed class SchedulerEntry permits Activation {
   }
 
   final boolean isQueued() {
-    return isInInputQueue || isInWakeQueue;
+    return isInInputQueue || isInCommandQueue || isInWakeQueue;
   }
 
   final long getWokenAtNanos() {

@@ -188,15 +188,19 @@ final class ScriptBridge implements ScriptHost {
       boolean queryOnly) {
     messageCount++;
     int releaseNumber = handler.releaseNumber();
-    turn.sendInScriptOrder(
-        List.of(target),
+    var request =
         new ObjectMessage.Request(
             method,
             arguments,
             new OperationId(handlerId, operationIndex),
             queryOnly,
             releaseNumber,
-            handler.chain().extendByCall(releaseNumber)));
+            handler.chain().extendByCall(releaseNumber));
+    if (handler.replyAddress() instanceof ReplyAddress.UnloggedQuery query) {
+      UnloggedQueries.sendCall(turn.getActivation(), query.deliveryId(), target, request);
+    } else {
+      turn.sendInScriptOrder(List.of(target), request);
+    }
   }
 
   @Override
@@ -259,6 +263,7 @@ final class ScriptBridge implements ScriptHost {
 
   @Override
   public void sleep(long handlerId, int operationIndex, long delayMillis) {
+
     turn.getActivation()
         .getLog()
         .getOrCreateSleeps()

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.protocol.shard.TurnRecord;
+import dev.leasehold.protocol.shard.UnloggedOutput;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.protocol.shard.WorldSettings;
 import dev.leasehold.transport.Link;
@@ -35,7 +36,7 @@ final class ShardRegistration {
   private final GrantCredit credit = new GrantCredit();
   private final LogLoader logs;
   private final ActivationTable activations;
-  private final List<WorkerMessage.ReadResponse> answers = new ArrayList<>();
+  private final List<UnloggedOutput> answers = new ArrayList<>();
   private final ArrayDeque<CommitWaiter> commitWaiters = new ArrayDeque<>();
 
   /** Activations that had work while no turn could run. */
@@ -136,9 +137,16 @@ final class ShardRegistration {
 
   /** Answers a read, or rejects a call or read as overloaded if {@code reply} is null. */
   void addAnswer(Activation activation, long deliveryId, byte @Nullable [] reply) {
-    answers.add(
-        new WorkerMessage.ReadResponse(
+    addOutput(
+        new UnloggedOutput.Answer(
             deliveryId, activation.epoch, activation.getRecordVersion(), reply));
+  }
+
+  /** Drops {@code output} if the link of its delivery has closed. */
+  void addOutput(UnloggedOutput output) {
+    if (isAttached) {
+      answers.add(output);
+    }
   }
 
   /** Runs {@code callback} when the latest record is committed, or the registration has expired. */

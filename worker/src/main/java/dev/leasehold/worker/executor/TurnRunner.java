@@ -143,6 +143,7 @@ final class TurnRunner {
       switch (input) {
         case Input.FromObject message -> runMessage(activation, message);
         case Input.FromClient call -> runClientRequest(activation, call);
+        case Input.FromQuery query -> runQueryMessage(activation, query);
       }
       turn.finish();
     } catch (RuntimeException error) {
@@ -289,6 +290,7 @@ final class TurnRunner {
       return false;
     }
     return switch (input) {
+      case Input.FromQuery _ -> false;
       case Input.FromClient call ->
           wait != null
               && call.request() instanceof ObjectRequest.Invoke invoke
@@ -311,6 +313,7 @@ final class TurnRunner {
 
   private static boolean mustWaitForLock(Activation activation, Input input) {
     return switch (input) {
+      case Input.FromQuery _ -> true;
       case Input.FromClient call ->
           runsScript(call.request()) || call.request() instanceof ObjectRequest.Edit;
       case Input.FromObject message ->
@@ -369,6 +372,30 @@ final class TurnRunner {
     }
   }
 
+  private void runQueryMessage(Activation activation, Input.FromQuery input) {
+    switch (input.message()) {
+      case ObjectMessage.Request _ when activation.isAwaitingMigration() ->
+          UnloggedQueries.requestLoggedRerun(activation, input.deliveryId());
+      case ObjectMessage.Request request -> {
+        metrics.objectMessages.increment();
+        invokeMethod(
+            request.method(),
+            request.arguments(),
+            input.sender(),
+            /* queryOnly= */ true,
+            request.chain(),
+            new ReplyAddress.UnloggedQuery(input.deliveryId(), request.operation()));
+      }
+      case ObjectMessage.Result response ->
+          handlers.resolveOperation(response.operation(), response.result());
+      case ObjectMessage.Rejection response ->
+          handlers.rejectOperation(response.operation(), response.failure());
+      case ObjectMessage.ExchangeMessage _ ->
+          throw new IllegalStateException(
+              "A query of " + input.sender() + " sent an exchange message");
+    }
+  }
+
   private void runClientRequest(Activation activation, Input.FromClient input) {
     switch (input.request()) {
       case ObjectRequest.Invoke invoke ->
@@ -404,6 +431,9 @@ final class TurnRunner {
    * address.
    */
   private ReplyAddress consumeRequest(Input.FromClient input) {
+    if (!input.isLogged()) {
+      return new ReplyAddress.UnloggedQuery(input.deliveryId(), null);
+    }
     TurnInput.Call call = input.call();
     if (call == null) {
       Activation activation = turn.getActivation();

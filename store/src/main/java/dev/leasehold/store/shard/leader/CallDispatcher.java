@@ -63,7 +63,7 @@ final class CallDispatcher {
         SWEEP_INTERVAL_MILLIS,
         () -> {
           advanceWatermark();
-          pendingCalls.expireAttempts();
+
           admitDeferredRequests();
         });
     advanceWatermark();
@@ -71,6 +71,12 @@ final class CallDispatcher {
 
   /** Computes the keys of {@code requests} on any thread, and returns the task that admits them. */
   Runnable prepareRequests(ClientLink link, List<CallRequest> requests) {
+    if (link.isCongested()) {
+      return () ->
+          requests.forEach(
+              request ->
+                  link.sendResponse(request.requestId(), Verdict.OVERLOADED, PendingCall.NO_REPLY));
+    }
     List<KeyedRequest> keyedRequests = new ArrayList<>(requests.size());
     requests.forEach(request -> keyedRequests.add(new KeyedRequest(request)));
     return () -> {
@@ -184,7 +190,7 @@ final class CallDispatcher {
     PendingCall pending = pendingCalls.findCall(identity);
     if (pending != null) {
       if (pending.request.digest() == request.digest()) {
-        pending.attempts.add(attempt);
+        pending.addRetry(attempt);
       } else {
         attempt.sendVerdict(Verdict.CALL_ID_CONFLICT);
       }

@@ -14,6 +14,15 @@ import java.util.Set;
 final class ClientLink extends FramePacer.Output implements Link {
   private static final int MAX_FRAME_BYTES = 1 << 20;
 
+  /** A gateway that has left this much unread gets its requests refused. */
+  private static final long CONGESTED_BYTES = 16 << 20;
+
+  /**
+   * Events cannot be refused, so beyond this they close the connection, and the gateway
+   * resubscribes.
+   */
+  private static final long MAX_UNSENT_BYTES = 64 << 20;
+
   final Set<String> subscribedObjectIds = new HashSet<>();
   private final LeaderTerm term;
   private final Link link;
@@ -29,6 +38,11 @@ final class ClientLink extends FramePacer.Output implements Link {
 
   boolean isClosed() {
     return isClosed;
+  }
+
+  /** Callable from any thread. */
+  boolean isCongested() {
+    return link.getUnsentBytes() > CONGESTED_BYTES;
   }
 
   void close() {
@@ -66,6 +80,9 @@ final class ClientLink extends FramePacer.Output implements Link {
   @Override
   int sendFrame() {
     int itemCount = responses.size() + events.size();
+    if (!events.isEmpty() && link.getUnsentBytes() > MAX_UNSENT_BYTES) {
+      link.closeConnection();
+    }
     if (itemCount > 0) {
       Message results = new GatewayMessage.Results(responses, events);
       responses = new ArrayList<>();

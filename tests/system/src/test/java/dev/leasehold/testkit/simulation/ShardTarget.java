@@ -163,6 +163,11 @@ public final class ShardTarget implements FuzzTarget {
     }
 
     @Override
+    public long getUnsentBytes() {
+      return 0;
+    }
+
+    @Override
     public void close() {
       isConnectionClosed = true;
     }

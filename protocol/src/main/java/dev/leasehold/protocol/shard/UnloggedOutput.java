@@ -1,0 +1,28 @@
+package dev.leasehold.protocol.shard;
+
+import dev.leasehold.protocol.codec.Tag;
+import org.jspecify.annotations.Nullable;
+
+/** What an executor does about the delivery {@link #deliveryId} without writing a record. */
+public sealed interface UnloggedOutput {
+  long deliveryId();
+
+  long epoch();
+
+  /**
+   * A null {@code reply} rejects the delivery. No client gets a reply before {@code version} is
+   * committed under {@code epoch}. A call that is answered this way leaves its ID unused.
+   */
+  @Tag(0)
+  record Answer(long deliveryId, long epoch, long version, byte @Nullable [] reply)
+      implements UnloggedOutput {}
+
+  /** An unlogged query calls {@code target}; see {@link Delivery.QueryMessage}. */
+  @Tag(1)
+  record QueryCall(long deliveryId, long epoch, long version, String target, byte[] content)
+      implements UnloggedOutput {}
+
+  /** An unlogged query cannot continue. The client's query must run again as a logged handler. */
+  @Tag(2)
+  record LoggedRerun(long deliveryId, long epoch) implements UnloggedOutput {}
+}

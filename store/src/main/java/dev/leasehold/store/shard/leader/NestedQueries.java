@@ -1,0 +1,208 @@
+package dev.leasehold.store.shard.leader;
+
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.shard.Delivery;
+import dev.leasehold.protocol.shard.UnloggedOutput;
+import dev.leasehold.store.shard.state.MessageTable;
+import dev.leasehold.store.shard.state.StoredMessages;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routes the calls that a client's query makes, and their responses, without the log. A response is
+ * forwarded at once, and the version that it saw joins the {@link ReadSet} of the client's answer.
+ *
+ * <p>A query that needs more than this leader's memory is run again as a logged handler, whose
+ * messages can cross shards and wait in storage.
+ */
+final class NestedQueries {
+  private static final long MAX_TREE_BYTES = 4 << 20;
+  private static final long MAX_TOTAL_BYTES = 64 << 20;
+
+  private final LeaderTerm term;
+  private final Placement placement;
+  private final LongSupplier deliveryIds;
+  private final Consumer<PendingCall> rerunLogged;
+  private final Long2ObjectOpenHashMap<NestedQuery> queries = new Long2ObjectOpenHashMap<>();
+
+  /** A call waits for its caller's version, so that it follows the caller's earlier messages. */
+  private List<NestedQuery> waiting = new ArrayList<>();
+
+  private long totalBytes;
+
+  /** The calls that descend from one run of a client's query. */
+  static final class Tree {
+    final ReadSet readSet = new ReadSet();
+    private final PendingCall root;
+    private final Set<NestedQuery> openQueries = new LinkedHashSet<>();
+
+    /** Counts all calls and responses so far. */
+    private long byteCount;
+
+    private boolean isClosed;
+
+    private Tree(PendingCall root) {
+      this.root = root;
+    }
+  }
+
+  private static final class NestedQuery extends UnloggedInput {
+    final Tree tree;
+    final UnloggedInput caller;
+    final int callerDeliveryCount;
+    final ReadSet.Version callerVersion;
+    final UnloggedOutput.QueryCall call;
+
+    NestedQuery(long deliveryId, Tree tree, UnloggedInput caller, UnloggedOutput.QueryCall call) {
+      super(deliveryId);
+      this.tree = tree;
+      this.caller = caller;
+      this.call = call;
+      callerDeliveryCount = caller.deliveryCount;
+      callerVersion = new ReadSet.Version(caller.getObject(), call.epoch(), call.version());
+    }
+
+    @Override
+    void deliverTo(WorkerSession session, long epoch, StoredMessages stored) {
+      deliveryCount++;
+      session.addDelivery(
+          () -> new Delivery.QueryMessage(call.target(), epoch, deliveryId, call.content()),
+          getByteCount());
+    }
+
+    @Override
+    int getByteCount() {
+      return MessageTable.MESSAGE_OVERHEAD_BYTES + call.content().length;
+    }
+  }
+
+  NestedQueries(
+      LeaderTerm term,
+      Placement placement,
+      LongSupplier deliveryIds,
+      Consumer<PendingCall> rerunLogged) {
+    this.term = term;
+    this.placement = placement;
+    this.deliveryIds = deliveryIds;
+    this.rerunLogged = rerunLogged;
+  }
+
+  void acceptRootCall(PendingCall root, UnloggedOutput.QueryCall call) {
+    if (root.tree == null) {
+      root.tree = new Tree(root);
+    }
+    addQuery(root.tree, root, call);
+  }
+
+  /** Ignores {@code output} unless it is from the current run of a nested query. */
+  void acceptOutput(WorkerSession session, UnloggedOutput output) {
+    NestedQuery query = queries.get(output.deliveryId());
+    if (query == null || !query.isDeliveredTo(session, output.epoch())) {
+      return;
+    }
+    if (output instanceof UnloggedOutput.Answer answer) {
+      query.tree.readSet.addVersion(
+          new ReadSet.Version(query.getObject(), answer.epoch(), answer.version()));
+      removeQuery(query);
+      forwardResponse(query, answer.reply());
+    } else if (query.tree.isClosed) {
+      query.sendWithdrawal();
+    } else if (output instanceof UnloggedOutput.QueryCall call) {
+      addQuery(query.tree, query, call);
+    } else {
+      rerunLogged.accept(query.tree.root);
+    }
+  }
+
+  /** Call this after each log entry. */
+  void dispatchWaitingQueries() {
+    if (!waiting.isEmpty()) {
+      List<NestedQuery> previous = waiting;
+      waiting = new ArrayList<>();
+      previous.forEach(this::dispatchQuery);
+    }
+  }
+
+  void closeTree(Tree tree) {
+    tree.isClosed = true;
+    totalBytes -= tree.byteCount;
+    for (NestedQuery query : List.copyOf(tree.openQueries)) {
+      if (query.findSession() == null) {
+        removeQuery(query);
+      } else {
+        query.sendWithdrawal();
+      }
+    }
+  }
+
+  private void addQuery(Tree tree, UnloggedInput caller, UnloggedOutput.QueryCall call) {
+    NestedQuery query = new NestedQuery(deliveryIds.getAsLong(), tree, caller, call);
+    if (ObjectIds.isValid(call.target())
+        && ObjectIds.getShardId(call.target(), term.context.shardCount()) == term.context.shardId()
+        && tryCountBytes(tree, query.getByteCount())) {
+      queries.put(query.deliveryId, query);
+      tree.openQueries.add(query);
+      dispatchQuery(query);
+    } else {
+      rerunLogged.accept(tree.root);
+    }
+  }
+
+  private void dispatchQuery(NestedQuery query) {
+    ReadSet.Status callerStatus = query.callerVersion.getStatus();
+    if (query.tree.isClosed || callerStatus == ReadSet.Status.LOST) {
+      removeQuery(query);
+    } else if (callerStatus == ReadSet.Status.PENDING) {
+      waiting.add(query);
+    } else {
+      ObjectQueue queue = term.queues.getQueue(term.state.objects.load(query.call.target()));
+      if (queue.hasBacklog()) {
+        // The backlog may hold an earlier message of the caller.
+        rerunLogged.accept(query.tree.root);
+      } else {
+        placement.addInput(queue, query);
+      }
+    }
+  }
+
+  private void forwardResponse(NestedQuery query, byte @Nullable [] content) {
+    WorkerSession session = query.caller.findSession();
+    if (query.tree.isClosed
+        || session == null
+        || query.caller.deliveryCount != query.callerDeliveryCount) {
+      return;
+    }
+    if (content == null || !tryCountBytes(query.tree, content.length)) {
+      rerunLogged.accept(query.tree.root);
+      return;
+    }
+    Delivery response =
+        new Delivery.QueryMessage(
+            query.caller.getObject().id, query.call.epoch(), query.caller.deliveryId, content);
+    session.addDelivery(() -> response, content.length);
+    // The executor does not acknowledge a response, so the tree's limit stands in for the window.
+    session.releaseDelivery(content.length);
+  }
+
+  private boolean tryCountBytes(Tree tree, int byteCount) {
+    tree.byteCount += byteCount;
+    totalBytes += byteCount;
+    return tree.byteCount <= MAX_TREE_BYTES && totalBytes <= MAX_TOTAL_BYTES;
+  }
+
+  private void removeQuery(NestedQuery query) {
+    queries.remove(query.deliveryId);
+    query.tree.openQueries.remove(query);
+    ObjectQueue queue = query.queue;
+    if (queue != null) {
+      queue.remove(query);
+      placement.releaseQueue(queue);
+    }
+  }
+}
