@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.platform.commons.support.ReflectionSupport;
 
 /**
  * Plants one defect per promise in the production code, and expects that promise's checker to
@@ -286,42 +285,42 @@ class MutationTest {
   static Stream<Arguments> listScenarioDefects() {
     return Stream.of(
         Arguments.of(
-            "FailoverTest",
+            FailoverTest.class,
             "ignoresPreloadedLogThatALateBatchHasOutdated",
             "was not preloaded",
             "Preloader",
             "copy.version() == object.getVersion()",
             "true"),
         Arguments.of(
-            "FailoverTest",
+            FailoverTest.class,
             "deposedLeaderExtendsNoLeasePastItsExpiry",
             "expired lease is valid",
             "LeaseMonitor",
             "latest.endNanos() - now",
             "HANDOVER_NANOS"),
         Arguments.of(
-            "ClientRequestTest",
+            ClientRequestTest.class,
             "neverAnswersWithNestedVersionThatIsLost",
             "sum without the lost write",
             "ReadSet",
             "object.getVersion() >= number",
             "number >= 0"),
         Arguments.of(
-            "ClientRequestTest",
+            ClientRequestTest.class,
             "runsQueryAgainWhoseNestedVersionAnotherEpochReuses",
             "committed roll",
             "ReadSet",
             "object.getEpoch() != epoch",
             "epoch < 0"),
         Arguments.of(
-            "ClientRequestTest",
+            ClientRequestTest.class,
             "deposedLeaderAnswersNoQuery",
             "answer of a deposed leader",
             "PendingCalls",
             "!call.isConfirmed",
             "false"),
         Arguments.of(
-            "ClientRequestTest",
+            ClientRequestTest.class,
             "nestedQueryFollowsSendsThatAreNotRoutedYet",
             "sum after the sends",
             "NestedQueries",
@@ -333,26 +332,19 @@ class MutationTest {
   @ParameterizedTest(name = "{1}")
   @MethodSource("listScenarioDefects")
   void detectsDefectInScenario(
-      String testClass,
+      Class<?> testClass,
       String testMethod,
       String expectedMessage,
       String leaderClass,
       String rule,
       String defect)
       throws Exception {
-    Path source =
-        Path.of(System.getProperty("leasehold.home"), SHARD + "leader/" + leaderClass + ".java");
-    Class<?> scenarios =
-        new MutantClassLoader(source, Map.of(rule, defect), classDirectory)
-            .loadClass(getClass().getPackageName() + "." + testClass);
-    try {
-      Method scenario = scenarios.getDeclaredMethod(testMethod);
-      Object instance = ReflectionSupport.newInstance(scenarios);
-      assertThatThrownBy(() -> ReflectionSupport.invokeMethod(scenario, instance))
-          .hasMessageContaining(expectedMessage);
-    } finally {
-      ReflectionSupport.invokeMethod(scenarios.getDeclaredMethod("closeWorld"), null);
-    }
+    Object test =
+        createInMutant(testClass, SHARD + "leader/" + leaderClass + ".java", Map.of(rule, defect));
+    assertThatThrownBy(() -> invokeMethod(test, testMethod))
+        .cause()
+        .hasMessageContaining(expectedMessage);
+    invokeMethod(test, "closeWorld");
   }
 
   @SuppressWarnings("unchecked")
