@@ -13,12 +13,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes a group's checkpoints to its database, in capture order and off the group's loop. Its
  * methods run on that loop.
  */
 final class Checkpointer {
+  private static final long LOGGED_DURATION_NANOS = 5_000_000_000L;
+  private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
   private static final long CAPTURE_STEP_INTERVAL_NANOS = 1_000_000;
 
   private final GroupHost host;
@@ -83,6 +87,7 @@ final class Checkpointer {
   CompletableFuture<Boolean> writeCheckpoint(
       Consumer<StorageView> viewConsumer, DatabaseTask afterWrite) {
     GroupDatabase target = requireNonNull(database);
+    long startNanos = System.nanoTime();
     Checkpoint checkpoint = host.captureCheckpoint();
     incompleteCount++;
     CompletableFuture<Boolean> capture = new CompletableFuture<>();
@@ -93,7 +98,9 @@ final class Checkpointer {
             return false;
           }
           try {
+            long writeStartNanos = System.nanoTime();
             target.writeChanges(checkpoint::writeTo);
+            long writeEndNanos = System.nanoTime();
             StorageView view = target.createView(errorHandler::accept);
             groupExecutor.execute(
                 () -> {
@@ -106,6 +113,15 @@ final class Checkpointer {
                 });
             host.getLoop().execute(view::close);
             afterWrite.run(target);
+            long endNanos = System.nanoTime();
+            if (endNanos - startNanos > LOGGED_DURATION_NANOS) {
+              LOGGER.info(
+                  "Group {} wrote a checkpoint: {} ms to capture and wait, {} ms to write, {} ms to flush",
+                  host.getGroupId(),
+                  (writeStartNanos - startNanos) / 1_000_000,
+                  (writeEndNanos - writeStartNanos) / 1_000_000,
+                  (endNanos - writeEndNanos) / 1_000_000);
+            }
             return true;
           } catch (Throwable error) {
             hasFailed = true;

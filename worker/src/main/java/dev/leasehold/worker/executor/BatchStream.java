@@ -15,7 +15,7 @@ final class BatchStream {
   private static final int MAX_UNCOMMITTED_BYTES = 8 << 20;
 
   /** Several times what a busy executor writes during one commit. */
-  private static final int LAGGING_BYTES = 256 << 10;
+  private static final int LAGGING_BYTES = 128 << 10;
 
   private final WorkerMetrics metrics;
   private final ArrayDeque<WorkerMessage.Batch> uncommitted = new ArrayDeque<>();

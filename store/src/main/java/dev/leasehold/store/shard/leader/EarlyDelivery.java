@@ -10,6 +10,7 @@ import dev.leasehold.store.shard.state.Registration;
 import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.store.shard.state.StoredObject;
 import java.util.ArrayDeque;
+import java.util.stream.Stream;
 
 /**
  * Routes the messages of each command, in log order: when it is proposed if its outcome is certain
@@ -91,7 +92,7 @@ final class EarlyDelivery {
   /** Applies the oldest proposal, and routes its messages unless that was done early. */
   ShardResponse applyOldest(CommandApplier applier) {
     boolean wasRouted = !routed.isEmpty();
-    Proposed oldest = (wasRouted ? routed : unrouted).removeFirst();
+    Proposed oldest = wasRouted ? routed.getFirst() : unrouted.removeFirst();
     long previousCount = state.messages.getAddedCount();
     ShardResponse response = applier.applyCommand(oldest.prepared);
     if (!wasRouted) {
@@ -103,7 +104,16 @@ final class EarlyDelivery {
           .filter(message -> !message.isCommitted())
           .forEach(router::removeMessage);
     }
+    if (wasRouted) {
+      routed.removeFirst();
+    }
     return response;
+  }
+
+  Stream<InboxMessage> streamUncommittedMessages() {
+    return routed.stream()
+        .flatMap(proposed -> proposed.prepared.messages.stream())
+        .filter(message -> !message.isCommitted());
   }
 
   private boolean isPredictable(Command command) {

@@ -1,9 +1,11 @@
 package dev.leasehold.store.shard.leader;
 
 import static dev.leasehold.store.shard.state.StateInvariants.require;
+import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.store.shard.state.InboxMessage;
+import dev.leasehold.store.shard.state.MessageTable;
 import dev.leasehold.store.shard.state.Registration;
 import dev.leasehold.store.shard.state.StoredObject;
 import java.util.HashMap;
@@ -27,7 +29,32 @@ final class LeaderInvariants {
   static void checkTerm(LeaderTerm term, Placement placement) {
     LeaderInvariants invariants = new LeaderInvariants(term);
     term.queues.forEachQueue(invariants::checkQueue);
+    invariants.checkDirectDeliveries();
     invariants.checkTotals(placement);
+  }
+
+  private void checkDirectDeliveries() {
+    Map<StoredObject, Integer> counts = new HashMap<>();
+    for (InboxMessage message : term.directDeliveries.listMessages()) {
+      StoredObject target = requireNonNull(term.state.objects.getCached(message));
+      WorkerSession session = term.queues.findSession(target);
+      require(
+          session != null && !message.isRemoved(),
+          target.id,
+          "a direct delivery is unconsumed, and has a session");
+      counts.merge(target, 1, Integer::sum);
+      deliveredBytes.merge(
+          requireNonNull(session),
+          (long) MessageTable.MESSAGE_OVERHEAD_BYTES + message.contentLength,
+          Long::sum);
+      committedMessageCount += message.isCommitted() ? 1 : 0;
+    }
+    counts.forEach(
+        (target, count) ->
+            require(
+                target.directMessageCount == count,
+                target.id,
+                "directMessageCount counts its direct deliveries"));
   }
 
   private void checkQueue(ObjectQueue queue) {

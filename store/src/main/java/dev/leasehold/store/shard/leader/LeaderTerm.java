@@ -30,6 +30,7 @@ final class LeaderTerm {
   final ReplicatedLog log;
   final Proposer proposer;
   final FramePacer frames;
+  final DirectDeliveries directDeliveries = new DirectDeliveries(this);
   final ObjectQueues queues = new ObjectQueues();
   private final List<BufferedOutput> pendingOutputs = new ArrayList<>();
   private @Nullable ClusterRouter router;

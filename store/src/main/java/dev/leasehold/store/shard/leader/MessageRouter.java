@@ -7,6 +7,7 @@ import dev.leasehold.store.shard.state.InboxMessage;
 import dev.leasehold.store.shard.state.MessageMap;
 import dev.leasehold.store.shard.state.ObjectTable;
 import dev.leasehold.store.shard.state.StoredMessages;
+import dev.leasehold.store.shard.state.StoredObject;
 import org.jspecify.annotations.Nullable;
 
 /** Queues each message at its target, from its append until its consumption is committed. */
@@ -14,6 +15,7 @@ final class MessageRouter {
   private final ObjectTable objects;
   private final StoredMessages stored;
   private final ObjectQueues queues;
+  private final DirectDeliveries directDeliveries;
   private final Placement placement;
   private final Backpressure backpressure;
 
@@ -24,6 +26,7 @@ final class MessageRouter {
     objects = term.state.objects;
     stored = term.state.messages.stored;
     queues = term.queues;
+    directDeliveries = term.directDeliveries;
     this.placement = placement;
     this.backpressure = backpressure;
     queues.setRefillAction(this::refillWindows);
@@ -41,7 +44,11 @@ final class MessageRouter {
   }
 
   void routeMessage(InboxMessage message) {
-    ObjectQueue queue = queues.getQueue(objects.load(message));
+    StoredObject target = objects.load(message);
+    if (directDeliveries.tryDeliver(message, target)) {
+      return;
+    }
+    ObjectQueue queue = queues.getQueue(target);
     if (queue.findBacklog(message.isRequest) == null && queue.hasRoom(message.isRequest)) {
       addToWindow(queue, message);
     } else {
@@ -54,7 +61,11 @@ final class MessageRouter {
 
   /** Forgets a message that was consumed, or whose sender's record was rejected. */
   void removeMessage(InboxMessage message) {
-    removeFromWindow((QueuedMessage) message.attachment);
+    if (directDeliveries.contains(message)) {
+      directDeliveries.removeMessage(message);
+    } else {
+      removeFromWindow((QueuedMessage) message.attachment);
+    }
   }
 
   void removeStoredMessage(TurnInput.MessageId id) {

@@ -149,6 +149,21 @@ final class ObjectQueue {
     countInput(input, 1);
   }
 
+  /** Adds an input that the session already has, and that is older than the others. */
+  void addDeliveredFirst(QueuedInput input) {
+    input.queue = this;
+    input.isDelivered = true;
+    input.next = first;
+    if (first == null) {
+      last = input;
+    } else {
+      first.previous = input;
+    }
+    first = input;
+    countInput(input, 1);
+    countUndelivered(input, -1);
+  }
+
   void remove(QueuedInput input) {
     if (input.isDelivered) {
       releaseDelivery(input);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.CommandApplier;
+import dev.leasehold.store.shard.state.InboxMessage;
 import dev.leasehold.store.shard.state.Outbox;
 import dev.leasehold.store.shard.state.PreparedCommand;
 import dev.leasehold.store.shard.state.StorageKeys;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,11 @@ final class Proposer extends LeaderTerm.BufferedOutput {
   /** Must precede the first proposal. */
   void start(EarlyDelivery earlyDelivery) {
     delivery = earlyDelivery;
+  }
+
+  /** Streams the messages of uncommitted commands that were routed early, in log order. */
+  Stream<InboxMessage> streamUncommittedMessages() {
+    return delivery == null ? Stream.empty() : delivery.streamUncommittedMessages();
   }
 
   void propose(Command command) {

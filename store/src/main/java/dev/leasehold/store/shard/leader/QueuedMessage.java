@@ -47,10 +47,13 @@ final class QueuedMessage extends QueuedInput implements InboxMessage.Attachment
 
   @Override
   void deliverTo(WorkerSession session, long epoch, StoredMessages stored) {
-    InboxMessage sent = message == null ? stored.readMessage(id) : message;
+    deliverMessage(message == null ? stored.readMessage(id) : message, session, epoch);
+  }
+
+  static void deliverMessage(InboxMessage message, WorkerSession session, long epoch) {
     session.addDelivery(
-        () -> new Delivery.ObjectMessage(sent.toObjectId(), epoch, sent.id, sent.content),
-        byteCount);
+        () -> new Delivery.ObjectMessage(message.toObjectId(), epoch, message.id, message.content),
+        MessageTable.MESSAGE_OVERHEAD_BYTES + message.contentLength);
   }
 
   @Override

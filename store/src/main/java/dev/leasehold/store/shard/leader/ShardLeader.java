@@ -124,6 +124,7 @@ public final class ShardLeader implements Leader, ShardObserver {
     metrics.close();
     for (StoredObject object : List.copyOf(term.state.objects.getCachedObjects())) {
       object.setAttachmentIndex(0);
+      object.directMessageCount = 0;
       term.state.objects.evictIfUnused(object);
     }
     stopCallback.run();
@@ -167,6 +168,18 @@ public final class ShardLeader implements Leader, ShardObserver {
   @Override
   public void onMessageConsumed(InboxMessage message) {
     messages.removeMessage(message);
+  }
+
+  @Override
+  public void beforeSpill() {
+    term.directDeliveries.moveToQueues();
+  }
+
+  @Override
+  public void beforeLeaseEnd(StoredObject object) {
+    if (object.directMessageCount > 0) {
+      term.directDeliveries.moveToQueues();
+    }
   }
 
   @Override

@@ -45,7 +45,7 @@ final class WorkerSession extends FramePacer.Output {
   }
 
   /** Below this, committed batches are acknowledged with the next deliveries, or by a timer. */
-  private static final int MAX_UNACKNOWLEDGED_BYTES = 64 << 10;
+  private static final int MAX_UNACKNOWLEDGED_BYTES = 32 << 10;
 
   final Registration registration;
 

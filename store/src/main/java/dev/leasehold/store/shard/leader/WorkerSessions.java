@@ -95,6 +95,7 @@ final class WorkerSessions {
 
   private void closeSession(@Nullable WorkerSession session) {
     if (session != null) {
+      term.directDeliveries.moveToQueues();
       session.close();
       sessions.remove(session.registration.id, session);
       term.queues.removeSession(session);

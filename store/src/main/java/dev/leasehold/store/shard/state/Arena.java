@@ -60,6 +60,24 @@ final class Arena {
     return position;
   }
 
+  /**
+   * Loads the memory of the next {@code byteCount} bytes, so that a fence need not wait for stores
+   * to it.
+   */
+  void prefetchEnd(int byteCount) {
+    if (getPageIndex(end) < pages.size()) {
+      ByteBuffer page = pages.getLast();
+      int startOffset = (int) (end % PAGE_BYTES);
+      long sum = 0;
+      for (int offset = startOffset;
+          offset < Math.min(PAGE_BYTES, startOffset + byteCount);
+          offset += CACHE_LINE_BYTES) {
+        sum += page.get(offset);
+      }
+      sink = sum;
+    }
+  }
+
   Fragment read(long position) {
     readBytes(position, headerBytes, 0, HEADER_BYTES);
     byte[] data = new byte[header.getInt(2 * Long.BYTES)];

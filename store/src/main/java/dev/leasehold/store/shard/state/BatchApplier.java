@@ -89,6 +89,7 @@ final class BatchApplier {
       sum += prepared.messages.get(next).getPosition() + prepared.messages.get(next).id.index();
     }
     sink = sum;
+    state.objects.prefetchLogEnd();
     state.messages.prefetchInputs(group);
   }
 

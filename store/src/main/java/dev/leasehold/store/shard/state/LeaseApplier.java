@@ -63,6 +63,7 @@ final class LeaseApplier {
   void endLease(StoredObject object) {
     state.objects.markModified(object);
     if (object.owner != null) {
+      observer.beforeLeaseEnd(object);
       object.owner.removeObject(object);
     }
     if (object.flags == 0 && !object.toHeader().hasContent()) {

@@ -21,9 +21,6 @@ public final class MessageMap<V> {
       new Object2ObjectLinkedOpenHashMap<>(512, 0.5f);
   private final Group probe = new Group();
 
-  /** The group of the latest access, which the next one often shares. */
-  private @Nullable Group recentGroup;
-
   private static final class Group {
     long sourceId;
     long batchNumber;
@@ -65,7 +62,6 @@ public final class MessageMap<V> {
     if (group == null) {
       group = new Group().selectBatch(id);
       groups.put(group, group);
-      recentGroup = group;
     }
     int slot = getSlot(id);
     if (slot >= group.values.length) {
@@ -86,15 +82,17 @@ public final class MessageMap<V> {
         : (V) group.values[getSlot(id)];
   }
 
+  @SuppressWarnings("unchecked")
   public @Nullable V remove(TurnInput.MessageId id) {
-    V value = get(id);
-    if (value != null) {
-      Group group = requireNonNull(recentGroup);
-      group.values[getSlot(id)] = null;
-      if (--group.count == 0) {
-        groups.remove(group);
-        recentGroup = null;
-      }
+    Group group = findGroup(id);
+    int slot = getSlot(id);
+    if (group == null || slot >= group.values.length || group.values[slot] == null) {
+      return null;
+    }
+    V value = (V) group.values[slot];
+    group.values[slot] = null;
+    if (--group.count == 0) {
+      groups.remove(group);
     }
     return value;
   }
@@ -126,9 +124,6 @@ public final class MessageMap<V> {
   }
 
   private @Nullable Group findGroup(TurnInput.MessageId id) {
-    if (recentGroup == null || !recentGroup.contains(id)) {
-      recentGroup = groups.get(probe.selectBatch(id));
-    }
-    return recentGroup;
+    return groups.get(probe.selectBatch(id));
   }
 }

@@ -68,6 +68,11 @@ public final class MessageTable {
     return recentCount + stored.getTotals().count();
   }
 
+  /** Returns whether far more messages wait than in normal operation. */
+  public boolean hasBacklog() {
+    return recentBytes > maxRecentBytes / 4;
+  }
+
   public long getRecentBytes() {
     return recentBytes;
   }
@@ -114,6 +119,9 @@ public final class MessageTable {
 
   /** Moves the oldest messages to storage until the others are within the memory limit. */
   void spillMessages(ShardObserver observer) {
+    if (recentBytes > maxRecentBytes) {
+      observer.beforeSpill();
+    }
     while (recentBytes > maxRecentBytes) {
       InboxMessage message = recent.getFirst();
       stored.addMessage(message);

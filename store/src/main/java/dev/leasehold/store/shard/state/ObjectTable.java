@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ObjectTable {
   static final int PREFETCHED_OBJECT_COUNT = 32;
+  private static final int PREFETCHED_LOG_BYTES = 128 * PREFETCHED_OBJECT_COUNT;
 
   private final ObjectIndex objects = new ObjectIndex();
   private final Arena arena = new Arena();
@@ -146,6 +147,10 @@ public final class ObjectTable {
       object.isUncaptured = true;
       modified.add(object);
     }
+  }
+
+  void prefetchLogEnd() {
+    arena.prefetchEnd(PREFETCHED_LOG_BYTES);
   }
 
   void appendLog(StoredObject object, byte[] source, int offset, int length, int recordFlags) {

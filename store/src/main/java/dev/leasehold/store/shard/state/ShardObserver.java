@@ -22,6 +22,11 @@ public interface ShardObserver {
 
   default void onMessageConsumed(InboxMessage message) {}
 
+  default void beforeSpill() {}
+
+  /** The object still has its owner. */
+  default void beforeLeaseEnd(StoredObject object) {}
+
   default void onStoredMessageConsumed(TurnInput.MessageId id) {}
 
   /** The message has moved from memory to {@link StoredMessages}. */

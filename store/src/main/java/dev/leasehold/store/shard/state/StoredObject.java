@@ -45,6 +45,9 @@ public final class StoredObject {
    */
   private int attachmentIndex;
 
+  /** Not replicated: the messages that the leader has delivered without such state. */
+  public byte directMessageCount;
+
   // The keys that the latest capture put into storage.
   private long capturedFirstSegment;
   private long capturedEndSegment;
