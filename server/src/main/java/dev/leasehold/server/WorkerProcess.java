@@ -34,6 +34,7 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,6 +49,9 @@ import org.slf4j.LoggerFactory;
 
 /** Connects the parts of a worker process: executors, gateway, admin routes and control client. */
 public final class WorkerProcess implements NodeAgent, AutoCloseable {
+  /** How often a busy gateway serves its clients. See journal/wake-up-pacing.md. */
+  private static final Duration GATEWAY_WAKE_UP_INTERVAL = Duration.ofMillis(2);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerProcess.class);
 
   private final NodeMetrics metrics = new NodeMetrics();
@@ -87,9 +91,7 @@ public final class WorkerProcess implements NodeAgent, AutoCloseable {
     Function<String, ClusterRouter> routers =
         threadName ->
             new ClusterRouter(
-                new NettyEventLoop(threadName, WorkerNode.WAKE_UP_INTERVAL),
-                network,
-                storeAddresses);
+                new NettyEventLoop(threadName, GATEWAY_WAKE_UP_INTERVAL), network, storeAddresses);
     ClusterRouter controlRouter = routers.apply("control");
     control = new ControlClient(controlRouter);
     control.watchConfiguration(

@@ -11,7 +11,7 @@ public final class Pacer {
   private static final double AVERAGE_WEIGHT = 0.1;
 
   private final int burstCount;
-  private long intervalNanos;
+  private final long intervalNanos;
   private long nextNanos;
   private double meanItemCount;
 
@@ -20,10 +20,6 @@ public final class Pacer {
     this.intervalNanos = intervalNanos;
     this.burstCount = burstCount;
     refillBucket(nowNanos);
-  }
-
-  public void setIntervalNanos(long intervalNanos) {
-    this.intervalNanos = intervalNanos;
   }
 
   /** Returns the time until the next batch is allowed, which is not positive if it is now. */

@@ -41,8 +41,6 @@ import org.slf4j.LoggerFactory;
  * worker had died.
  */
 public final class WorkerNode implements AutoCloseable {
-  /** How often a busy loop is woken on a half-loaded machine. See journal/wake-up-pacing.md. */
-  public static final Duration WAKE_UP_INTERVAL = Duration.ofNanos(1_700_000);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerNode.class);
 
@@ -195,7 +193,7 @@ public final class WorkerNode implements AutoCloseable {
     NettyEventLoop loop =
         new NettyEventLoop(
             "executor-" + number,
-            WAKE_UP_INTERVAL,
+            Duration.ZERO,
             ScriptEngine.THREAD_STACK_BYTES,
             error -> background.execute(() -> replaceFailedExecutor(number, error)));
     ScriptEngine engine =

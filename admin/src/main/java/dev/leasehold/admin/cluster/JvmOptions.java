@@ -32,11 +32,10 @@ public record JvmOptions(int coreCount, long memoryMebibytes) {
   }
 
   /**
-   * Returns the defaults for the node at {@code index} among those of its role, followed by {@code
-   * overrides}; the JVM uses an option's last value.
+   * Returns the defaults for a node of {@code role}, followed by {@code overrides}; the JVM uses an
+   * option's last value.
    */
-  List<String> select(
-      NodeRole role, int index, int workerCount, int storeCount, List<String> overrides) {
+  List<String> select(NodeRole role, int workerCount, int storeCount, List<String> overrides) {
     int peerCount = role == NodeRole.WORKER ? workerCount : storeCount;
     long roleMebibytes = memoryMebibytes * (role == NodeRole.WORKER ? 34 : 17) / 100;
     long heapMebibytes = Math.clamp(roleMebibytes / peerCount, 128, 8192);
@@ -52,15 +51,9 @@ public record JvmOptions(int coreCount, long memoryMebibytes) {
     }
     boolean dividesCores = IS_LINUX && coreCount >= MIN_DIVIDED_CORE_COUNT;
     if (dividesCores) {
-      int workerCoreCount = (int) (coreCount * WORKER_CORE_FRACTION);
-      int offset = role == NodeRole.WORKER ? 0 : workerCoreCount;
-      int roleCoreCount = role == NodeRole.WORKER ? workerCoreCount : coreCount - workerCoreCount;
-      int firstCore = offset + index * roleCoreCount / peerCount;
-      int lastCore = Math.max(firstCore, offset + (index + 1) * roleCoreCount / peerCount - 1);
-
       if (role == NodeRole.WORKER) {
         // A worker starts one executor for every two processors.
-        processorCount = 2 * (lastCore - firstCore + 1);
+        processorCount = 2 * Math.max(1, (int) (coreCount * WORKER_CORE_FRACTION) / workerCount);
       }
     }
     options.add("-XX:ActiveProcessorCount=" + processorCount);

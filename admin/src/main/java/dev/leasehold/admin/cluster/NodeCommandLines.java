@@ -95,8 +95,8 @@ public final class NodeCommandLines {
       }
       overrides.addAll(JvmOptions.readOverrides(node.role()));
     }
-    int index = (node.role() == NodeRole.WORKER ? workers : stores).indexOf(node);
-    return machine.select(node.role(), index, workers.size(), stores.size(), overrides);
+
+    return machine.select(node.role(), workers.size(), stores.size(), overrides);
   }
 
   private String formatStoreAddresses() {

@@ -21,8 +21,7 @@ public final class NodeResources implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeResources.class);
 
   // See journal/wake-up-pacing.md.
-  private static final Duration CLIENT_WAKE_UP_INTERVAL = Duration.ofNanos(600_000);
-  private static final Duration GROUP_WAKE_UP_INTERVAL = Duration.ofNanos(300_000);
+  private static final Duration CLIENT_WAKE_UP_INTERVAL = Duration.ofNanos(300_000);
 
   private final DatabaseOptions databaseOptions = new DatabaseOptions();
   private final NettyEventLoop peerLoop;
@@ -46,8 +45,7 @@ public final class NodeResources implements AutoCloseable {
     peerLoop = new NettyEventLoop("store-peers", fatalErrorHandler);
     probeLoop = new NettyEventLoop("store-probes", fatalErrorHandler);
     for (int index = 0; index < Math.clamp(processorCount / 2, 1, shardCount); index++) {
-      groupLoops.add(
-          new NettyEventLoop("store-group-" + index, GROUP_WAKE_UP_INTERVAL, errorHandler));
+      groupLoops.add(new NettyEventLoop("store-group-" + index, errorHandler));
     }
     // On few cores, a separate client loop would only add a thread hand-off to every frame.
     clientLoops =

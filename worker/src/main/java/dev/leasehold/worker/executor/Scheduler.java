@@ -2,7 +2,6 @@ package dev.leasehold.worker.executor;
 
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Pacer;
-import dev.leasehold.transport.Tuning;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +27,7 @@ final class Scheduler {
   private static final int INPUT_TO_WAKE_TIME_RATIO = 6;
   private static final long MAX_WAKE_DELAY_NANOS = 1_000_000_000L;
 
+  private static final long ALARM_INTERVAL_NANOS = 8_000_000;
   private static final int BURST_ALARM_COUNT = 16;
 
   /** What the scheduler runs. */
@@ -72,7 +72,7 @@ final class Scheduler {
   Scheduler(EventLoop loop, TurnClock clock) {
     this.loop = loop;
     this.clock = clock;
-    alarms = new Pacer(Tuning.alarmNanos, BURST_ALARM_COUNT, loop.getNanoTime());
+    alarms = new Pacer(ALARM_INTERVAL_NANOS, BURST_ALARM_COUNT, loop.getNanoTime());
   }
 
   void start(Tasks tasks, Runnable flushOutput, BooleanSupplier isStoreLagging) {
@@ -143,7 +143,7 @@ final class Scheduler {
       return;
     }
     clock.refresh();
-    sliceEndNanos = clock.getNanoTime() + Tuning.sliceNanos;
+    sliceEndNanos = clock.getNanoTime() + SLICE_NANOS;
     mayFillIdleTime = !isStoreLagging.getAsBoolean();
     wheel.advanceTo(clock.getUptimeMillis(), this::wakeNow);
     for (int count = 0; count < MAX_VISITS_PER_SLICE && hasWork() && !isSliceOver(); count++) {
@@ -246,7 +246,7 @@ final class Scheduler {
           () -> {
             if (alarmTimeMillis == timeMillis) {
               alarmTimeMillis = TimerWheel.NEVER;
-              alarms.setIntervalNanos(Tuning.alarmNanos);
+
               alarms.countBatch(loop.getNanoTime());
               requestSlice();
             }

@@ -1,7 +1,6 @@
 package dev.leasehold.store.shard.leader;
 
 import dev.leasehold.transport.DurationSum;
-import dev.leasehold.transport.Tuning;
 import java.util.ArrayDeque;
 
 /**
@@ -13,6 +12,11 @@ import java.util.ArrayDeque;
  * links wait longer and frames grow. See journal/frame-pacing.md.
  */
 final class FramePacer extends LeaderTerm.BufferedOutput {
+  /** The budget is 8,000 frames a second, plus one for about every 16 items. */
+  private static final long FRAME_NANOS = 125_000;
+
+  private static final long ITEM_NANOS = 8_000;
+  private static final long MIN_TIMER_NANOS = 250_000;
   private static final long BURST_NANOS = 2_000_000;
 
   private final LeaderTerm term;
@@ -55,13 +59,13 @@ final class FramePacer extends LeaderTerm.BufferedOutput {
       if (itemCount > 0) {
         delays.add(delayNanos);
         long debtNanos = Math.max(nextFrameNanos - now, -BURST_NANOS);
-        nextFrameNanos = now + debtNanos + Tuning.frameNanos - itemCount * Tuning.itemNanos;
+        nextFrameNanos = now + debtNanos + FRAME_NANOS - itemCount * ITEM_NANOS;
       }
     }
     if (!waiting.isEmpty() && !isTimerSet) {
       isTimerSet = true;
       term.schedule(
-          Math.max(Tuning.timerNanos, nextFrameNanos - now),
+          Math.max(MIN_TIMER_NANOS, nextFrameNanos - now),
           () -> {
             isTimerSet = false;
             flush();

@@ -11,7 +11,6 @@ import dev.leasehold.store.shard.state.PreparedCommand;
 import dev.leasehold.store.shard.state.StorageKeys;
 import dev.leasehold.transport.DurationSum;
 import dev.leasehold.transport.Pacer;
-import dev.leasehold.transport.Tuning;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,6 +26,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class Proposer extends LeaderTerm.BufferedOutput {
   private static final int MAX_ENTRY_BYTES = 2 << 20;
+
+  /**
+   * Covers a sync and a round trip of several milliseconds. Set the property to 1 where the nodes
+   * outnumber the cores that they share: that halves the latency of calls there, but with spare
+   * cores it makes a call wait for the previous commit. See journal/cold-cluster-on-two-cores.md.
+   */
+  private static final int MAX_ENTRIES_IN_FLIGHT =
+      Integer.getInteger("leasehold.maxEntriesInFlight", 8);
+
+  /**
+   * The least time between two entries of a busy shard. An entry costs a sync and about ten thread
+   * wake-ups on each replica, whatever its size, and a chain of calls waits for only one.
+   */
+  private static final long ROUND_INTERVAL_NANOS = 1_500_000;
 
   /** A shard that was idle may start this many rounds at once, so a lone call never waits. */
   private static final int BURST_ROUND_COUNT = 16;
@@ -53,7 +66,7 @@ final class Proposer extends LeaderTerm.BufferedOutput {
 
   Proposer(LeaderTerm term) {
     this.term = term;
-    rounds = new Pacer(Tuning.entryNanos, BURST_ROUND_COUNT, term.loop.getNanoTime());
+    rounds = new Pacer(ROUND_INTERVAL_NANOS, BURST_ROUND_COUNT, term.loop.getNanoTime());
   }
 
   /** Must precede the first proposal. */
@@ -112,7 +125,7 @@ final class Proposer extends LeaderTerm.BufferedOutput {
     requireNonNull(delivery).routeProposals();
     term.frames.flush();
     boolean hasWork = !pending.isEmpty() || (!confirmations.isEmpty() && !isConfirming);
-    if (inFlight.size() >= Tuning.entriesInFlight || !hasWork || !tryStartRound()) {
+    if (inFlight.size() >= MAX_ENTRIES_IN_FLIGHT || !hasWork || !tryStartRound()) {
       return;
     }
     if (!pending.isEmpty()) {
@@ -135,7 +148,7 @@ final class Proposer extends LeaderTerm.BufferedOutput {
     long now = term.loop.getNanoTime();
     long delayNanos = rounds.getDelayNanos(now);
     if (delayNanos <= 0) {
-      rounds.setIntervalNanos(Tuning.entryNanos);
+
       rounds.countBatch(now);
     } else if (!isWaiting) {
       isWaiting = true;

@@ -29,12 +29,6 @@ public final class MessageMap<V> {
     int count;
     int firstIndex;
 
-    boolean contains(TurnInput.MessageId id) {
-      return sourceId == id.sourceId()
-          && batchNumber == id.batchNumber()
-          && baseIndex == id.index() - getSlot(id);
-    }
-
     Group selectBatch(TurnInput.MessageId id) {
       sourceId = id.sourceId();
       batchNumber = id.batchNumber();
