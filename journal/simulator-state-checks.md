@@ -59,8 +59,10 @@ Each mutant reloaded every class, and so started the script engine cold.
    loader can define.
 2. Redefining classes in place with an agent detected the second defect in 0.7 s, and then crashed the JVM (25.0.3) in
    `VM_RedefineClasses::load_new_class_versions` while reverting the third.
-3. Kept: a mutant of `shard.leader` or `gateway.forwarding`, which have no codecs, reloads only that part and the simulator.
-   The rules of early delivery use directed tests instead of seeds.
+3. Reloading only `shard.leader` or `gateway.forwarding`, which have no codecs, left the other mutants at 5 to 11 s each.
+4. Kept: all mutants share a parent loader with `protocol`, `transport` and `script`, whose codec generator is changed to
+   use a lookup from the record's loader. The rules of early delivery use directed tests instead of seeds. So does the
+   backup without held channels, for which a seed search took 39 s.
 
 ## The benchmark's respawn check
 

@@ -131,6 +131,20 @@ class EarlyDeliveryTest {
   }
 
   @Test
+  void backupIsConsistentWhileChainsCrossShards() {
+    startCluster(2);
+    cluster.shards.forEach(group -> group.addCommitDelay(3 * Scheduler.MILLISECOND));
+    for (int round = 0; round < 3; round++) {
+      startChain("send", createLongRoute(200));
+      CompletableFuture<Integer> visitCount = new CompletableFuture<>();
+      new SimulatedBackup(cluster).start(() -> visitCount.complete(cluster.getScriptLog().size()));
+      assertThat(cluster.waitFor(visitCount) % 200).as("the chain outlasts the backup").isPositive();
+      cluster.waitUntilIdle();
+    }
+    assertThat(readField(1, "visitCount")).isEqualTo(3 * 200 / BOX_COUNT);
+  }
+
+  @Test
   void deliversNothingBehindAnUncommittedRevocation() {
     startCluster(1);
     shard.addCommitDelay(STALL_NANOS);

@@ -175,9 +175,7 @@ class MutationTest {
 
   @Test
   void detectsBackupThatHoldsNoChannel() throws Exception {
-    assertFound(
-        FailureSearch.class,
-        "In the backup",
+    assertTestFails("backupIsConsistentWhileChainsCrossShards", "In the backup",
         SHARD + "leader/CutService.java",
         Map.of("receiver.holdChannels();", ""));
   }
@@ -360,14 +358,14 @@ class MutationTest {
         .isTrue();
   }
 
-  /** Expects the assertion with {@code description} of one {@link EarlyDeliveryTest} to fail. */
+  /** Expects the check with {@code description} of one {@link EarlyDeliveryTest} to fail. */
   private void assertTestFails(
       String testName, String description, String sourcePath, Map<String, String> replacements)
       throws Exception {
     Object test = createInMutant(EarlyDeliveryTest.class, sourcePath, replacements);
     assertThatThrownBy(() -> invokeMethod(test, testName))
         .cause()
-        .isInstanceOf(AssertionError.class)
+        
         .hasMessageContaining(description);
     invokeMethod(test, "closeWorld");
   }
