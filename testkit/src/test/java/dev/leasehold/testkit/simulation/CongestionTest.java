@@ -216,16 +216,17 @@ class CongestionTest {
 
   @Test
   void leaderOfSeveralTermsDeliversABacklogOnce() {
-    callMethod("box/sink", "setAction", "'none'");
-    cluster.workers.get("worker-0").executorThread.setTurnCostNanos(Scheduler.MILLISECOND / 2);
     SimulatedGroup shard = cluster.shards.getFirst();
     shard.restrictLeaders(shard.findLeaderName()::equals);
-    shard.addCommitDelay(300 * Scheduler.MILLISECOND);
-    // Some messages are stored and some in memory, and the next term gets their consumption resent.
-    broadcast(SINK, 400, 1_000);
-    shard.deposeLeader(1, 0);
+    setReserved(SINK, true);
+    // All enter the window, and the oldest then move to storage.
+    broadcast(SINK, 300, 1_000);
+    shard.deposeLeader(1);
+    // The others move there from the next term's backlog.
+    broadcast(SINK, 300, 1_000);
+    setReserved(SINK, false);
     cluster.waitUntilIdle();
-    assertThat(sumCounts(SINK)).isEqualTo(400);
+    assertThat(sumCounts(SINK)).isEqualTo(600);
   }
 
   private void broadcast(List<String> targets, int count, int length) {
