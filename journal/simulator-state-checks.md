@@ -36,7 +36,7 @@ trimmed <= received <= sent. Continuing the world from it would need a second hi
 | Reading, then a test | Requests held by locked items filled the executor's window of 64 MiB. No object of that executor got another input, nor did the decisions | Requests stop at 48 MiB, small inputs of short queues at 56, and continuations, which may overtake, at 64 |
 | Reading, then a test | A new leader read a whole window of stored messages, with payloads, for each receiver: 1,294 bytes allocated per waiting message | Stored messages enter a window only as they can be delivered, and without their payload |
 | Seed 3 | A gateway that had been cut off for 2.5 s answered a resend with `outcome_unknown`, against P5 | A resend shares the original's attempts only if it could have been forwarded |
-| Reading | A replica that led again found its previous term's queue entry attached to a message in a backlog | Attachments are cleared at the start of a term |
+| Reading, then a test | A replica that led again found its previous term's queue entry attached to a message in a backlog, and never delivered the message | Attachments are cleared at the start of a term |
 | Reading | Backpressure kept each pair of root and receiver, and merged them twice a second | One entry per root, for the receiver that has been congested longest. With the latest one, a fast receiver would release the root again and again |
 | Reading | The last waiting message of a fan-out retained an array with a slot for each of its batch's messages | Groups of 128 |
 
@@ -51,6 +51,16 @@ Not changed:
 - A quarantined object that holds over 1 MiB of responses gets no further message until the quarantine ends, so its callers
   wait instead of failing.
 
+After the fixes, 120 further seeds passed in 124 s on one core.
+
+## Backlogs on a real cluster
+
+1,000 objects tick every 100 ms and send through a relay to a slow sink, 1 KB each. Three stores have 160 MiB of heap each.
+
+- Version 0.1.0, with two shards, lost two stores to `OutOfMemoryError` within 12 s. This version opened that directory with
+  the same heap, and another object answered in 48 ms. With ticks paused and a fast sink deployed, the world was idle 11 s
+  later, and the sink had all 58,738 messages in order.
+
 ## The cost of planted defects
 
 Each mutant reloaded every class, and so started the script engine cold.
@@ -63,6 +73,9 @@ Each mutant reloaded every class, and so started the script engine cold.
 4. Kept: all mutants share a parent loader with `protocol`, `transport` and `script`, whose codec generator is changed to
    use a lookup from the record's loader. The rules of early delivery use directed tests instead of seeds. So does the
    backup without held channels, for which a seed search took 39 s.
+
+The 19 defects took under 117 s on two overloaded cores, 87 s of it in the nine searches for a violated promise, whose
+seeds now do more work. A gain over the earlier 50 s is therefore not shown.
 
 ## The benchmark's respawn check
 

@@ -138,7 +138,9 @@ class EarlyDeliveryTest {
       startChain("send", createLongRoute(200));
       CompletableFuture<Integer> visitCount = new CompletableFuture<>();
       new SimulatedBackup(cluster).start(() -> visitCount.complete(cluster.getScriptLog().size()));
-      assertThat(cluster.waitFor(visitCount) % 200).as("the chain outlasts the backup").isPositive();
+      assertThat(cluster.waitFor(visitCount) % 200)
+          .as("the chain outlasts the backup")
+          .isPositive();
       cluster.waitUntilIdle();
     }
     assertThat(readField(1, "visitCount")).isEqualTo(3 * 200 / BOX_COUNT);

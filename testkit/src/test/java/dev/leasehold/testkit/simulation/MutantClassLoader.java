@@ -1,17 +1,18 @@
 package dev.leasehold.testkit.simulation;
 
-import java.nio.file.Files;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.regex.Pattern;
-import java.util.HashMap;
-import java.nio.file.Path;
-import java.util.stream.Stream;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.io.InputStream;
-import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.invoke.MethodHandles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads the product's classes again, with one source file changed. Defects therefore exist only in
@@ -22,7 +23,8 @@ import javax.tools.ToolProvider;
  * from its record's class loader.
  */
 final class MutantClassLoader extends ClassLoader {
-  private static final Pattern SHARED_CLASSES = Pattern.compile("dev.leasehold.(protocol|transport|script)\\.");
+  private static final Pattern SHARED_CLASSES =
+      Pattern.compile("dev.leasehold.(protocol|transport|script)\\.");
   private static @Nullable ClassLoader sharedParent;
 
   private final Map<String, byte[]> changedClasses;
@@ -34,7 +36,8 @@ final class MutantClassLoader extends ClassLoader {
     private LookupHolder() {}
   }
 
-  MutantClassLoader(Path sourceFile, Map<String, String> replacements, Path classDirectory) throws IOException {
+  MutantClassLoader(Path sourceFile, Map<String, String> replacements, Path classDirectory)
+      throws IOException {
     this(getSharedParent(classDirectory), compileSource(sourceFile, replacements, classDirectory));
   }
 
@@ -44,8 +47,10 @@ final class MutantClassLoader extends ClassLoader {
   }
 
   @Override
-  protected synchronized Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-    boolean isShared = getParent() instanceof MutantClassLoader && SHARED_CLASSES.matcher(name).lookingAt();
+  protected synchronized Class<?> loadClass(String name, boolean resolve)
+      throws ClassNotFoundException {
+    boolean isShared =
+        getParent() instanceof MutantClassLoader && SHARED_CLASSES.matcher(name).lookingAt();
     if (isShared || !name.startsWith("dev.leasehold.")) {
       return super.loadClass(name, resolve);
     }
@@ -55,7 +60,8 @@ final class MutantClassLoader extends ClassLoader {
     }
     String path = name.replace('.', '/') + ".class";
     try (InputStream original = getResourceAsStream(path)) {
-      byte[] bytes = changedClasses.containsKey(path) ? changedClasses.get(path) : original.readAllBytes();
+      byte[] bytes =
+          changedClasses.containsKey(path) ? changedClasses.get(path) : original.readAllBytes();
       return defineClass(name, bytes, 0, bytes.length);
     } catch (IOException error) {
       throw new ClassNotFoundException(name, error);
@@ -80,8 +86,8 @@ final class MutantClassLoader extends ClassLoader {
   }
 
   /** Returns the class files by resource path. */
-  private static Map<String, byte[]> compileSource(Path sourceFile, Map<String, String> replacements, Path classDirectory)
-      throws IOException {
+  private static Map<String, byte[]> compileSource(
+      Path sourceFile, Map<String, String> replacements, Path classDirectory) throws IOException {
     String source = Files.readString(sourceFile);
     for (Map.Entry<String, String> replacement : replacements.entrySet()) {
       assertThat(source).containsOnlyOnce(replacement.getKey());
@@ -90,7 +96,12 @@ final class MutantClassLoader extends ClassLoader {
     Path outputDirectory = Files.createTempDirectory(classDirectory, "mutant");
     Path mutantFile = Files.writeString(outputDirectory.resolve(sourceFile.getFileName()), source);
     String[] arguments = {
-      "-proc:none", "-cp", System.getProperty("java.class.path"), "-d", outputDirectory.toString(), mutantFile.toString()
+      "-proc:none",
+      "-cp",
+      System.getProperty("java.class.path"),
+      "-d",
+      outputDirectory.toString(),
+      mutantFile.toString()
     };
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
     Map<String, byte[]> classes = new HashMap<>();

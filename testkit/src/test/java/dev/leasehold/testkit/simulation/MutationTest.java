@@ -175,7 +175,9 @@ class MutationTest {
 
   @Test
   void detectsBackupThatHoldsNoChannel() throws Exception {
-    assertTestFails("backupIsConsistentWhileChainsCrossShards", "In the backup",
+    assertTestFails(
+        "backupIsConsistentWhileChainsCrossShards",
+        "In the backup",
         SHARD + "leader/CutService.java",
         Map.of("receiver.holdChannels();", ""));
   }
@@ -365,7 +367,6 @@ class MutationTest {
     Object test = createInMutant(EarlyDeliveryTest.class, sourcePath, replacements);
     assertThatThrownBy(() -> invokeMethod(test, testName))
         .cause()
-        
         .hasMessageContaining(description);
     invokeMethod(test, "closeWorld");
   }
