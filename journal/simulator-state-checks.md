@@ -60,6 +60,11 @@ After the fixes, 120 further seeds passed in 124 s on one core.
 - Version 0.1.0, with two shards, lost two stores to `OutOfMemoryError` within 12 s. This version opened that directory with
   the same heap, and another object answered in 48 ms. With ticks paused and a fast sink deployed, the world was idle 11 s
   later, and the sink had all 58,738 messages in order.
+- This version, with one shard, had 19,539 queued inputs after 60 s, where unthrottled ticks send 600,000. No store ran out of
+  memory, and another object answered in 10 to 19 ms. A fan-out of 900 KB to 600 objects then reached its last receiver within
+  7 s, and slowed that object to 270 ms at most.
+- Every query of the relay in that run exceeded its timeout of 1 s, so the queue was measured only at the end. The probable
+  cause, not verified, is that the relay shared the sink's executor and had a full window of its own.
 
 ## The cost of planted defects
 
