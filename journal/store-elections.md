@@ -86,6 +86,7 @@ Single runs on two shared cores, at a load of at most 80 operations a second.
 |---|---|---|
 | All of a leader's connections reset | Three nodes in one JVM, until a client's change has committed in all three groups | 94, 248, 61 and 54 ms |
 | A leader goes silent | The same | 749 ms |
+| SIGKILL of the leader, until "leading" | Six or eight processes, shortly after their start | About 0.5 s |
 | Planned transfer, from "stopped leading" to "leading" | Six processes | 12 to 55 ms once the code has run; 75 to 240 ms in a JVM that has just started or on saturated cores |
 
 The 248 ms came immediately after the previous fault had been repaired, probably while the third node was still
