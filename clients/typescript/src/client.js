@@ -1,9 +1,12 @@
 /** @import { CallOptions, ClientOptions, Problem, SubscribeOptions, Subscription } from "./index.js" */
+/** @import { FeedEntry, FeedOptions, ServiceHandlers, ServiceOptions } from "./index.js" */
+/** @import { ClaimHandler } from "./queue-consumer.js" */
 /** @import { Notification } from "./connection.js" */
 import { computeBackoffMs } from "./backoff.js";
 import { Connector } from "./connector.js";
 import { createError, isRetryable } from "./errors.js";
 import { PendingCall } from "./pending-call.js";
+import { createFeedHandler, createServiceHandler, QueueConsumer } from "./queue-consumer.js";
 
 /**
  * @typedef {object} ActiveSubscription
@@ -25,6 +28,8 @@ export class LeaseholdClient {
   #calls = new Set();
   /** @type {Map<string, ActiveSubscription>} */
   #subscriptions = new Map();
+  /** @type {Set<QueueConsumer>} */
+  #consumers = new Set();
   #isClosed = false;
   /** The subject of the token that was accepted last. */
   #subject = "";
@@ -98,13 +103,56 @@ export class LeaseholdClient {
     });
   }
 
+  /**
+   * @param {string} service
+   * @param {ServiceHandlers} handlers
+   * @param {ServiceOptions} options
+   */
+  async serveRequests(service, handlers, { concurrency = 32, onError } = {}) {
+    if (!Number.isInteger(concurrency) || concurrency < 1) throw new TypeError(`concurrency (${concurrency}) must be a positive integer`);
+    return this.#startConsumer("service", service, createServiceHandler(handlers), { group: "default", concurrency, onError });
+  }
+
+  /**
+   * @param {string} topic
+   * @param {FeedOptions} options
+   * @param {(entries: FeedEntry<any>[]) => unknown} onBatch
+   */
+  async consumeFeed(topic, options, onBatch) {
+    const { group, onError } = options;
+    if (typeof group !== "string" || group.length < 1 || group.length > 256) throw new TypeError(`group (${group}) must be a string of 1 to 256 characters`);
+    return this.#startConsumer("feed", topic, createFeedHandler(topic, options, onBatch), { group, concurrency: 1, onError });
+  }
+
   close() {
     this.#isClosed = true;
+    this.#consumers.forEach((consumer) => consumer.abort());
     this.#connector.close();
     for (const subscription of this.#subscriptions.values()) {
       if (!subscription.settleStart) this.#removeSubscription(subscription);
     }
     this.#failAllRequests({ code: "unavailable", detail: "the client was closed" });
+  }
+
+  /**
+   * @param {"feed" | "service"} kind
+   * @param {string} name
+   * @param {ClaimHandler} handleClaim
+   * @param {ServiceOptions & { group: string, concurrency: number }} options
+   */
+  async #startConsumer(kind, name, handleClaim, options) {
+    if (typeof name !== "string" || !/^\w[\w.-]{0,63}$/.test(name)) {
+      throw new TypeError(`the ${kind}'s name (${name}) must have 1 to 64 letters, digits, '_', '.' or '-'`);
+    }
+    const consumer = new QueueConsumer(
+      async (method, args) => (await this.call(`leasehold-${kind}/${name}`, method, { ...args, group: options.group })).result,
+      handleClaim,
+      options,
+    );
+    const close = () => consumer.close().finally(() => this.#consumers.delete(consumer));
+    this.#consumers.add(consumer);
+    await consumer.start().catch((error) => close().then(() => Promise.reject(error)));
+    return { close };
   }
 
   #requireOpen() {

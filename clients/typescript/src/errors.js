@@ -39,3 +39,12 @@ export function createError(problem, callId) {
 export function isRetryable({ code }) {
   return code === "unavailable" || code === "overloaded" || code === "outcome_unknown";
 }
+
+/**
+ * @param {string} reason
+ * @param {unknown} [details]
+ * @returns {never}
+ */
+export function refuse(reason, details) {
+  throw new RefusedError({ code: "refused", detail: reason, reason, details });
+}

@@ -87,6 +87,55 @@ export interface Subscription {
   close(): void;
 }
 
+/** Throws a {@link RefusedError}. In a service's handler, it makes `ctx.callService` reject as `refused`. */
+export function refuse(reason: string, details?: unknown): never;
+
+/** One `ctx.callService`. */
+export interface ServiceRequest {
+  /** The same in every delivery of the request. Use it as an idempotency key. */
+  id: string;
+  /** The calling object. */
+  object: string;
+  /** When the script stops waiting, in milliseconds since 1970. */
+  deadlineMs: number;
+}
+
+/** By method. The result, which may be a promise, or the thrown error is the response. */
+export type ServiceHandlers = Record<string, (args: any, request: ServiceRequest) => unknown>;
+
+export interface ServiceOptions {
+  /** The most requests that this process handles at a time. Default 32. */
+  concurrency?: number;
+  /** Gets the errors after which the client tries again. Default: `console.error`. */
+  onError?: (error: unknown) => void;
+}
+
+/** One `ctx.publish(topic, data)`. */
+export interface FeedEntry<Data = unknown> {
+  /** The same in every delivery of the entry, and never reused. */
+  id: string;
+  /** Counts the topic's entries from 0. */
+  offset: number;
+  /** The publishing object. */
+  object: string;
+  timeMs: number;
+  data: Data;
+}
+
+export interface FeedOptions {
+  /** The name under which the position is stored. A new group starts at the topic's first entry. */
+  group: string;
+  /** The offsets `from` to `to`, inclusive, are no longer retained. Default: `onError`. */
+  onGap?: (gap: { from: number; to: number }) => unknown;
+  /** Gets the errors after which the client tries again, also those of `onBatch`. Default: `console.error`. */
+  onError?: (error: unknown) => void;
+}
+
+export interface Consumer {
+  /** Takes no more work, and resolves when the running handlers have ended. */
+  close(): Promise<void>;
+}
+
 /** Connects in the background, and stays connected until closed. */
 export class LeaseholdClient {
   constructor(options: ClientOptions);
@@ -104,6 +153,15 @@ export class LeaseholdClient {
    * emitted after the promise resolves is delivered or is covered by a gap.
    */
   subscribe(objectId: string, options: SubscribeOptions): Promise<Subscription>;
+
+  /** Answers `ctx.callService(service, ...)`, sharing the requests with other processes. Needs a service token. */
+  serveRequests(service: string, handlers: ServiceHandlers, options?: ServiceOptions): Promise<Consumer>;
+
+  /**
+   * Passes a topic's entries to `onBatch`, in order and at least once. The group's position advances
+   * when `onBatch` has returned or its promise has resolved. Needs a service token.
+   */
+  consumeFeed<Data = unknown>(topic: string, options: FeedOptions, onBatch: (entries: FeedEntry<Data>[]) => unknown): Promise<Consumer>;
 
   /** Closes the connection, rejects unfinished calls and ends all subscriptions. */
   close(): void;

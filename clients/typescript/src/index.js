@@ -1,2 +1,2 @@
 export { LeaseholdClient } from "./client.js";
-export { LeaseholdError, RefusedError } from "./errors.js";
+export { LeaseholdError, refuse, RefusedError } from "./errors.js";

@@ -86,6 +86,13 @@ public interface ScriptHost {
 
   void emit(ObjectEvent event);
 
+  void callService(long handlerId, int operationIndex, ServiceCall call);
+
+  void publish(String topic, byte[] data);
+
+  /** Mints {@code difference}, or burns it if it is negative. */
+  void changeBalance(String currency, long difference);
+
   /** Sets or replaces a timer. {@code method} is a method of the object's type. */
   void setTimer(String name, long delayMillis, String method, byte[] arguments);
 

@@ -172,6 +172,13 @@ declare module "leasehold" {
     destroy(options?: { whenIdle?: boolean }): Promise<void>;
     /** A durable wait of up to an hour. Other handlers run meanwhile. */
     sleep(delayMs: number): Promise<void>;
+    /**
+     * Sends a durable request to the studio's own process, once this turn is saved. After `timeoutMs`, by default
+     * 60,000, it rejects with the code `outcome_unknown` and the reason `timeout`.
+     */
+    callService(service: string, method: string, args?: unknown, options?: { timeoutMs?: number }): Promise<any>;
+    /** Appends to a durable feed, exactly once if this turn is saved. */
+    publish(topic: string, data?: unknown): void;
     startTicks(): void;
     stopTicks(): void;
     /** Runs `method` once after `delayMs`, replacing any timer with this name. */

@@ -1,5 +1,6 @@
 package dev.leasehold.client;
 
+import java.util.Map;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
@@ -100,6 +101,34 @@ public final class LeaseholdClient implements AutoCloseable {
   public Subscription subscribe(
       String objectId, long afterEventId, Consumer<Notification> listener) {
     return startSubscription(objectId, afterEventId, listener);
+  }
+
+  /**
+   * Answers {@code ctx.callService(service, ...)}, up to 32 requests at a time, and shares the
+   * requests with other processes. It needs a service token.
+   *
+   * @param handlers by method
+   */
+  public QueueConsumer serveRequests(String service, Map<String, ServiceHandler> handlers) {
+    return serveRequests(service, handlers, 32);
+  }
+
+  /** Like {@link #serveRequests(String, Map)}, with up to {@code concurrency} requests at a time. */
+  public QueueConsumer serveRequests(String service, Map<String, ServiceHandler> handlers, int concurrency) {
+    Map<String, ServiceHandler> copy = Map.copyOf(handlers);
+    return new QueueConsumer(this, "service", service, "default", concurrency, (queue, claim) -> ClaimHandlers.answerRequest(queue, claim, copy)).start();
+  }
+
+  /**
+   * Passes a topic's entries to {@code onBatch}, in order and at least once. The stored position of
+   * {@code group} advances when it returns. It needs a service token.
+   */
+  public QueueConsumer consumeFeed(String topic, String group, Consumer<FeedBatch> onBatch) {
+    return new QueueConsumer(this, "feed", topic, group, 1, (queue, claim) -> ClaimHandlers.deliverBatch(queue, claim, onBatch)).start();
+  }
+
+  boolean isClosed() {
+    return executor.isShutdown();
   }
 
   /** Closes the connection, fails unfinished calls and ends all subscriptions. */

@@ -1,5 +1,6 @@
 package dev.leasehold.gateway.api;
 
+import dev.leasehold.gateway.forwarding.LongPoll;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.auth.PlayerQuotas;
 import dev.leasehold.gateway.auth.Principal;
@@ -92,8 +93,7 @@ public final class ObjectApi {
       }
       PlayerQuotas.requireExpiringCallId(CallIds.normalize(callId), loop.getTimeMillis());
     }
-    forwarder.submitCall(
-        Call.createInvocation(
+    forwardCall(LongPoll.isClaim(principal.role(), invocation.objectId(), invocation.method()), Call.createInvocation(
             principal.role(),
             invocation.objectId(),
             invocation.method(),
@@ -154,6 +154,14 @@ public final class ObjectApi {
 
   long getTimeMillis() {
     return loop.getTimeMillis();
+  }
+
+  private void forwardCall(boolean isLongPoll, Call call, Consumer<ObjectReply> replyConsumer) {
+    if (isLongPoll) {
+      new LongPoll(loop, forwarder, call, replyConsumer).start();
+    } else {
+      forwarder.submitCall(call, replyConsumer);
+    }
   }
 
   private void admitRequest(Principal principal, int byteCount, long nowNanos) {

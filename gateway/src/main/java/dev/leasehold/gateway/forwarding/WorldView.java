@@ -1,5 +1,6 @@
 package dev.leasehold.gateway.forwarding;
 
+import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.auth.Role;
@@ -26,6 +27,7 @@ public final class WorldView {
   public WorldView(WorldSettings settings, ReleaseManifest manifest) {
     this.settings = settings;
     manifest.types().forEach(type -> types.put(type.name(), type));
+ RuntimeTypes.listConsumerTypes().forEach(type -> types.put(type.name(), type));
   }
 
   long getVersion() {

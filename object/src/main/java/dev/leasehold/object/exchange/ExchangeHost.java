@@ -120,4 +120,9 @@ public interface ExchangeHost {
 
   /** Rejects a promise; ignored if its handler has ended. */
   void rejectOperation(OperationId operation, Failure failure);
+
+  /** Returns whether the world has the ledger feed. */
+  boolean publishesLedger();
+
+  void publishToLedger(String dataJson);
 }

@@ -399,6 +399,9 @@ final class Initiator {
     if (exchange.request.kind() == Kind.DESTROY || Plans.destroysObject(legs, objectId)) {
       participant.destroyObject();
     }
+    if (host.publishesLedger()) {
+      ExchangeJson.formatLedgerEntries(exchange.getId(), moves, legs.transfers()).forEach(host::publishToLedger);
+    }
     settlements.forEach(participant::sendStep);
     cancelReservations(exchange, settlements.keySet());
     state.recordChange(new SetDecidedMoves(exchange.getSequence(), moves));

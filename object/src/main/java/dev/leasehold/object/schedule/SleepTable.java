@@ -1,5 +1,8 @@
 package dev.leasehold.object.schedule;
 
+import dev.leasehold.protocol.codec.Added;
+import java.util.HashMap;
+import java.util.Map;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.Codec;
@@ -10,11 +13,19 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code ctx.sleep} promises of an object's suspended handlers. */
+/** The {@code ctx.sleep} promises and service timeouts of an object's suspended handlers. */
 public final class SleepTable {
-  /** A pending sleep, and also its logged change. A {@code dueTimeMillis} of 0 logs its removal. */
-  public record Sleep(long handlerId, int operationIndex, long dueTimeMillis) {
+  /**
+   * A pending sleep, and also its logged change. A {@code dueTimeMillis} of 0 logs its removal.
+   *
+   * @param requestId set if this is the timeout of a {@code ctx.callService}
+   */
+  public record Sleep(long handlerId, int operationIndex, long dueTimeMillis, @Added @Nullable String requestId) {
     static final Codec<Sleep> CODEC = Codec.of(Sleep.class);
+
+    public Sleep(long handlerId, int operationIndex, long dueTimeMillis) {
+      this(handlerId, operationIndex, dueTimeMillis, null);
+    }
   }
 
   private static final Comparator<Sleep> OPERATION_ORDER =
@@ -23,7 +34,8 @@ public final class SleepTable {
   private final TreeSet<Sleep> byOperation = new TreeSet<>(OPERATION_ORDER);
   private final TreeSet<Sleep> byDueTime =
       new TreeSet<>(Comparator.comparingLong(Sleep::dueTimeMillis).thenComparing(OPERATION_ORDER));
-  private final List<Sleep> unwrittenChanges = new ArrayList<>();
+  private final Map<String, Sleep> byRequestId = new HashMap<>();
+ private final List<Sleep> unwrittenChanges = new ArrayList<>();
 
   public int size() {
     return byOperation.size();
@@ -33,7 +45,11 @@ public final class SleepTable {
     return byDueTime.isEmpty() ? null : byDueTime.first();
   }
 
-  public void addSleep(Sleep sleep) {
+  public @Nullable Sleep findRequestTimeout(String requestId) {
+ return byRequestId.get(requestId);
+ }
+
+ public void addSleep(Sleep sleep) {
     recordChange(sleep);
   }
 
@@ -75,11 +91,17 @@ public final class SleepTable {
 
   private void applyChange(Sleep change) {
     Set<Sleep> replaced = byOperation.subSet(change, true, change, true);
-    replaced.forEach(byDueTime::remove);
+    for (Sleep sleep : replaced) {
+ byDueTime.remove(sleep);
+ byRequestId.remove(sleep.requestId());
+ }
     replaced.clear();
     if (change.dueTimeMillis() != 0) {
       byOperation.add(change);
       byDueTime.add(change);
+ if (change.requestId() != null) {
+ byRequestId.put(change.requestId(), change);
+ }
     }
   }
 }

@@ -105,6 +105,16 @@ final class TestWorld {
     }
 
     @Override
+    public boolean publishesLedger() {
+      return false;
+    }
+
+    @Override
+    public void publishToLedger(String dataJson) {
+      throw new AssertionError("published " + dataJson + " without a ledger feed");
+    }
+
+    @Override
     public boolean objectExists() {
       return exists;
     }

@@ -78,6 +78,7 @@ final class ContextObject {
     realm.defineFunction(context, "startTicks", _ -> setTicking(steps.get(), true));
     realm.defineFunction(context, "stopTicks", _ -> setTicking(steps.get(), false));
     LedgerFunctions.define(realm, context, steps);
+ QueueFunctions.define(realm, context, steps);
     realm.shareObject(context);
     return context;
   }
@@ -156,7 +157,7 @@ final class ContextObject {
     return addOperation(step, plan);
   }
 
-  private static Object addOperation(Step step, @Nullable Object plan) {
+  static Object addOperation(Step step, @Nullable Object plan) {
     Object promise = step.release.promises.createPromise();
     step.continuation.operations.add(new Continuation.Operation(promise, plan));
     step.continuation.outstandingCount++;
@@ -281,7 +282,7 @@ final class ContextObject {
         : step.stringify("args", value, MAX_ARGUMENT_BYTES);
   }
 
-  private static int computeHash(int seed, String name, byte[] json) {
+  static int computeHash(int seed, String name, byte[] json) {
     return 31 * (31 * seed + name.hashCode()) + Arrays.hashCode(json);
   }
 

@@ -288,7 +288,12 @@ final class GraalRelease implements LoadedRelease {
   }
 
   @Override
-  public Release getRelease() {
+ public boolean publishesLedger() {
+ return realm.sources.publishesLedger();
+ }
+
+ @Override
+ public Release getRelease() {
     return release;
   }
 

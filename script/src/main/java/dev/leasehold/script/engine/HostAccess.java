@@ -117,7 +117,7 @@ final class HostAccess {
         1,
         0,
         currency.hashCode() + Long.hashCode(difference),
-        target -> target.getLedger().adjustBalance(currency, difference));
+        target -> target.changeBalance(currency, difference));
     if (balanceChanges == null) {
       balanceChanges = new HashMap<>();
     }

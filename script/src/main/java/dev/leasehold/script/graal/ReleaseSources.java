@@ -31,7 +31,10 @@ public final class ReleaseSources {
    */
   private static final String LINES_COMMENT = "\n//# leaseholdLines=";
 
-  final Map<String, String> texts;
+  private static final int MAX_QUEUE_RETENTION_MIB = 16_384;
+
+ final Map<String, String> texts;
+ private boolean publishesLedger;
   private final List<String> mutableModules = new ArrayList<>();
   private final Map<String, List<String>> packagesByPath = new HashMap<>();
   private final Map<String, NavigableMap<Integer, Position>> lineMaps = new HashMap<>();
@@ -62,7 +65,8 @@ public final class ReleaseSources {
     if (!(document instanceof ObjectNode settings)) {
       throw new IllegalArgumentException("Expected a JSON object");
     }
-    Object setting = settings.get(MUTABLE_MODULES);
+    readQueueSettings(settings);
+ Object setting = settings.get(MUTABLE_MODULES);
     String expectation = MUTABLE_MODULES + " must be an array of package names and module paths";
     if (setting instanceof ArrayNode names) {
       for (int index = 0; index < names.size(); index++) {
@@ -74,6 +78,22 @@ public final class ReleaseSources {
     } else if (setting != null) {
       throw new IllegalArgumentException(expectation);
     }
+  }
+
+  private void readQueueSettings(ObjectNode settings) {
+    Object ledger = settings.get("publishLedger");
+    if (ledger != null && !(ledger instanceof Boolean)) {
+      throw new IllegalArgumentException("publishLedger must be true or false");
+    }
+    publishesLedger = ledger instanceof Boolean isEnabled && isEnabled;
+    Object retention = settings.get("queueRetentionMiB");
+    if (retention != null && !(retention instanceof Number size && size.doubleValue() >= 1 && size.doubleValue() <= MAX_QUEUE_RETENTION_MIB)) {
+      throw new IllegalArgumentException("queueRetentionMiB must be a number from 1 to " + MAX_QUEUE_RETENTION_MIB);
+    }
+  }
+
+  public boolean publishesLedger() {
+    return publishesLedger;
   }
 
   /** Returns whether {@code name} is that of a release's file, and not of a built-in module. */

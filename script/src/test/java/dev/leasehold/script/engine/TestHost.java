@@ -1,5 +1,6 @@
 package dev.leasehold.script.engine;
 
+import dev.leasehold.script.ServiceCall;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.protocol.object.ObjectEvent;
@@ -185,5 +186,20 @@ class TestHost implements ScriptHost, LedgerView {
   @Override
   public void adjustBalance(String currency, long difference) {
     balance += difference;
+  }
+
+  @Override
+  public void callService(long handlerId, int operationIndex, ServiceCall call) {
+    effects.add("callService " + call.service() + " " + call.method());
+  }
+
+  @Override
+  public void publish(String topic, byte[] data) {
+    effects.add("publish " + topic + " " + new String(data, UTF_8));
+  }
+
+  @Override
+  public void changeBalance(String currency, long difference) {
+    adjustBalance(currency, difference);
   }
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.worker.executor;
 
+import dev.leasehold.protocol.release.RuntimeTypes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -78,6 +79,16 @@ final class ExchangeBridge implements ExchangeHost {
       rejectOperation(operation, failure);
     }
     return failure == null;
+  }
+
+  @Override
+  public boolean publishesLedger() {
+    return handlers.getQueues().publishesLedger();
+  }
+
+  @Override
+  public void publishToLedger(String dataJson) {
+    handlers.getQueues().publishEntry(RuntimeTypes.LEDGER_TOPIC, dataJson);
   }
 
   @Override

@@ -49,7 +49,11 @@ final class HandlerRunner {
     return currentHandlerId;
   }
 
-  ExchangeBridge getExchangeHost() {
+  QueueBridge getQueues() {
+ return host.getQueues();
+ }
+
+ ExchangeBridge getExchangeHost() {
     return exchanges;
   }
 

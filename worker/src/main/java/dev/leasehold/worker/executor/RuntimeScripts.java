@@ -1,5 +1,6 @@
 package dev.leasehold.worker.executor;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -22,28 +23,32 @@ import java.util.stream.Collectors;
  * of a function that suspends must replay the handlers of this one.
  */
 final class RuntimeScripts {
+  /** The world's {@code leasehold.json} replaces this file. */
+  private static final String SETTINGS_PATH = "lib/leasehold-settings.json";
+
   private static final Map<String, String> SOURCES =
-      RuntimeTypes.ALL.stream()
-          .collect(
-              Collectors.toMap(
-                  type -> ModulePaths.SCRIPT_DIRECTORY + type.name() + ".js",
-                  RuntimeScripts::readSource));
+      Stream.concat(RuntimeTypes.ALL.stream().map(type -> type.name() + ".js"), Stream.of("lib/leasehold-queue.js", SETTINGS_PATH))
+ .collect(Collectors.toMap(path -> ModulePaths.SCRIPT_DIRECTORY + path, RuntimeScripts::readSource));
 
   private RuntimeScripts() {}
 
   static Release addToRelease(Release release) {
     Map<String, String> sources = new TreeMap<>(release.sources());
     sources.putAll(SOURCES);
+    String settings = sources.get(ModulePaths.SETTINGS_FILE);
+    if (settings != null) {
+      sources.put(ModulePaths.SCRIPT_DIRECTORY + SETTINGS_PATH, settings);
+    }
     List<TypeManifest> types = new ArrayList<>(release.manifest().types());
     types.addAll(RuntimeTypes.ALL);
     return new Release(
         release.number(), sources, new ReleaseManifest(types, release.manifest().loadTimeMillis()));
   }
 
-  private static String readSource(TypeManifest type) {
+  private static String readSource(String path) {
     try (InputStream input =
         requireNonNull(
-            RuntimeScripts.class.getResourceAsStream(type.name() + ".js"), type.name())) {
+            RuntimeScripts.class.getResourceAsStream(path), path)) {
       return new String(input.readAllBytes(), UTF_8);
     } catch (IOException error) {
       throw new UncheckedIOException(error);

@@ -1,5 +1,6 @@
 package dev.leasehold.worker.executor;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.leasehold.object.exchange.ExchangeAgent;
 import dev.leasehold.object.exchange.OperationId;
 import dev.leasehold.object.log.ObjectLog;
@@ -12,6 +13,7 @@ import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.LedgerView;
 import dev.leasehold.script.LoadedRelease;
 import dev.leasehold.script.ScriptHost;
+import dev.leasehold.script.ServiceCall;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -31,6 +33,7 @@ final class ScriptBridge implements ScriptHost {
   private final MemoryBudget memory;
   private final Turn turn;
   private final ExchangeBridge exchanges;
+ private final QueueBridge queues;
   private HandlerContext handler = NO_HANDLER;
 
   /**
@@ -60,7 +63,12 @@ final class ScriptBridge implements ScriptHost {
     this.memory = memory;
     this.turn = turn;
     this.exchanges = exchanges;
-  }
+ queues = new QueueBridge(context.random(), clock, turn, exchanges, this::sendOneWay);
+ }
+
+ QueueBridge getQueues() {
+ return queues;
+ }
 
   void beginStep(HandlerContext handler, boolean isFirstStepOfTick) {
     this.handler = handler;
@@ -215,6 +223,26 @@ final class ScriptBridge implements ScriptHost {
             false,
             releaseNumber,
             handler.chain().extendBySend(releaseNumber));
+    sendOneWay(targets, message);
+  }
+
+  @Override
+  public void callService(long handlerId, int operationIndex, ServiceCall call) {
+    queues.sendRequest(handlerId, operationIndex, call);
+  }
+
+  @Override
+  public void publish(String topic, byte[] data) {
+    queues.publishEntry(topic, new String(data, UTF_8));
+  }
+
+  @Override
+  public void changeBalance(String currency, long difference) {
+    getLedger().adjustBalance(currency, difference);
+    queues.publishBalanceChange(currency, difference);
+  }
+
+  private void sendOneWay(List<String> targets, ObjectMessage message) {
     if (initEffectSink == null) {
       turn.sendInScriptOrder(targets, message);
     } else {

@@ -168,7 +168,7 @@ final class TurnRunner {
       Chain chain,
       ReplyAddress replyAddress) {
     MethodBinding method = findFunction(name, /* isHook= */ false);
-    if (method == null && sessions.tryRunRequest(name, arguments, caller, chain, replyAddress)) {
+    if (method == null && (sessions.tryRunRequest(name, arguments, caller, chain, replyAddress) || handlers.getQueues().tryTakeResponse(name, arguments, caller))) {
       return;
     }
     Failure failure = prepareHandler(name, method, caller, queryOnly, chain);
@@ -582,8 +582,12 @@ final class TurnRunner {
   private void endSleep(Activation activation, SleepTable.Sleep sleep) {
     turn.begin(activation);
     activation.getLog().getOrCreateSleeps().removeSleep(sleep);
-    handlers.resolveOperation(
-        new OperationId(sleep.handlerId(), sleep.operationIndex()), JSON_NULL);
+    OperationId operation = new OperationId(sleep.handlerId(), sleep.operationIndex());
+    if (sleep.requestId() == null) {
+      handlers.resolveOperation(operation, JSON_NULL);
+    } else {
+      handlers.rejectOperation(operation, QueueBridge.createTimeoutFailure(sleep.requestId()));
+    }
     turn.finish();
     activation.markUsed(clock.getNanoTime());
   }

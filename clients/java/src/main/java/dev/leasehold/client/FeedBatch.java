@@ -1,0 +1,19 @@
+package dev.leasehold.client;
+
+import java.time.Instant;
+import java.util.List;
+import com.fasterxml.jackson.databind.JsonNode;
+
+/**
+ * The part of a feed that begins at {@code firstOffset}: either {@code entries}, or {@code
+ * missedCount} entries that are no longer retained.
+ */
+public record FeedBatch(long firstOffset, List<Entry> entries, long missedCount) {
+  /**
+   * One {@code ctx.publish}.
+   *
+   * @param id the same in every delivery of the entry, and never reused
+   * @param objectId the publishing object
+   */
+  public record Entry(String id, long offset, String objectId, Instant time, JsonNode data) {}
+}

@@ -1,0 +1,96 @@
+package dev.leasehold.worker.executor;
+
+import java.util.function.BiConsumer;
+import dev.leasehold.protocol.CallIds;
+import dev.leasehold.protocol.ErrorCode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.random.RandomGenerator;
+import dev.leasehold.protocol.release.RuntimeTypes;
+import dev.leasehold.protocol.release.TypeManifest;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.leasehold.object.exchange.OperationId;
+import dev.leasehold.object.schedule.SleepTable;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.script.ServiceCall;
+
+/** Sends the current turn's feed entries and service requests to their queue objects, and takes the responses. */
+final class QueueBridge {
+  /** Its arguments are the request ID, the kind of outcome, and the outcome's fields. */
+  private static final String RESPOND = "leasehold:respond";
+
+  private final RandomGenerator random;
+  private final TurnClock clock;
+  private final Turn turn;
+  private final ExchangeBridge exchanges;
+  private final BiConsumer<List<String>, ObjectMessage> sender;
+
+  QueueBridge(RandomGenerator random, TurnClock clock, Turn turn, ExchangeBridge exchanges, BiConsumer<List<String>, ObjectMessage> sender) {
+    this.random = random;
+    this.clock = clock;
+    this.turn = turn;
+    this.exchanges = exchanges;
+    this.sender = sender;
+  }
+
+  static Failure createTimeoutFailure(String requestId) {
+    return new Failure(ErrorCode.OUTCOME_UNKNOWN, "The service did not answer request " + requestId + " within timeoutMs", "timeout", null);
+  }
+
+  boolean publishesLedger() {
+    TypeBinding type = turn.getActivation().getType();
+    return type != null && type.scripts.publishesLedger();
+  }
+
+  void publishEntry(String topic, String dataJson) {
+    appendEntry(RuntimeTypes.FEED, topic, "\"data\":" + dataJson);
+  }
+
+  void publishBalanceChange(String currency, long difference) {
+    if (difference != 0 && publishesLedger()) {
+      publishEntry(RuntimeTypes.LEDGER_TOPIC, "{\"kind\":\"" + (difference > 0 ? "mint" : "burn") + "\",\"currency\":" + StringArrays.quoteString(currency) + ",\"amount\":" + Math.abs(difference) + "}");
+    }
+  }
+
+  void sendRequest(long handlerId, int operationIndex, ServiceCall call) {
+    long deadlineMillis = clock.getWallTimeMillis() + call.timeoutMillis();
+    String requestId = appendEntry(RuntimeTypes.SERVICE, call.service(),
+        "\"deadlineMs\":" + deadlineMillis + ",\"method\":" + StringArrays.quoteString(call.method()) + ",\"args\":" + new String(call.arguments(), UTF_8));
+    turn.getActivation().getLog().getOrCreateSleeps().addSleep(new SleepTable.Sleep(handlerId, operationIndex, deadlineMillis, requestId));
+  }
+
+  /** Returns false if the message is no service's response. One whose request is no longer pending is dropped. */
+  boolean tryTakeResponse(String method, byte[] arguments, @Nullable String queueId) {
+    if (!method.equals(RESPOND) || queueId == null || !queueId.startsWith(RuntimeTypes.SERVICE.name())) {
+      return false;
+    }
+    List<String> fields = StringArrays.parseJson(arguments);
+    SleepTable sleeps = turn.getActivation().getLog().getOrCreateSleeps();
+    SleepTable.Sleep timeout = sleeps.findRequestTimeout(fields.getFirst());
+    if (timeout != null) {
+      sleeps.removeSleep(timeout);
+      OperationId operation = new OperationId(timeout.handlerId(), timeout.operationIndex());
+      String value = fields.get(2);
+      switch (fields.get(1)) {
+        case "result" -> exchanges.resolveOperation(operation, value);
+        case "refusal" -> exchanges.rejectOperation(operation, new Failure(ErrorCode.REFUSED, value, value, fields.get(3).isEmpty() ? null : fields.get(3).getBytes(UTF_8)));
+        default -> exchanges.rejectOperation(operation, Failure.createScriptError("The handler of " + queueId + " failed: " + value));
+      }
+    }
+    return true;
+  }
+
+  /** Returns the entry's ID. It is random, because a restore would make a counter repeat itself. */
+  private String appendEntry(TypeManifest queueType, String queueName, String membersJson) {
+    Activation activation = turn.getActivation();
+    long timeMillis = clock.getWallTimeMillis();
+    String id = CallIds.createUuidV7(timeMillis, random);
+    String entry = "{\"id\":\"" + id + "\",\"object\":" + StringArrays.quoteString(activation.objectId) + ",\"timeMs\":" + timeMillis + "," + membersJson + "}";
+    int releaseNumber = activation.getReleaseNumber();
+    // A chain of its own, so that no limit on the sender's chain can fail the append.
+    Chain chain = Chain.createRoot(random, null, releaseNumber, CreatorTypes.NONE);
+    sender.accept(List.of(queueType.name() + "/" + queueName),
+        new ObjectMessage.Request(RuntimeTypes.APPEND, StringArrays.quoteString(entry).getBytes(UTF_8), null, false, releaseNumber, chain));
+    return id;
+  }
+}
