@@ -41,11 +41,12 @@ final class AdmissionLimit {
     if (plan.mode() == CallMode.LOOKUP) {
       return lookups;
     }
-    return call.request() instanceof ObjectRequest.Invoke invoke
-        ? loads.computeIfAbsent(
-            new FunctionName(ObjectIds.getType(call.objectId()), invoke.method()),
-            _ -> new FunctionLoad())
-        : operatorRequests;
+    String function = switch (call.request()) {
+      case ObjectRequest.Invoke invoke -> invoke.method();
+      case ObjectRequest.InvokeForGateway invoke when call.isFromPlayer() -> invoke.function();
+      default -> null;
+    };
+    return function == null ? operatorRequests : loads.computeIfAbsent(new FunctionName(ObjectIds.getType(call.objectId()), function), _ -> new FunctionLoad());
   }
 
   /** Returns whether {@code call} may be forwarded, and otherwise counts its refusal. */
