@@ -109,8 +109,13 @@ export class LeaseholdClient {
    * @param {ServiceOptions} options
    */
   async serveRequests(service, handlers, { concurrency = 32, onError } = {}) {
-    if (!Number.isInteger(concurrency) || concurrency < 1) throw new TypeError(`concurrency (${concurrency}) must be a positive integer`);
-    return this.#startConsumer("service", service, createServiceHandler(handlers), { group: "default", concurrency, onError });
+    if (!Number.isInteger(concurrency) || concurrency < 1)
+      throw new TypeError(`concurrency (${concurrency}) must be a positive integer`);
+    return this.#startConsumer("service", service, createServiceHandler(handlers), {
+      group: "default",
+      concurrency,
+      onError,
+    });
   }
 
   /**
@@ -120,8 +125,13 @@ export class LeaseholdClient {
    */
   async consumeFeed(topic, options, onBatch) {
     const { group, onError } = options;
-    if (typeof group !== "string" || group.length < 1 || group.length > 256) throw new TypeError(`group (${group}) must be a string of 1 to 256 characters`);
-    return this.#startConsumer("feed", topic, createFeedHandler(topic, options, onBatch), { group, concurrency: 1, onError });
+    if (typeof group !== "string" || group.length < 1 || group.length > 256)
+      throw new TypeError(`group (${group}) must be a string of 1 to 256 characters`);
+    return this.#startConsumer("feed", topic, createFeedHandler(topic, options, onBatch), {
+      group,
+      concurrency: 1,
+      onError,
+    });
   }
 
   close() {
@@ -145,7 +155,8 @@ export class LeaseholdClient {
       throw new TypeError(`the ${kind}'s name (${name}) must have 1 to 64 letters, digits, '_', '.' or '-'`);
     }
     const consumer = new QueueConsumer(
-      async (method, args) => (await this.call(`leasehold-${kind}/${name}`, method, { ...args, group: options.group })).result,
+      async (method, args) =>
+        (await this.call(`leasehold-${kind}/${name}`, method, { ...args, group: options.group })).result,
       handleClaim,
       options,
     );

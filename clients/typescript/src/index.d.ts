@@ -161,7 +161,11 @@ export class LeaseholdClient {
    * Passes a topic's entries to `onBatch`, in order and at least once. The group's position advances
    * when `onBatch` has returned or its promise has resolved. Needs a service token.
    */
-  consumeFeed<Data = unknown>(topic: string, options: FeedOptions, onBatch: (entries: FeedEntry<Data>[]) => unknown): Promise<Consumer>;
+  consumeFeed<Data = unknown>(
+    topic: string,
+    options: FeedOptions,
+    onBatch: (entries: FeedEntry<Data>[]) => unknown,
+  ): Promise<Consumer>;
 
   /** Closes the connection, rejects unfinished calls and ends all subscriptions. */
   close(): void;

@@ -89,7 +89,13 @@ export class QueueConsumer {
     const { from, to } = claim;
     if (this.#isClosed || this.#runningHandlers.has(from)) return;
     const outcome = this.#callQueue("read", { from, to })
-      .then((/** @type {string[] | null} */ texts) => this.#handleClaim(this.#callQueue, claim, texts?.map((text) => JSON.parse(text))))
+      .then((/** @type {string[] | null} */ texts) =>
+        this.#handleClaim(
+          this.#callQueue,
+          claim,
+          texts?.map((text) => JSON.parse(text)),
+        ),
+      )
       .catch(this.#onError)
       .finally(() => {
         this.#runningHandlers.delete(from);
@@ -128,10 +134,14 @@ export function createServiceHandler(handlers) {
       if (!Object.hasOwn(handlers, method)) throw new Error(`the service has no method ${method}`);
       outcome = { result: await handlers[method](args, { id, object, deadlineMs }) };
     } catch (error) {
-      outcome = { error: error instanceof RefusedError ? { reason: error.reason, details: error.details } : { message: String(error) } };
+      outcome = {
+        error:
+          error instanceof RefusedError ? { reason: error.reason, details: error.details } : { message: String(error) },
+      };
     }
     await sendResponse(outcome).catch((error) => {
-      if (error instanceof LeaseholdError && error.code !== "invalid_request" && error.code !== "too_large") throw error;
+      if (error instanceof LeaseholdError && error.code !== "invalid_request" && error.code !== "too_large")
+        throw error;
       return sendResponse({ error: { message: `the response cannot be sent: ${error}` } });
     });
   };

@@ -8,7 +8,8 @@ export default defineObject({
     ctx.state.sessionId = session.id;
     ctx.send("member/room", "recordVisit", "+");
   },
-  onDisconnect: (ctx, session) => ctx.send("member/room", "recordVisit", session.id === ctx.state.sessionId ? "-" : "?"),
+  onDisconnect: (ctx, session) =>
+    ctx.send("member/room", "recordVisit", session.id === ctx.state.sessionId ? "-" : "?"),
   canSubscribe: (ctx, subject) => ctx.state.friends.includes(subject),
   methods: {
     recordVisit(ctx, sign) {

@@ -6,8 +6,8 @@ import dev.leasehold.protocol.release.Release;
 public interface LoadedRelease extends AutoCloseable {
   Release getRelease();
 
- /** Returns the setting {@code publishLedger} of {@code leasehold.json}. */
- boolean publishesLedger();
+  /** Returns the setting {@code publishLedger} of {@code leasehold.json}. */
+  boolean publishesLedger();
 
   /** Frees the context. No handler that began on this release may be resumed afterwards. */
   @Override

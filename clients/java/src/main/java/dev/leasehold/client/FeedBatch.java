@@ -1,8 +1,8 @@
 package dev.leasehold.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.List;
-import com.fasterxml.jackson.databind.JsonNode;
 
 /**
  * The part of a feed that begins at {@code firstOffset}: either {@code entries}, or {@code

@@ -1,10 +1,10 @@
 package dev.leasehold.client;
 
-import java.util.Map;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -113,10 +113,20 @@ public final class LeaseholdClient implements AutoCloseable {
     return serveRequests(service, handlers, 32);
   }
 
-  /** Like {@link #serveRequests(String, Map)}, with up to {@code concurrency} requests at a time. */
-  public QueueConsumer serveRequests(String service, Map<String, ServiceHandler> handlers, int concurrency) {
+  /**
+   * Like {@link #serveRequests(String, Map)}, with up to {@code concurrency} requests at a time.
+   */
+  public QueueConsumer serveRequests(
+      String service, Map<String, ServiceHandler> handlers, int concurrency) {
     Map<String, ServiceHandler> copy = Map.copyOf(handlers);
-    return new QueueConsumer(this, "service", service, "default", concurrency, (queue, claim) -> ClaimHandlers.answerRequest(queue, claim, copy)).start();
+    return new QueueConsumer(
+            this,
+            "service",
+            service,
+            "default",
+            concurrency,
+            (queue, claim) -> ClaimHandlers.answerRequest(queue, claim, copy))
+        .start();
   }
 
   /**
@@ -124,7 +134,14 @@ public final class LeaseholdClient implements AutoCloseable {
    * {@code group} advances when it returns. It needs a service token.
    */
   public QueueConsumer consumeFeed(String topic, String group, Consumer<FeedBatch> onBatch) {
-    return new QueueConsumer(this, "feed", topic, group, 1, (queue, claim) -> ClaimHandlers.deliverBatch(queue, claim, onBatch)).start();
+    return new QueueConsumer(
+            this,
+            "feed",
+            topic,
+            group,
+            1,
+            (queue, claim) -> ClaimHandlers.deliverBatch(queue, claim, onBatch))
+        .start();
   }
 
   boolean isClosed() {

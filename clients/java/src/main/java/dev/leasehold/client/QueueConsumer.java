@@ -1,28 +1,29 @@
 package dev.leasehold.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.util.ArrayList;
-import java.util.function.BiConsumer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import java.util.regex.Pattern;
-import java.util.concurrent.Semaphore;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import com.fasterxml.jackson.databind.JsonNode;
 
 /** Claims ranges of a feed's or service's queue, and renews each claim while its handler runs. */
 public final class QueueConsumer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(QueueConsumer.class);
   private static final Pattern NAME = Pattern.compile("\\w[\\w.-]{0,63}");
-  private static final Executor RENEWAL_DELAY = CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, Threads.CALLBACKS);
+  private static final Executor RENEWAL_DELAY =
+      CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, Threads.CALLBACKS);
 
   /**
    * A claimed range.
@@ -44,9 +45,17 @@ public final class QueueConsumer implements AutoCloseable {
   private volatile boolean closed;
 
   /** {@code handler} acknowledges its claim unless it throws. */
-  QueueConsumer(LeaseholdClient client, String kind, String name, String group, int concurrency, BiConsumer<QueueConsumer, Claim> handler) {
+  QueueConsumer(
+      LeaseholdClient client,
+      String kind,
+      String name,
+      String group,
+      int concurrency,
+      BiConsumer<QueueConsumer, Claim> handler) {
     if (!NAME.matcher(name).matches()) {
-      throw new IllegalArgumentException("the %s's name (%s) must have 1 to 64 letters, digits, '_', '.' or '-'".formatted(kind, name));
+      throw new IllegalArgumentException(
+          "the %s's name (%s) must have 1 to 64 letters, digits, '_', '.' or '-'"
+              .formatted(kind, name));
     } else if (group.isEmpty() || group.length() > 256) {
       throw new IllegalArgumentException("group (" + group + ") must have 1 to 256 characters");
     } else if (concurrency < 1) {
@@ -97,11 +106,14 @@ public final class QueueConsumer implements AutoCloseable {
       freeSlots.release();
       try {
         JsonNode claimed = callQueue("claim", Map.of("limit", freeSlots.availablePermits()));
-        claimed.path("ranges").forEach(range -> startHandler(range, claimed.path("timeMs").asLong()));
+        claimed
+            .path("ranges")
+            .forEach(range -> startHandler(range, claimed.path("timeMs").asLong()));
         failureCount = 0;
       } catch (RuntimeException error) {
         reportError(error);
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(Backoff.computeBackoffMillis(failureCount++)));
+        LockSupport.parkNanos(
+            TimeUnit.MILLISECONDS.toNanos(Backoff.computeBackoffMillis(failureCount++)));
       }
     }
   }
@@ -113,16 +125,17 @@ public final class QueueConsumer implements AutoCloseable {
       return;
     }
     freeSlots.acquireUninterruptibly();
-    Threads.CALLBACKS.execute(() -> {
-      try {
-        handler.accept(this, new Claim(from, to, serverTimeMillis, readEntries(from, to)));
-      } catch (IOException | RuntimeException error) {
-        reportError(error);
-      } finally {
-        runningOffsets.remove(from);
-        freeSlots.release();
-      }
-    });
+    Threads.CALLBACKS.execute(
+        () -> {
+          try {
+            handler.accept(this, new Claim(from, to, serverTimeMillis, readEntries(from, to)));
+          } catch (IOException | RuntimeException error) {
+            reportError(error);
+          } finally {
+            runningOffsets.remove(from);
+            freeSlots.release();
+          }
+        });
   }
 
   private List<JsonNode> readEntries(long from, long to) throws IOException {

@@ -21,9 +21,16 @@ public final class RefusedException extends LeaseholdException {
     this.details = details;
   }
 
-  /** Creates the refusal for a {@link ServiceHandler} to throw. Jackson serializes {@code details}. */
+  /**
+   * Creates the refusal for a {@link ServiceHandler} to throw. Jackson serializes {@code details}.
+   */
   public RefusedException(String reason, @Nullable Object details) {
-    this("refused: " + reason, null, reason, details == null ? Json.MAPPER.missingNode() : Json.MAPPER.valueToTree(details), false);
+    this(
+        "refused: " + reason,
+        null,
+        reason,
+        details == null ? Json.MAPPER.missingNode() : Json.MAPPER.valueToTree(details),
+        false);
   }
 
   /** Returns the first argument of the script's {@code refuse}, or the runtime's reason. */

@@ -1,6 +1,7 @@
 package dev.leasehold.client;
 
 import org.jspecify.annotations.Nullable;
+
 /** One method of a service. It may block, and runs concurrently for different requests. */
 @FunctionalInterface
 public interface ServiceHandler {

@@ -1,7 +1,7 @@
 package dev.leasehold.client;
 
-import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
 
 /**
  * One {@code ctx.callService}.

@@ -1,12 +1,12 @@
 package dev.leasehold.gateway.api;
 
-import dev.leasehold.gateway.forwarding.LongPoll;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.auth.PlayerQuotas;
 import dev.leasehold.gateway.auth.Principal;
 import dev.leasehold.gateway.forwarding.Call;
 import dev.leasehold.gateway.forwarding.CallPlan;
 import dev.leasehold.gateway.forwarding.Forwarder;
+import dev.leasehold.gateway.forwarding.LongPoll;
 import dev.leasehold.gateway.forwarding.SessionRegistry;
 import dev.leasehold.gateway.forwarding.Subscriber;
 import dev.leasehold.gateway.forwarding.Subscription;
@@ -93,7 +93,9 @@ public final class ObjectApi {
       }
       PlayerQuotas.requireExpiringCallId(CallIds.normalize(callId), loop.getTimeMillis());
     }
-    forwardCall(LongPoll.isClaim(principal.role(), invocation.objectId(), invocation.method()), Call.createInvocation(
+    forwardCall(
+        LongPoll.isClaim(principal.role(), invocation.objectId(), invocation.method()),
+        Call.createInvocation(
             principal.role(),
             invocation.objectId(),
             invocation.method(),

@@ -41,12 +41,17 @@ final class AdmissionLimit {
     if (plan.mode() == CallMode.LOOKUP) {
       return lookups;
     }
-    String function = switch (call.request()) {
-      case ObjectRequest.Invoke invoke -> invoke.method();
-      case ObjectRequest.InvokeForGateway invoke when call.isFromPlayer() -> invoke.function();
-      default -> null;
-    };
-    return function == null ? operatorRequests : loads.computeIfAbsent(new FunctionName(ObjectIds.getType(call.objectId()), function), _ -> new FunctionLoad());
+    String function =
+        switch (call.request()) {
+          case ObjectRequest.Invoke invoke -> invoke.method();
+          case ObjectRequest.InvokeForGateway invoke when call.isFromPlayer() -> invoke.function();
+          default -> null;
+        };
+    return function == null
+        ? operatorRequests
+        : loads.computeIfAbsent(
+            new FunctionName(ObjectIds.getType(call.objectId()), function),
+            _ -> new FunctionLoad());
   }
 
   /** Returns whether {@code call} may be forwarded, and otherwise counts its refusal. */

@@ -90,7 +90,9 @@ final class ForwardedCall {
 
   /** Returns whether the call runs no script function on a client's behalf. */
   boolean isOperatorRequest() {
-    return !call.isFromPlayer() && !(call.request() instanceof ObjectRequest.Invoke) && plan.mode() != CallMode.LOOKUP;
+    return !call.isFromPlayer()
+        && !(call.request() instanceof ObjectRequest.Invoke)
+        && plan.mode() != CallMode.LOOKUP;
   }
 
   boolean isResend() {

@@ -1,15 +1,17 @@
 package dev.leasehold.gateway.forwarding;
 
-import java.util.Arrays;
-import java.util.function.Consumer;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.transport.EventLoop;
-import org.jspecify.annotations.Nullable;
+import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.protocol.object.ObjectReply;
-import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.release.RuntimeTypes;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.leasehold.transport.EventLoop;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A consumer's {@code claim} on a queue. An empty answer is delayed until the queue emits an event,
  * so an idle consumer neither polls quickly nor keeps a handler suspended. The subscription starts
@@ -30,16 +32,21 @@ public final class LongPoll implements Subscriber {
   private boolean hasSeenEvent;
   private boolean hasReplied;
 
-  public LongPoll(EventLoop loop, Forwarder forwarder, Call claim, Consumer<ObjectReply> replyConsumer) {
+  public LongPoll(
+      EventLoop loop, Forwarder forwarder, Call claim, Consumer<ObjectReply> replyConsumer) {
     this.loop = loop;
     this.forwarder = forwarder;
     this.claim = claim;
     this.replyConsumer = replyConsumer;
-    subscription = new Subscription(Role.SERVICE, claim.key().caller(), claim.objectId(), Subscription.FROM_NOW, this);
+    subscription =
+        new Subscription(
+            Role.SERVICE, claim.key().caller(), claim.objectId(), Subscription.FROM_NOW, this);
   }
 
   public static boolean isClaim(Role role, String objectId, String method) {
-    return role != Role.PLAYER && method.equals(RuntimeTypes.CLAIM) && objectId.startsWith(RuntimeTypes.PREFIX);
+    return role != Role.PLAYER
+        && method.equals(RuntimeTypes.CLAIM)
+        && objectId.startsWith(RuntimeTypes.PREFIX);
   }
 
   public void start() {
@@ -73,8 +80,13 @@ public final class LongPoll implements Subscriber {
 
   private void handleReply(ObjectReply reply) {
     // A queue exists only from its first entry on.
-    ObjectReply outcome = reply instanceof ObjectReply.Failure failure && failure.code() == ErrorCode.NOT_FOUND ? new ObjectReply.Success(JSON_NULL, 0) : reply;
-    if (!hasSeenEvent && outcome instanceof ObjectReply.Success success && Arrays.equals(success.result(), JSON_NULL)) {
+    ObjectReply outcome =
+        reply instanceof ObjectReply.Failure failure && failure.code() == ErrorCode.NOT_FOUND
+            ? new ObjectReply.Success(JSON_NULL, 0)
+            : reply;
+    if (!hasSeenEvent
+        && outcome instanceof ObjectReply.Success success
+        && Arrays.equals(success.result(), JSON_NULL)) {
       emptyReply = outcome;
       loop.schedule(MAX_WAIT_NANOS, this::endWait);
     } else {

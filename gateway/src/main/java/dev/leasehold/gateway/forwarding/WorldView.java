@@ -1,12 +1,12 @@
 package dev.leasehold.gateway.forwarding;
 
-import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.release.PlayerAccess;
 import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
 import dev.leasehold.protocol.shard.WorldSettings;
@@ -27,7 +27,7 @@ public final class WorldView {
   public WorldView(WorldSettings settings, ReleaseManifest manifest) {
     this.settings = settings;
     manifest.types().forEach(type -> types.put(type.name(), type));
- RuntimeTypes.listConsumerTypes().forEach(type -> types.put(type.name(), type));
+    RuntimeTypes.listConsumerTypes().forEach(type -> types.put(type.name(), type));
   }
 
   long getVersion() {

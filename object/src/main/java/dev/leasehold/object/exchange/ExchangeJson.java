@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 /** The JSON values that exchanges pass to scripts. */
 final class ExchangeJson {
   /** Keeps an entry of the ledger feed within the size limit of other entries. */
- private static final int MAX_ENTRY_LEG_COUNT = 200;
+  private static final int MAX_ENTRY_LEG_COUNT = 200;
 
- private ExchangeJson() {}
+  private ExchangeJson() {}
 
   static String formatResult(
       ExchangeId id, List<DecidedMove> decidedMoves, List<Transfer> transfers) {
@@ -21,28 +21,44 @@ final class ExchangeJson {
     return formatLegs(beginObject(id), moves, transfers);
   }
 
-  /** Describes a decided exchange without the legs' {@code data}; a large one in several entries. */
-  static List<String> formatLedgerEntries(ExchangeId id, List<DecidedMove> decidedMoves, List<Transfer> decidedTransfers) {
+  /**
+   * Describes a decided exchange without the legs' {@code data}; a large one in several entries.
+   */
+  static List<String> formatLedgerEntries(
+      ExchangeId id, List<DecidedMove> decidedMoves, List<Transfer> decidedTransfers) {
     List<DecidedMove> moves = new ArrayList<>();
     for (DecidedMove decided : decidedMoves) {
       Move move = decided.move();
       if (move.from() != null || move.to() != null) {
-        moves.add(new DecidedMove(new Move(move.item(), move.from(), move.to(), null), decided.moveCount()));
+        moves.add(
+            new DecidedMove(
+                new Move(move.item(), move.from(), move.to(), null), decided.moveCount()));
       }
     }
-    List<Transfer> transfers = decidedTransfers.stream().map(leg -> new Transfer(leg.currency(), leg.amount(), leg.from(), leg.to(), null)).toList();
+    List<Transfer> transfers =
+        decidedTransfers.stream()
+            .map(leg -> new Transfer(leg.currency(), leg.amount(), leg.from(), leg.to(), null))
+            .toList();
     List<String> entries = new ArrayList<>();
-    for (int start = 0; start < Math.max(moves.size(), transfers.size()); start += MAX_ENTRY_LEG_COUNT) {
-      entries.add(formatLegs(beginObject(id).append(",\"kind\":\"exchange\""), getEntryLegs(moves, start), getEntryLegs(transfers, start)));
+    for (int start = 0;
+        start < Math.max(moves.size(), transfers.size());
+        start += MAX_ENTRY_LEG_COUNT) {
+      entries.add(
+          formatLegs(
+              beginObject(id).append(",\"kind\":\"exchange\""),
+              getEntryLegs(moves, start),
+              getEntryLegs(transfers, start)));
     }
     return entries;
   }
 
   private static <T> List<T> getEntryLegs(List<T> legs, int start) {
-    return legs.subList(Math.min(start, legs.size()), Math.min(start + MAX_ENTRY_LEG_COUNT, legs.size()));
+    return legs.subList(
+        Math.min(start, legs.size()), Math.min(start + MAX_ENTRY_LEG_COUNT, legs.size()));
   }
 
-  private static String formatLegs(StringBuilder json, List<DecidedMove> moves, List<Transfer> transfers) {
+  private static String formatLegs(
+      StringBuilder json, List<DecidedMove> moves, List<Transfer> transfers) {
     json.append(",\"moves\":[");
     for (int index = 0; index < moves.size(); index++) {
       appendMove(json.append(index == 0 ? "{" : ",{"), moves.get(index)).append('}');

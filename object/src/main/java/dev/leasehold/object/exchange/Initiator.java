@@ -400,7 +400,8 @@ final class Initiator {
       participant.destroyObject();
     }
     if (host.publishesLedger()) {
-      ExchangeJson.formatLedgerEntries(exchange.getId(), moves, legs.transfers()).forEach(host::publishToLedger);
+      ExchangeJson.formatLedgerEntries(exchange.getId(), moves, legs.transfers())
+          .forEach(host::publishToLedger);
     }
     settlements.forEach(participant::sendStep);
     cancelReservations(exchange, settlements.keySet());

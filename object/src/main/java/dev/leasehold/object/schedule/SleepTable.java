@@ -1,14 +1,14 @@
 package dev.leasehold.object.schedule;
 
 import dev.leasehold.protocol.codec.Added;
-import java.util.HashMap;
-import java.util.Map;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.Codec;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +20,8 @@ public final class SleepTable {
    *
    * @param requestId set if this is the timeout of a {@code ctx.callService}
    */
-  public record Sleep(long handlerId, int operationIndex, long dueTimeMillis, @Added @Nullable String requestId) {
+  public record Sleep(
+      long handlerId, int operationIndex, long dueTimeMillis, @Added @Nullable String requestId) {
     static final Codec<Sleep> CODEC = Codec.of(Sleep.class);
 
     public Sleep(long handlerId, int operationIndex, long dueTimeMillis) {
@@ -35,7 +36,7 @@ public final class SleepTable {
   private final TreeSet<Sleep> byDueTime =
       new TreeSet<>(Comparator.comparingLong(Sleep::dueTimeMillis).thenComparing(OPERATION_ORDER));
   private final Map<String, Sleep> byRequestId = new HashMap<>();
- private final List<Sleep> unwrittenChanges = new ArrayList<>();
+  private final List<Sleep> unwrittenChanges = new ArrayList<>();
 
   public int size() {
     return byOperation.size();
@@ -46,10 +47,10 @@ public final class SleepTable {
   }
 
   public @Nullable Sleep findRequestTimeout(String requestId) {
- return byRequestId.get(requestId);
- }
+    return byRequestId.get(requestId);
+  }
 
- public void addSleep(Sleep sleep) {
+  public void addSleep(Sleep sleep) {
     recordChange(sleep);
   }
 
@@ -92,16 +93,16 @@ public final class SleepTable {
   private void applyChange(Sleep change) {
     Set<Sleep> replaced = byOperation.subSet(change, true, change, true);
     for (Sleep sleep : replaced) {
- byDueTime.remove(sleep);
- byRequestId.remove(sleep.requestId());
- }
+      byDueTime.remove(sleep);
+      byRequestId.remove(sleep.requestId());
+    }
     replaced.clear();
     if (change.dueTimeMillis() != 0) {
       byOperation.add(change);
       byDueTime.add(change);
- if (change.requestId() != null) {
- byRequestId.put(change.requestId(), change);
- }
+      if (change.requestId() != null) {
+        byRequestId.put(change.requestId(), change);
+      }
     }
   }
 }

@@ -1,8 +1,8 @@
 package dev.leasehold.protocol.release;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,22 +13,26 @@ public final class RuntimeTypes {
   /** No type of a world may begin with this. */
   public static final String PREFIX = "leasehold-";
 
- // Methods of the queues.
- public static final String APPEND = "append";
- public static final String CLAIM = "claim";
+  // Methods of the queues.
+  public static final String APPEND = "append";
+  public static final String CLAIM = "claim";
 
   /** Lists the player connections of one gateway loop, and detaches them if that stops. */
   public static final TypeManifest GATEWAY =
       createManifest("gateway", List.of("open", "close", "renew", "expire"), List.of());
 
   /** The queue of one topic of {@code ctx.publish}. */
-  public static final TypeManifest FEED = createManifest("feed", List.of(APPEND, CLAIM, "renew", "acknowledge"), List.of("read"));
+  public static final TypeManifest FEED =
+      createManifest("feed", List.of(APPEND, CLAIM, "renew", "acknowledge"), List.of("read"));
 
   /** The queue of one service of {@code ctx.callService}. */
-  public static final TypeManifest SERVICE = createManifest("service", List.of(APPEND, CLAIM, "renew", "acknowledge", "respond"), List.of("read"));
+  public static final TypeManifest SERVICE =
+      createManifest(
+          "service", List.of(APPEND, CLAIM, "renew", "acknowledge", "respond"), List.of("read"));
 
   /** Older entries of a queue. It is inactive, and so only on disk, unless a consumer reads it. */
-  private static final TypeManifest SEGMENT = createManifest("segment", List.of("store"), List.of("read"));
+  private static final TypeManifest SEGMENT =
+      createManifest("segment", List.of("store"), List.of("read"));
 
   public static final List<TypeManifest> ALL = List.of(GATEWAY, FEED, SERVICE, SEGMENT);
 
@@ -45,9 +49,23 @@ public final class RuntimeTypes {
     return ALL.stream().filter(type -> type.name().equals(name)).findFirst().orElse(null);
   }
 
-  /** Returns the queue types as service tokens see them: they can neither create a queue nor append. */
+  /**
+   * Returns the queue types as service tokens see them: they can neither create a queue nor append.
+   */
   public static List<TypeManifest> listConsumerTypes() {
-    return Stream.of(FEED, SERVICE).map(type -> new TypeManifest(type.name(), type.methods().stream().filter(method -> !method.equals(APPEND)).toList(), type.queries(), 1, 0, false, Map.of(), List.of())).toList();
+    return Stream.of(FEED, SERVICE)
+        .map(
+            type ->
+                new TypeManifest(
+                    type.name(),
+                    type.methods().stream().filter(method -> !method.equals(APPEND)).toList(),
+                    type.queries(),
+                    1,
+                    0,
+                    false,
+                    Map.of(),
+                    List.of()))
+        .toList();
   }
 
   private static TypeManifest createManifest(

@@ -78,7 +78,7 @@ final class ContextObject {
     realm.defineFunction(context, "startTicks", _ -> setTicking(steps.get(), true));
     realm.defineFunction(context, "stopTicks", _ -> setTicking(steps.get(), false));
     LedgerFunctions.define(realm, context, steps);
- QueueFunctions.define(realm, context, steps);
+    QueueFunctions.define(realm, context, steps);
     realm.shareObject(context);
     return context;
   }

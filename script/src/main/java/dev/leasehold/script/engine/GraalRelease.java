@@ -288,12 +288,12 @@ final class GraalRelease implements LoadedRelease {
   }
 
   @Override
- public boolean publishesLedger() {
- return realm.sources.publishesLedger();
- }
+  public boolean publishesLedger() {
+    return realm.sources.publishesLedger();
+  }
 
- @Override
- public Release getRelease() {
+  @Override
+  public Release getRelease() {
     return release;
   }
 

@@ -33,8 +33,8 @@ public final class ReleaseSources {
 
   private static final int MAX_QUEUE_RETENTION_MIB = 16_384;
 
- final Map<String, String> texts;
- private boolean publishesLedger;
+  final Map<String, String> texts;
+  private boolean publishesLedger;
   private final List<String> mutableModules = new ArrayList<>();
   private final Map<String, List<String>> packagesByPath = new HashMap<>();
   private final Map<String, NavigableMap<Integer, Position>> lineMaps = new HashMap<>();
@@ -66,7 +66,7 @@ public final class ReleaseSources {
       throw new IllegalArgumentException("Expected a JSON object");
     }
     readQueueSettings(settings);
- Object setting = settings.get(MUTABLE_MODULES);
+    Object setting = settings.get(MUTABLE_MODULES);
     String expectation = MUTABLE_MODULES + " must be an array of package names and module paths";
     if (setting instanceof ArrayNode names) {
       for (int index = 0; index < names.size(); index++) {
@@ -87,8 +87,12 @@ public final class ReleaseSources {
     }
     publishesLedger = ledger instanceof Boolean isEnabled && isEnabled;
     Object retention = settings.get("queueRetentionMiB");
-    if (retention != null && !(retention instanceof Number size && size.doubleValue() >= 1 && size.doubleValue() <= MAX_QUEUE_RETENTION_MIB)) {
-      throw new IllegalArgumentException("queueRetentionMiB must be a number from 1 to " + MAX_QUEUE_RETENTION_MIB);
+    if (retention != null
+        && !(retention instanceof Number size
+            && size.doubleValue() >= 1
+            && size.doubleValue() <= MAX_QUEUE_RETENTION_MIB)) {
+      throw new IllegalArgumentException(
+          "queueRetentionMiB must be a number from 1 to " + MAX_QUEUE_RETENTION_MIB);
     }
   }
 

@@ -1,12 +1,12 @@
 package dev.leasehold.script.engine;
 
-import dev.leasehold.script.ServiceCall;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.script.LedgerView;
 import dev.leasehold.script.LoadedRelease;
 import dev.leasehold.script.ScriptHost;
+import dev.leasehold.script.ServiceCall;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,18 +1,19 @@
 package dev.leasehold.testkit.simulation;
 
-import dev.leasehold.protocol.shard.CallKey;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import dev.leasehold.protocol.ErrorCode;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import dev.leasehold.protocol.object.ObjectReply;
-import dev.leasehold.protocol.shard.ShardRequest;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.ShardRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** Service requests and feeds, through the calls that client libraries make. */
 class QueuesTest extends ScriptedClusterTestBase {
@@ -20,7 +21,12 @@ class QueuesTest extends ScriptedClusterTestBase {
   private static final String FEED = "leasehold-feed/news";
 
   QueuesTest() {
-    super(Map.of("leasehold.json", "{\"publishLedger\": true, \"queueRetentionMiB\": 1}", "scripts/box.js", """
+    super(
+        Map.of(
+            "leasehold.json",
+            "{\"publishLedger\": true, \"queueRetentionMiB\": 1}",
+            "scripts/box.js",
+            """
         import { defineObject, refuse } from "leasehold";
         export default defineObject({
           init: (ctx, { gold = 0 }) => void ctx.balances.mint("gold", gold),
@@ -66,7 +72,10 @@ class QueuesTest extends ScriptedClusterTestBase {
     assertThat(claimEntries(SERVICE, "default")).containsExactly(request);
     sendResponse(request, 0, "'result':'first'");
     sendResponse(request, 0, "'result':'second'");
-    assertThat(awaitOutcome(cluster.submitCall("box/1", "pay", "{}", new CallKey("service", "call-1")))).isEqualTo("'first'");
+    assertThat(
+            awaitOutcome(
+                cluster.submitCall("box/1", "pay", "{}", new CallKey("service", "call-1"))))
+        .isEqualTo("'first'");
     cluster.runFor(Duration.ofSeconds(7));
     assertThat(claimEntries(SERVICE, "default")).isEmpty();
     cluster.waitUntilIdle();
@@ -76,12 +85,18 @@ class QueuesTest extends ScriptedClusterTestBase {
   void rejectsWithRefusalOrTimeout() {
     CompletableFuture<ObjectReply> refused = submitCall("box/1", "tryPay", "{}");
     cluster.runFor(Duration.ofSeconds(1));
-    sendResponse(claimEntries(SERVICE, "default").getFirst(), 0, "'error':{'reason':'declined','details':[1]}");
+    sendResponse(
+        claimEntries(SERVICE, "default").getFirst(),
+        0,
+        "'error':{'reason':'declined','details':[1]}");
     assertThat(awaitOutcome(refused)).isEqualTo("['refused','declined',[1]]");
-    assertThat(callMethod("box/1", "tryPay", "{'timeoutMs':500}")).isEqualTo("['outcome_unknown','timeout',null]");
+    assertThat(callMethod("box/1", "tryPay", "{'timeoutMs':500}"))
+        .isEqualTo("['outcome_unknown','timeout',null]");
     // A client would retry outcome_unknown, although this reply is final.
     assertThat(cluster.waitFor(submitCall("box/1", "pay", "{'timeoutMs':500}")))
-        .isInstanceOfSatisfying(ObjectReply.Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.SCRIPT_ERROR));
+        .isInstanceOfSatisfying(
+            ObjectReply.Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.SCRIPT_ERROR));
     assertThat(callMethod("box/1", "pay", "{'timeoutMs':-1}")).contains("timeoutMs");
   }
 
@@ -106,7 +121,10 @@ class QueuesTest extends ScriptedClusterTestBase {
   void boundsRetentionInInactiveSegmentsAndReportsMissedRange() {
     for (int first = 0; first < 400; first += 50) {
       callMethod("box/1", "post", "{'first':%d,'count':49,'length':2000}".formatted(first));
-      callMethod("box/1", "post", "{'first':%d,'length':%d}".formatted(first + 49, first == 100 ? 524_000 : 0));
+      callMethod(
+          "box/1",
+          "post",
+          "{'first':%d,'length':%d}".formatted(first + 49, first == 100 ? 524_000 : 0));
     }
     restartWorker();
     assertThat(cluster.listObjects(ShardRequest.ObjectFilter.ACTIVE)).isEmpty();
@@ -119,7 +137,9 @@ class QueuesTest extends ScriptedClusterTestBase {
     assertThat(offset).isBetween(150, 220);
     while (offset < 400) {
       List<Integer> numbers = listNumbers(claimEntries(FEED, "late"));
-      assertThat(numbers).isNotEmpty().isEqualTo(IntStream.range(offset, offset + numbers.size()).boxed().toList());
+      assertThat(numbers)
+          .isNotEmpty()
+          .isEqualTo(IntStream.range(offset, offset + numbers.size()).boxed().toList());
       callMethod(FEED, "acknowledge", "{'group':'late','from':%d}".formatted(offset));
       offset += numbers.size();
     }
@@ -128,13 +148,29 @@ class QueuesTest extends ScriptedClusterTestBase {
 
   @Test
   void publishesOnlySavedChangesToLedger() {
-    assertThat(callMethod("box/1", "craft", "{'item':'box/failed','fails':true}")).isEqualTo("undone");
+    assertThat(callMethod("box/1", "craft", "{'item':'box/failed','fails':true}"))
+        .isEqualTo("undone");
     callMethod("box/1", "craft", "{'item':'box/item'}");
     callMethod("box/1", "scatter", "{'count':250}");
     cluster.waitUntilIdle();
     assertThat(claimEntries("leasehold-feed/ledger", "audit"))
-        .map(entry -> "%s %s %d %d %d".formatted(entry.path("object").asText(), entry.at("/data/kind").asText(), entry.at("/data/amount").asInt(), entry.at("/data/moves").size(), entry.at("/data/transfers").size()))
-        .containsExactly("box/1 mint 2 0 0", "box/1 burn 1 0 0", "box/1 exchange 0 1 0", "box/item mint 7 0 0", "box/1 mint 250 0 0", "box/1 exchange 0 0 200", "box/1 exchange 0 0 50");
+        .map(
+            entry ->
+                "%s %s %d %d %d"
+                    .formatted(
+                        entry.path("object").asText(),
+                        entry.at("/data/kind").asText(),
+                        entry.at("/data/amount").asInt(),
+                        entry.at("/data/moves").size(),
+                        entry.at("/data/transfers").size()))
+        .containsExactly(
+            "box/1 mint 2 0 0",
+            "box/1 burn 1 0 0",
+            "box/1 exchange 0 1 0",
+            "box/item mint 7 0 0",
+            "box/1 mint 250 0 0",
+            "box/1 exchange 0 0 200",
+            "box/1 exchange 0 0 50");
   }
 
   /** Also lets every claim expire. */
@@ -145,13 +181,20 @@ class QueuesTest extends ScriptedClusterTestBase {
   }
 
   private void sendResponse(JsonNode request, int from, String outcome) {
-    callForJson(SERVICE, "respond", "{'group':'default','from':%d,'id':%s,'object':%s,%s}".formatted(from, request.get("id"), request.get("object"), outcome));
+    callForJson(
+        SERVICE,
+        "respond",
+        "{'group':'default','from':%d,'id':%s,'object':%s,%s}"
+            .formatted(from, request.get("id"), request.get("object"), outcome));
   }
 
   private List<JsonNode> claimEntries(String queueId, String group) {
-    return callForJson(queueId, "claim", "{'group':'" + group + "'}").path("ranges").valueStream()
+    return callForJson(queueId, "claim", "{'group':'" + group + "'}")
+        .path("ranges")
+        .valueStream()
         .flatMap(range -> callForJson(queueId, "read", range.toString()).valueStream())
-        .map(text -> SimulatedClient.parseJson(text.asText().getBytes(UTF_8))).toList();
+        .map(text -> SimulatedClient.parseJson(text.asText().getBytes(UTF_8)))
+        .toList();
   }
 
   private JsonNode callForJson(String objectId, String method, String arguments) {

@@ -18,11 +18,11 @@ abstract class ScriptedClusterTestBase {
   final SimulatedCluster cluster;
 
   ScriptedClusterTestBase(String script) {
- this(Map.of("scripts/box.js", script));
- }
+    this(Map.of("scripts/box.js", script));
+  }
 
- ScriptedClusterTestBase(Map<String, String> sources) {
- world = new SimulatedWorld(List.of(sources));
+  ScriptedClusterTestBase(Map<String, String> sources) {
+    world = new SimulatedWorld(List.of(sources));
     cluster =
         new SimulatedCluster(
             1,

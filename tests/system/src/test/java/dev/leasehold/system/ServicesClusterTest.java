@@ -1,36 +1,9 @@
 package dev.leasehold.system;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import java.util.Base64;
-import java.math.BigInteger;
-import java.util.concurrent.BlockingQueue;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.io.InputStream;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import dev.leasehold.transport.machine.Polling;
-import dev.leasehold.protocol.auth.Role;
-import java.util.Set;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-import dev.leasehold.protocol.auth.TokenKey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -45,12 +18,40 @@ import dev.leasehold.client.Notification;
 import dev.leasehold.client.RefusedException;
 import dev.leasehold.client.ServiceRequest;
 import dev.leasehold.gateway.auth.Tokens;
+import dev.leasehold.protocol.auth.Role;
+import dev.leasehold.protocol.auth.TokenKey;
 import dev.leasehold.testkit.chaos.CheckedLoad;
 import dev.leasehold.testkit.chaos.LoadOptions;
 import dev.leasehold.testkit.history.CheckReport;
 import dev.leasehold.testkit.history.TestWorld;
+import dev.leasehold.transport.machine.Polling;
+import java.io.IOException;
+import java.io.InputStream;
+import java.math.BigInteger;
 import java.net.URI;
 import java.net.http.HttpRequest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Sessions, private events, services and feeds through both client libraries, under checked load.
@@ -59,17 +60,19 @@ import java.net.http.HttpRequest;
 class ServicesClusterTest {
   private static final int PLAYERS_PER_GROUP = Integer.getInteger("leasehold.test.players", 40) / 2;
   private static final int PURCHASE_COUNT = 20;
-  private static final Path SCRIPT_DIRECTORY = Path.of(System.getProperty("leasehold.home"), "tests/system/src/test/js/services");
+  private static final Path SCRIPT_DIRECTORY =
+      Path.of(System.getProperty("leasehold.home"), "tests/system/src/test/js/services");
   private static final ObjectMapper JSON = new ObjectMapper();
 
   @TempDir Path directory;
   private LocalCluster cluster;
   private TokenKey loginKey;
- private final long startNanos = System.nanoTime();
+  private final long startNanos = System.nanoTime();
   private final List<AutoCloseable> resources = new ArrayList<>();
 
   /** The {@code data} of the consumed ledger entries, by ID. */
   private final Map<String, JsonNode> ledger = new ConcurrentHashMap<>();
+
   private final Set<String> javaRequestIds = ConcurrentHashMap.newKeySet();
   private final List<Long> javaBatchOffsets = new CopyOnWriteArrayList<>();
 
@@ -86,29 +89,51 @@ class ServicesClusterTest {
     startCluster();
     LeaseholdClient service = connectClient(Role.SERVICE, "service");
     try (CheckedLoad load = CheckedLoad.start(cluster, LoadOptions.createSmall("services"))) {
-      Process payments = startNode("payments.js", "payments", cluster.getWorkerUrls(), issueToken(Role.SERVICE, "payments"));
+      Process payments =
+          startNode(
+              "payments.js",
+              "payments",
+              cluster.getWorkerUrls(),
+              issueToken(Role.SERVICE, "payments"));
       checkServiceResponses(service, "first");
-      String victim = cluster.createAdminClient().inspect("leasehold-service/payments").path("worker").asText();
+      String victim =
+          cluster.createAdminClient().inspect("leasehold-service/payments").path("worker").asText();
       URI victimUrl = cluster.getUrl(cluster.getNode(victim));
-      startPlayers("staying", Stream.concat(Stream.of(victimUrl), cluster.getWorkerUrls().stream()).distinct().toList());
+      startPlayers(
+          "staying",
+          Stream.concat(Stream.of(victimUrl), cluster.getWorkerUrls().stream())
+              .distinct()
+              .toList());
       Process leavingPlayers = startPlayers("leaving", List.of(victimUrl));
-      List<CompletableFuture<CallResult>> purchases = IntStream.range(0, PURCHASE_COUNT).mapToObj(index -> service.callAsync("member/buyer" + index, "buy", "stalled")).toList();
-      Polling.awaitCondition("the service has every request", () -> listStalledRequestIds().size() == PURCHASE_COUNT);
+      List<CompletableFuture<CallResult>> purchases =
+          IntStream.range(0, PURCHASE_COUNT)
+              .mapToObj(index -> service.callAsync("member/buyer" + index, "buy", "stalled"))
+              .toList();
+      Polling.awaitCondition(
+          "the service has every request", () -> listStalledRequestIds().size() == PURCHASE_COUNT);
 
-      load.runFault("kill", victim, () -> {
-        payments.destroyForcibly().waitFor();
-        cluster.killNode(victim);
-        leavingPlayers.destroyForcibly().waitFor();
-      });
+      load.runFault(
+          "kill",
+          victim,
+          () -> {
+            payments.destroyForcibly().waitFor();
+            cluster.killNode(victim);
+            leavingPlayers.destroyForcibly().waitFor();
+          });
       reportProgress("the processes were killed");
-      readPaymentsOutput().stream().filter(line -> line.has("data")).forEach(entry -> ledger.put(entry.path("id").asText(), entry.path("data")));
+      readPaymentsOutput().stream()
+          .filter(line -> line.has("data"))
+          .forEach(entry -> ledger.put(entry.path("id").asText(), entry.path("data")));
       startJavaConsumers(service);
       checkPrivateEvents(service, victim);
       checkServiceResponses(service, "second");
-      assertThat(purchases).allSatisfy(purchase -> assertThat(purchase.join().result().asInt()).isEqualTo(10));
+      assertThat(purchases)
+          .allSatisfy(purchase -> assertThat(purchase.join().result().asInt()).isEqualTo(10));
       assertThat(javaRequestIds).containsAll(listStalledRequestIds());
       reportProgress("the purchases have ended");
-      Polling.awaitCondition("the absent players have left", () -> countVisits(service).path("leaving+-").asInt() == PLAYERS_PER_GROUP);
+      Polling.awaitCondition(
+          "the absent players have left",
+          () -> countVisits(service).path("leaving+-").asInt() == PLAYERS_PER_GROUP);
       reportProgress("the absent players have left");
       CheckReport.check(load.finish()).requirePassed();
     }
@@ -121,57 +146,93 @@ class ServicesClusterTest {
 
   private static void checkServiceResponses(LeaseholdClient client, String key) {
     assertThat(client.call("member/" + key, "buy", "valid").result().asInt()).isEqualTo(10);
-    assertThatThrownBy(() -> client.call("member/" + key, "buy", "forged")).isInstanceOfSatisfying(RefusedException.class,
-        refusal -> assertThat(refusal.getReason() + refusal.getDetails()).isEqualTo("bad_receipt{\"receipt\":\"forged\"}"));
-    assertThatThrownBy(() -> client.call("member/" + key, "buy", "unsendable")).hasMessageContaining("the response cannot be sent");
+    assertThatThrownBy(() -> client.call("member/" + key, "buy", "forged"))
+        .isInstanceOfSatisfying(
+            RefusedException.class,
+            refusal ->
+                assertThat(refusal.getReason() + refusal.getDetails())
+                    .isEqualTo("bad_receipt{\"receipt\":\"forged\"}"));
+    assertThatThrownBy(() -> client.call("member/" + key, "buy", "unsendable"))
+        .hasMessageContaining("the response cannot be sent");
   }
 
   private void checkPrivateEvents(LeaseholdClient service, String killedWorker) throws Exception {
     LeaseholdClient ann = connectClient(Role.PLAYER, "member/ann");
-    assertThatThrownBy(() -> ann.consumeFeed("ledger", "group", _ -> {})).hasMessageContaining("forbidden");
+    assertThatThrownBy(() -> ann.consumeFeed("ledger", "group", _ -> {}))
+        .hasMessageContaining("forbidden");
     service.call("member/guild", "setFriends", List.of());
-    assertThatThrownBy(() -> ann.subscribe("member/guild", _ -> {})).hasMessageContaining("canSubscribe");
+    assertThatThrownBy(() -> ann.subscribe("member/guild", _ -> {}))
+        .hasMessageContaining("canSubscribe");
     service.call("member/guild", "setFriends", List.of("member/ann"));
     BlockingQueue<Notification> notifications = new LinkedBlockingQueue<>();
     ann.subscribe("member/guild", notifications::add);
     for (String name : List.of("bob", "ann")) {
-      service.call("member/guild", "say", Map.of("text", name, "options", Map.of("to", "member/" + name)));
+      service.call(
+          "member/guild", "say", Map.of("text", name, "options", Map.of("to", "member/" + name)));
     }
-    var workers = cluster.getWorkers().stream().filter(worker -> !worker.name().equals(killedWorker)).toList();
-    try (InputStream stream = cluster.createAdminClient(workers, issueToken(Role.PLAYER, "member/ann"))
-        .openStream("GET", "/v1/objects/member/guild/events", HttpRequest.BodyPublishers.noBody(), Duration.ofSeconds(30))) {
-      service.call("member/guild", "say", Map.of("text", "bob", "options", Map.of("to", "member/bob")));
+    var workers =
+        cluster.getWorkers().stream()
+            .filter(worker -> !worker.name().equals(killedWorker))
+            .toList();
+    try (InputStream stream =
+        cluster
+            .createAdminClient(workers, issueToken(Role.PLAYER, "member/ann"))
+            .openStream(
+                "GET",
+                "/v1/objects/member/guild/events",
+                HttpRequest.BodyPublishers.noBody(),
+                Duration.ofSeconds(30))) {
+      service.call(
+          "member/guild", "say", Map.of("text", "bob", "options", Map.of("to", "member/bob")));
       String expectedPositions = "id: 2\n\nid: 3\n\n";
-      assertThat(stream.readNBytes(expectedPositions.length())).asString(UTF_8).isEqualTo(expectedPositions);
+      assertThat(stream.readNBytes(expectedPositions.length()))
+          .asString(UTF_8)
+          .isEqualTo(expectedPositions);
       service.call("member/guild", "setFriends", List.of());
       service.call("member/guild", "say", Map.of("text", "later"));
       assertThat(stream.read()).as("the end of the stream").isEqualTo(-1);
     }
-    assertThat(notifications.poll(30, TimeUnit.SECONDS)).isEqualTo(new Notification.Event(2, "said", TextNode.valueOf("ann")));
-    assertThat(notifications.poll(30, TimeUnit.SECONDS)).isInstanceOfSatisfying(Notification.Failure.class, failure -> assertThat(failure.error()).hasMessageContaining("forbidden"));
+    assertThat(notifications.poll(30, TimeUnit.SECONDS))
+        .isEqualTo(new Notification.Event(2, "said", TextNode.valueOf("ann")));
+    assertThat(notifications.poll(30, TimeUnit.SECONDS))
+        .isInstanceOfSatisfying(
+            Notification.Failure.class,
+            failure -> assertThat(failure.error()).hasMessageContaining("forbidden"));
   }
 
   /** The backup has a waiting request, and the position of the consumer's group. */
   private void checkRestore() throws Exception {
     CallOptions options = CallOptions.DEFAULTS.withCallId("late");
     connectClient(Role.SERVICE, "service").callAsync("member/first", "buy", "valid", options);
-    Polling.awaitCondition("the purchase waits for the service", () -> cluster.createAdminClient().inspect("member/first").path("suspendedHandlerCount").asInt() == 1);
+    Polling.awaitCondition(
+        "the purchase waits for the service",
+        () ->
+            cluster
+                    .createAdminClient()
+                    .inspect("member/first")
+                    .path("suspendedHandlerCount")
+                    .asInt()
+                == 1);
     Path backup = directory.resolve("backup");
     Path restored = directory.resolve("restored");
     CommandResult.execute("backup", backup, "--data-dir", cluster.getDirectory()).requireSuccess();
     closeResources();
-    CommandResult.execute("restore", backup, "--keep-keys", "--data-dir", restored).requireSuccess();
-    CommandResult startup = CommandResult.execute("cluster", "up", "--data-dir", restored, "--workers", 1, "--stores", 1, "--port", 0);
+    CommandResult.execute("restore", backup, "--keep-keys", "--data-dir", restored)
+        .requireSuccess();
+    CommandResult startup =
+        CommandResult.execute(
+            "cluster", "up", "--data-dir", restored, "--workers", 1, "--stores", 1, "--port", 0);
     cluster = LocalCluster.open(restored);
     resources.add(cluster);
     startup.requireSuccess();
- reportProgress("the restored cluster runs");
+    reportProgress("the restored cluster runs");
 
     long lastOffset = javaBatchOffsets.getLast();
     javaBatchOffsets.clear();
     LeaseholdClient service = connectClient(Role.SERVICE, "service");
     startJavaConsumers(service);
-    assertThat(service.call("member/first", "buy", "valid", options).result().asInt()).isEqualTo(20);
+    assertThat(service.call("member/first", "buy", "valid", options).result().asInt())
+        .isEqualTo(20);
     waitUntilLedgerEqualsAudit(PURCHASE_COUNT + 3);
     assertThat(javaBatchOffsets.getFirst()).isPositive().isGreaterThanOrEqualTo(lastOffset);
   }
@@ -196,9 +257,13 @@ class ServicesClusterTest {
   }
 
   private void waitUntilLedgerEqualsAudit(int purchaseCount) throws Exception {
-    Map<String, BigInteger> expectedTotals = Auditor.auditWorld(cluster.createAdminClient(), _ -> {}).balances();
-    assertThat(expectedTotals).containsKey("gold").containsEntry("gems", BigInteger.valueOf(10L * purchaseCount));
-    Polling.awaitCondition("the ledger's totals are " + expectedTotals, () -> sumLedger().equals(expectedTotals));
+    Map<String, BigInteger> expectedTotals =
+        Auditor.auditWorld(cluster.createAdminClient(), _ -> {}).balances();
+    assertThat(expectedTotals)
+        .containsKey("gold")
+        .containsEntry("gems", BigInteger.valueOf(10L * purchaseCount));
+    Polling.awaitCondition(
+        "the ledger's totals are " + expectedTotals, () -> sumLedger().equals(expectedTotals));
     assertThat(ledger.values()).anyMatch(data -> !data.path("transfers").isEmpty());
     reportProgress(ledger.size() + " ledger entries add up to " + expectedTotals);
   }
@@ -208,7 +273,10 @@ class ServicesClusterTest {
     for (JsonNode data : ledger.values()) {
       if (data.has("amount")) {
         BigInteger amount = data.path("amount").bigIntegerValue();
-        totals.merge(data.path("currency").asText(), data.path("kind").asText().equals("mint") ? amount : amount.negate(), BigInteger::add);
+        totals.merge(
+            data.path("currency").asText(),
+            data.path("kind").asText().equals("mint") ? amount : amount.negate(),
+            BigInteger::add);
       }
     }
     return totals;
@@ -226,11 +294,25 @@ class ServicesClusterTest {
     resources.add(cluster);
     cluster.reserveWorkerPorts();
     cluster.startWorld(world);
- reportProgress("the cluster runs");
+    reportProgress("the cluster runs");
     Path keyFile = directory.resolve("login.jwk");
-    CommandResult.execute("token", "key", "add", "--max-role", "service", "--output", keyFile, "--data-dir", cluster.getDirectory()).requireSuccess();
+    CommandResult.execute(
+            "token",
+            "key",
+            "add",
+            "--max-role",
+            "service",
+            "--output",
+            keyFile,
+            "--data-dir",
+            cluster.getDirectory())
+        .requireSuccess();
     JsonNode key = JSON.readTree(keyFile.toFile());
-    loginKey = new TokenKey(key.path("kid").asText(), Base64.getUrlDecoder().decode(key.path("k").asText()), Role.SERVICE);
+    loginKey =
+        new TokenKey(
+            key.path("kid").asText(),
+            Base64.getUrlDecoder().decode(key.path("k").asText()),
+            Role.SERVICE);
   }
 
   private String issueToken(Role role, String subject) {
@@ -238,26 +320,40 @@ class ServicesClusterTest {
   }
 
   private LeaseholdClient connectClient(Role role, String subject) {
-    LeaseholdClient client = LeaseholdClient.builder(cluster.getWorkerUrls(), () -> issueToken(role, subject)).build();
+    LeaseholdClient client =
+        LeaseholdClient.builder(cluster.getWorkerUrls(), () -> issueToken(role, subject)).build();
     resources.add(client);
     return client;
   }
 
   /** Returns once every player's first call has seen the session that {@code onConnect} saved. */
   private Process startPlayers(String name, List<URI> urls) throws Exception {
-    String tokens = IntStream.range(0, PLAYERS_PER_GROUP).mapToObj(index -> issueToken(Role.PLAYER, "member/" + name + index)).collect(Collectors.joining("\n"));
+    String tokens =
+        IntStream.range(0, PLAYERS_PER_GROUP)
+            .mapToObj(index -> issueToken(Role.PLAYER, "member/" + name + index))
+            .collect(Collectors.joining("\n"));
     Process process = startNode("players.js", name, urls, tokens);
-    Polling.awaitCondition("the players have connected", () -> readLines(name).size() == PLAYERS_PER_GROUP);
+    Polling.awaitCondition(
+        "the players have connected", () -> readLines(name).size() == PLAYERS_PER_GROUP);
     assertThat(readLines(name)).doesNotContain("null").doesNotHaveDuplicates();
- reportProgress(PLAYERS_PER_GROUP + " players have connected");
+    reportProgress(PLAYERS_PER_GROUP + " players have connected");
     return process;
   }
 
-  private Process startNode(String fileName, String name, List<URI> urls, String tokens) throws IOException {
-    ProcessBuilder builder = new ProcessBuilder("node", SCRIPT_DIRECTORY.resolve(fileName).toString(), name)
-        .redirectError(ProcessBuilder.Redirect.INHERIT).redirectOutput(directory.resolve(name + ".out").toFile());
-    builder.environment().put("LEASEHOLD_URL", urls.stream().map(URI::toString).collect(Collectors.joining(",")));
-    builder.environment().put("LEASEHOLD_TOKEN_FILE", Files.writeString(directory.resolve(name + ".tokens"), tokens).toString());
+  private Process startNode(String fileName, String name, List<URI> urls, String tokens)
+      throws IOException {
+    ProcessBuilder builder =
+        new ProcessBuilder("node", SCRIPT_DIRECTORY.resolve(fileName).toString(), name)
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .redirectOutput(directory.resolve(name + ".out").toFile());
+    builder
+        .environment()
+        .put("LEASEHOLD_URL", urls.stream().map(URI::toString).collect(Collectors.joining(",")));
+    builder
+        .environment()
+        .put(
+            "LEASEHOLD_TOKEN_FILE",
+            Files.writeString(directory.resolve(name + ".tokens"), tokens).toString());
     Process process = builder.start();
     resources.add(() -> process.destroyForcibly().waitFor());
     return process;
@@ -270,11 +366,17 @@ class ServicesClusterTest {
   }
 
   private List<JsonNode> readPaymentsOutput() throws IOException {
-    return JSON.readTree("[" + String.join(",", readLines("payments")) + "]").valueStream().toList();
+    return JSON.readTree("[" + String.join(",", readLines("payments")) + "]")
+        .valueStream()
+        .toList();
   }
 
   private List<String> listStalledRequestIds() throws IOException {
-    return readPaymentsOutput().stream().filter(line -> line.path("receipt").asText().equals("stalled")).map(line -> line.path("id").asText()).distinct().toList();
+    return readPaymentsOutput().stream()
+        .filter(line -> line.path("receipt").asText().equals("stalled"))
+        .map(line -> line.path("id").asText())
+        .distinct()
+        .toList();
   }
 
   private void reportProgress(String description) {

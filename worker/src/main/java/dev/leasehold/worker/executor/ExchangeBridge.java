@@ -1,6 +1,5 @@
 package dev.leasehold.worker.executor;
 
-import dev.leasehold.protocol.release.RuntimeTypes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +10,7 @@ import dev.leasehold.object.schedule.Schedule;
 import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.script.PlanResult;
 import dev.leasehold.script.StepResult;
 import java.util.Arrays;

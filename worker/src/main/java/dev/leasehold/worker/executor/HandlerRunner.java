@@ -50,10 +50,10 @@ final class HandlerRunner {
   }
 
   QueueBridge getQueues() {
- return host.getQueues();
- }
+    return host.getQueues();
+  }
 
- ExchangeBridge getExchangeHost() {
+  ExchangeBridge getExchangeHost() {
     return exchanges;
   }
 

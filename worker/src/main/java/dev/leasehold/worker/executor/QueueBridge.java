@@ -1,20 +1,24 @@
 package dev.leasehold.worker.executor;
 
-import java.util.function.BiConsumer;
-import dev.leasehold.protocol.CallIds;
-import dev.leasehold.protocol.ErrorCode;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.random.RandomGenerator;
-import dev.leasehold.protocol.release.RuntimeTypes;
-import dev.leasehold.protocol.release.TypeManifest;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.leasehold.object.exchange.OperationId;
 import dev.leasehold.object.schedule.SleepTable;
+import dev.leasehold.protocol.CallIds;
+import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.protocol.release.RuntimeTypes;
+import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.script.ServiceCall;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
-/** Sends the current turn's feed entries and service requests to their queue objects, and takes the responses. */
+/**
+ * Sends the current turn's feed entries and service requests to their queue objects, and takes the
+ * responses.
+ */
 final class QueueBridge {
   /** Its arguments are the request ID, the kind of outcome, and the outcome's fields. */
   private static final String RESPOND = "leasehold:respond";
@@ -25,7 +29,12 @@ final class QueueBridge {
   private final ExchangeBridge exchanges;
   private final BiConsumer<List<String>, ObjectMessage> sender;
 
-  QueueBridge(RandomGenerator random, TurnClock clock, Turn turn, ExchangeBridge exchanges, BiConsumer<List<String>, ObjectMessage> sender) {
+  QueueBridge(
+      RandomGenerator random,
+      TurnClock clock,
+      Turn turn,
+      ExchangeBridge exchanges,
+      BiConsumer<List<String>, ObjectMessage> sender) {
     this.random = random;
     this.clock = clock;
     this.turn = turn;
@@ -34,7 +43,11 @@ final class QueueBridge {
   }
 
   static Failure createTimeoutFailure(String requestId) {
-    return new Failure(ErrorCode.OUTCOME_UNKNOWN, "The service did not answer request " + requestId + " within timeoutMs", "timeout", null);
+    return new Failure(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "The service did not answer request " + requestId + " within timeoutMs",
+        "timeout",
+        null);
   }
 
   boolean publishesLedger() {
@@ -48,20 +61,44 @@ final class QueueBridge {
 
   void publishBalanceChange(String currency, long difference) {
     if (difference != 0 && publishesLedger()) {
-      publishEntry(RuntimeTypes.LEDGER_TOPIC, "{\"kind\":\"" + (difference > 0 ? "mint" : "burn") + "\",\"currency\":" + StringArrays.quoteString(currency) + ",\"amount\":" + Math.abs(difference) + "}");
+      publishEntry(
+          RuntimeTypes.LEDGER_TOPIC,
+          "{\"kind\":\""
+              + (difference > 0 ? "mint" : "burn")
+              + "\",\"currency\":"
+              + StringArrays.quoteString(currency)
+              + ",\"amount\":"
+              + Math.abs(difference)
+              + "}");
     }
   }
 
   void sendRequest(long handlerId, int operationIndex, ServiceCall call) {
     long deadlineMillis = clock.getWallTimeMillis() + call.timeoutMillis();
-    String requestId = appendEntry(RuntimeTypes.SERVICE, call.service(),
-        "\"deadlineMs\":" + deadlineMillis + ",\"method\":" + StringArrays.quoteString(call.method()) + ",\"args\":" + new String(call.arguments(), UTF_8));
-    turn.getActivation().getLog().getOrCreateSleeps().addSleep(new SleepTable.Sleep(handlerId, operationIndex, deadlineMillis, requestId));
+    String requestId =
+        appendEntry(
+            RuntimeTypes.SERVICE,
+            call.service(),
+            "\"deadlineMs\":"
+                + deadlineMillis
+                + ",\"method\":"
+                + StringArrays.quoteString(call.method())
+                + ",\"args\":"
+                + new String(call.arguments(), UTF_8));
+    turn.getActivation()
+        .getLog()
+        .getOrCreateSleeps()
+        .addSleep(new SleepTable.Sleep(handlerId, operationIndex, deadlineMillis, requestId));
   }
 
-  /** Returns false if the message is no service's response. One whose request is no longer pending is dropped. */
+  /**
+   * Returns false if the message is no service's response. One whose request is no longer pending
+   * is dropped.
+   */
   boolean tryTakeResponse(String method, byte[] arguments, @Nullable String queueId) {
-    if (!method.equals(RESPOND) || queueId == null || !queueId.startsWith(RuntimeTypes.SERVICE.name())) {
+    if (!method.equals(RESPOND)
+        || queueId == null
+        || !queueId.startsWith(RuntimeTypes.SERVICE.name())) {
       return false;
     }
     List<String> fields = StringArrays.parseJson(arguments);
@@ -73,8 +110,18 @@ final class QueueBridge {
       String value = fields.get(2);
       switch (fields.get(1)) {
         case "result" -> exchanges.resolveOperation(operation, value);
-        case "refusal" -> exchanges.rejectOperation(operation, new Failure(ErrorCode.REFUSED, value, value, fields.get(3).isEmpty() ? null : fields.get(3).getBytes(UTF_8)));
-        default -> exchanges.rejectOperation(operation, Failure.createScriptError("The handler of " + queueId + " failed: " + value));
+        case "refusal" ->
+            exchanges.rejectOperation(
+                operation,
+                new Failure(
+                    ErrorCode.REFUSED,
+                    value,
+                    value,
+                    fields.get(3).isEmpty() ? null : fields.get(3).getBytes(UTF_8)));
+        default ->
+            exchanges.rejectOperation(
+                operation,
+                Failure.createScriptError("The handler of " + queueId + " failed: " + value));
       }
     }
     return true;
@@ -85,12 +132,28 @@ final class QueueBridge {
     Activation activation = turn.getActivation();
     long timeMillis = clock.getWallTimeMillis();
     String id = CallIds.createUuidV7(timeMillis, random);
-    String entry = "{\"id\":\"" + id + "\",\"object\":" + StringArrays.quoteString(activation.objectId) + ",\"timeMs\":" + timeMillis + "," + membersJson + "}";
+    String entry =
+        "{\"id\":\""
+            + id
+            + "\",\"object\":"
+            + StringArrays.quoteString(activation.objectId)
+            + ",\"timeMs\":"
+            + timeMillis
+            + ","
+            + membersJson
+            + "}";
     int releaseNumber = activation.getReleaseNumber();
     // A chain of its own, so that no limit on the sender's chain can fail the append.
     Chain chain = Chain.createRoot(random, null, releaseNumber, CreatorTypes.NONE);
-    sender.accept(List.of(queueType.name() + "/" + queueName),
-        new ObjectMessage.Request(RuntimeTypes.APPEND, StringArrays.quoteString(entry).getBytes(UTF_8), null, false, releaseNumber, chain));
+    sender.accept(
+        List.of(queueType.name() + "/" + queueName),
+        new ObjectMessage.Request(
+            RuntimeTypes.APPEND,
+            StringArrays.quoteString(entry).getBytes(UTF_8),
+            null,
+            false,
+            releaseNumber,
+            chain));
     return id;
   }
 }

@@ -1,6 +1,5 @@
 package dev.leasehold.worker.executor;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The sources of the {@link RuntimeTypes}. They are not stored with a release, so a later version
@@ -27,8 +27,12 @@ final class RuntimeScripts {
   private static final String SETTINGS_PATH = "lib/leasehold-settings.json";
 
   private static final Map<String, String> SOURCES =
-      Stream.concat(RuntimeTypes.ALL.stream().map(type -> type.name() + ".js"), Stream.of("lib/leasehold-queue.js", SETTINGS_PATH))
- .collect(Collectors.toMap(path -> ModulePaths.SCRIPT_DIRECTORY + path, RuntimeScripts::readSource));
+      Stream.concat(
+              RuntimeTypes.ALL.stream().map(type -> type.name() + ".js"),
+              Stream.of("lib/leasehold-queue.js", SETTINGS_PATH))
+          .collect(
+              Collectors.toMap(
+                  path -> ModulePaths.SCRIPT_DIRECTORY + path, RuntimeScripts::readSource));
 
   private RuntimeScripts() {}
 
@@ -46,9 +50,7 @@ final class RuntimeScripts {
   }
 
   private static String readSource(String path) {
-    try (InputStream input =
-        requireNonNull(
-            RuntimeScripts.class.getResourceAsStream(path), path)) {
+    try (InputStream input = requireNonNull(RuntimeScripts.class.getResourceAsStream(path), path)) {
       return new String(input.readAllBytes(), UTF_8);
     } catch (IOException error) {
       throw new UncheckedIOException(error);

@@ -1,6 +1,7 @@
 package dev.leasehold.worker.executor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.leasehold.object.exchange.ExchangeAgent;
 import dev.leasehold.object.exchange.OperationId;
 import dev.leasehold.object.log.ObjectLog;
@@ -33,7 +34,7 @@ final class ScriptBridge implements ScriptHost {
   private final MemoryBudget memory;
   private final Turn turn;
   private final ExchangeBridge exchanges;
- private final QueueBridge queues;
+  private final QueueBridge queues;
   private HandlerContext handler = NO_HANDLER;
 
   /**
@@ -63,12 +64,12 @@ final class ScriptBridge implements ScriptHost {
     this.memory = memory;
     this.turn = turn;
     this.exchanges = exchanges;
- queues = new QueueBridge(context.random(), clock, turn, exchanges, this::sendOneWay);
- }
+    queues = new QueueBridge(context.random(), clock, turn, exchanges, this::sendOneWay);
+  }
 
- QueueBridge getQueues() {
- return queues;
- }
+  QueueBridge getQueues() {
+    return queues;
+  }
 
   void beginStep(HandlerContext handler, boolean isFirstStepOfTick) {
     this.handler = handler;

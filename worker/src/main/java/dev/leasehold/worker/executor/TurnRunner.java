@@ -168,7 +168,9 @@ final class TurnRunner {
       Chain chain,
       ReplyAddress replyAddress) {
     MethodBinding method = findFunction(name, /* isHook= */ false);
-    if (method == null && (sessions.tryRunRequest(name, arguments, caller, chain, replyAddress) || handlers.getQueues().tryTakeResponse(name, arguments, caller))) {
+    if (method == null
+        && (sessions.tryRunRequest(name, arguments, caller, chain, replyAddress)
+            || handlers.getQueues().tryTakeResponse(name, arguments, caller))) {
       return;
     }
     Failure failure = prepareHandler(name, method, caller, queryOnly, chain);

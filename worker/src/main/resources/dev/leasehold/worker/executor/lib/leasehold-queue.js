@@ -35,7 +35,16 @@ const MAX_GROUP_COUNT = 1000;
 
 /** @returns {State} */
 export function init() {
-  return { segments: [], segmentsLength: 0, emptySlots: [], tail: [], tailOffset: 0, tailLength: 0, groups: new SortedMap(), hasWaiter: true };
+  return {
+    segments: [],
+    segmentsLength: 0,
+    emptySlots: [],
+    tail: [],
+    tailOffset: 0,
+    tailLength: 0,
+    groups: new SortedMap(),
+    hasWaiter: true,
+  };
 }
 
 /**
@@ -188,6 +197,9 @@ function getOrCreateGroup({ groups }, name) {
 function listExpiredClaims(group, timeMs) {
   if (group.claims.size === 0 || timeMs < group.nextExpiryMs) return [];
   const claims = group.claims.range().map(([, claim]) => claim);
-  group.nextExpiryMs = claims.reduce((earliestMs, claim) => Math.min(earliestMs, claim.expiryMs), timeMs + CLAIM_TIMEOUT_MS);
+  group.nextExpiryMs = claims.reduce(
+    (earliestMs, claim) => Math.min(earliestMs, claim.expiryMs),
+    timeMs + CLAIM_TIMEOUT_MS,
+  );
   return claims.filter((claim) => claim.expiryMs <= timeMs);
 }
