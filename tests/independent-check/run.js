@@ -116,7 +116,8 @@ async function probeCallIds(client, record) {
 /** @param {Cluster} cluster @param {string} worldDirectory @param {RunRecord} record */
 async function recordFaults(cluster, worldDirectory, record) {
   await cp(resolvePath("world"), worldDirectory, { recursive: true });
-  const client = await cluster.startNodes(record.isShort ? 2 : 3, 3, "--world", worldDirectory, "--shards", "3");
+  const [workerCount, shardCount] = record.isShort ? [2, 1] : [3, 3];
+  const client = await cluster.startNodes(workerCount, 3, "--world", worldDirectory, "--shards", String(shardCount));
   const workload = new Workload(client, record.operations, record.seed);
   await workload.createObjects();
   const [loadController, eventController] = [new AbortController(), new AbortController()];

@@ -64,18 +64,18 @@ class ScheduleTest {
   }
 
   @Test
-  void spreadsObjectsEvenlyOverThePhaseSlots() {
+  void spreadsObjectsEvenlyOverTheInterval() {
     Map<Long, Long> countsByDelay =
         IntStream.range(0, 50_000)
             .boxed()
             .collect(
                 Collectors.groupingBy(
                     index ->
-                        new Schedule().planNextTick("orc/" + index, INTERVAL_MILLIS, nowMillis)
-                            % INTERVAL_MILLIS
-                            * 50
-                            / INTERVAL_MILLIS,
+                        Math.ceilDiv(
+                            new Schedule().planNextTick("orc/" + index, INTERVAL_MILLIS, nowMillis),
+                            INTERVAL_MILLIS / 50),
                     Collectors.counting()));
+    assertThat(countsByDelay.keySet()).allMatch(bucket -> bucket >= 1 && bucket <= 50);
     assertThat(countsByDelay.values()).hasSize(50).allMatch(count -> count > 850 && count < 1_150);
   }
 

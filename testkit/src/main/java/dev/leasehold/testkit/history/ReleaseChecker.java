@@ -12,6 +12,10 @@ import java.util.function.Consumer;
  * handler, and each migration runs once, in order.
  */
 final class ReleaseChecker {
+  /** The test world's methods that start no suspending handler on any object. */
+  private static final Set<String> SYNCHRONOUS_METHODS =
+      Set.of("start", "stop", "append", "appendThenRefuse", "broadcast", "schedule");
+
   private ReleaseChecker() {}
 
   static void check(History history, Consumer<String> violations) {
@@ -97,6 +101,7 @@ final class ReleaseChecker {
                         completion ->
                             !completion.isRetryable() && completion.timeMicros() < startMicros))
         .map(Call::operation)
+        .filter(operation -> !SYNCHRONOUS_METHODS.contains(operation.method()))
         .anyMatch(
             operation ->
                 operation.method().equals("readThrough")

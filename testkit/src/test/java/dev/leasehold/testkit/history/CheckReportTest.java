@@ -319,6 +319,21 @@ class CheckReportTest {
   }
 
   @Test
+  void acceptsOldReleaseOnlyWhileAHandlerMayBeSuspended() {
+    history.invokeOperation("suspended", BUYER, "purchase", Map.of());
+    history.appendEntry(BUYER, "suspended");
+    history.invokeOperation("unanswered", COUNTER, "append", Map.of());
+    history.appendEntry(COUNTER, "unanswered");
+    history.addEvent(new HistoryEvent.Deployment(2, history.advanceMillis(1)));
+    history.executeOperation("admitted", BUYER, "confirmPurchase", Map.of());
+    history.executeOperation("late", COUNTER, "append", Map.of());
+
+    assertThat(Check.HOT_SWAP.findViolations(new History(history.buildEvents())))
+        .containsExactly(
+            "late was sent to " + COUNTER + " after revision 2 was deployed, but ran revision 1");
+  }
+
+  @Test
   void detectsRepeatedMigration() {
     history.getDocument(COUNTER).withArray("/state/stateVersions").add(1).add(2).add(2);
     assertViolation(Check.HOT_SWAP, "migrated through");

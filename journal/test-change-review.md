@@ -1,0 +1,20 @@
+# Review of the fault tests that changed in 0.2.0
+
+A fault test may be replaced only by one as strict. Nine changes since 65e9703 were compared with their predecessors by
+reading, by a reviewer who wrote none of them.
+
+| Change | Verdict | Action |
+|---|---|---|
+| `CrashLoopTest` expects the quarantine after 5 deaths, not 4 | As strict: the count is exact, and the workload, the 40 s and the 299 unaffected objects are unchanged. The product allows one more death, [on purpose](bad-script-containment.md#no-probe-in-an-ordinary-failover) | None |
+| `ReleaseChecker` accepts old code while a migration may be waiting | Weaker than the new promise requires. Any unanswered operation with an entry on the object counted as a suspended handler, so one abandoned `append` exempted its object for the rest of the run. No test covered the exemption | Methods that never suspend no longer count. A test has one exempt and one reported call |
+| `HotSwapTest`: an old handler of 60 calls instead of the long one | As strict for a handler that ends within the 1 s hold. Three new tests assert the exact order for longer ones | None |
+| `HotSwapTest`: suspending ticks continue during the wait | The reversal is intended, and the migration must now follow the handler within 100 ms. The assertion that ticks continue after the migration was lost | Restored |
+| `OverrunBudgetTest` for `CircuitBreakerTest` | Stricter on many objects (110 s of 400, was 126), and exact for one. The 640 s pause and the reset by a completed call [left the product](bad-script-containment.md#one-budget-mechanism) | None |
+| `BadScriptsTest` waits 10 ms before it reads `logBytes` | As strict. The time is simulated, the bounds are unchanged, and a log that stayed retained would exceed 1 MiB | None |
+| The independent check's `--short` | Weaker than the full run: 3 of 8 faults, half the ticks, no lease loss, restore or import. It replaces nothing, since CI did not run the check, and the full run keeps its limits | It now uses one shard, the default. Every other fault test on processes in CI's three-replica clusters named two or three |
+| `WorldVerifier` waits until 11 s after the last death instead of always 11 s | As strict. No orc is exempt, and a death that no reply showed can cause only a false violation | None |
+| `ScheduleTest` counts phases in 50 buckets | The same tolerance, but `% INTERVAL_MILLIS` hid a first tick that is a whole interval early or late | Removed; each delay must be within one interval |
+| `MutationTest`'s P1 and P2 mutants | As strict: the same defects in the new code, the same checkers and 60 seeds. State invariants are off, so only the history checker can detect them | None |
+
+`ReleaseChecker` still exempts every object that an unanswered chain, fan-out or trade has visited, even if the handler
+there has ended. Refused handlers log no end, so the history cannot tell. `HotSwapTest` covers that order exactly.
