@@ -26,7 +26,14 @@ export default [
   },
   { files: ["clients/**", "gateway/**", "examples/*/public/**"], languageOptions: { globals: globals.browser } },
   {
-    files: ["admin/src/main/resources/**", "clients/*/test/**", "tests/system/src/test/js/**", "tests/*/*.js"],
+    files: [
+      "admin/src/main/resources/**",
+      "cli/**/*.test.js",
+      "clients/typescript/src/testing/**",
+      "clients/*/test/**",
+      "tests/system/src/test/js/**",
+      "tests/*/*.js",
+    ],
     languageOptions: { globals: { ...globals.node, ...globals.browser } },
   },
 ];

@@ -45,6 +45,9 @@
       <resource>
         <directory>../clients/typescript/src</directory>
         <targetPath>dev/leasehold/gateway/assets/client</targetPath>
+        <excludes>
+          <exclude>testing/**</exclude>
+        </excludes>
       </resource>
     </resources>
   </build>

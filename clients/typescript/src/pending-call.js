@@ -88,7 +88,7 @@ export class PendingCall {
  * @param {string} key
  * @param {unknown} value
  */
-function rejectLossyValue(key, value) {
+export function rejectLossyValue(key, value) {
   if (typeof value === "number" && !Number.isFinite(value)) {
     throw createError({ code: "invalid_request", detail: `argument '${key}' (${value}) is not a finite number` });
   }

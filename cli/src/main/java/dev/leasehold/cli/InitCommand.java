@@ -3,10 +3,12 @@ package dev.leasehold.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -15,7 +17,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "init", description = "Create a small world, with types for editors.")
+@Command(name = "init", description = "Create a small world, with a test and types for editors.")
 final class InitCommand implements Callable<Integer> {
   private static final String TYPES_FILE = "leasehold.d.ts";
   private static final List<String> WORLD_FILES =
@@ -25,11 +27,15 @@ final class InitCommand implements Callable<Integer> {
           "scripts/mine.js",
           "scripts/player.js",
           "scripts/lib/rules.js");
+  private static final List<String> JAVASCRIPT_TEST_FILES =
+      List.of("package.json", "test/player.test.js");
   private static final List<String> TYPESCRIPT_FILES =
       List.of(
           TYPES_FILE,
           "package.json",
           "tsconfig.json",
+          "test/tsconfig.json",
+          "test/player.test.ts",
           "scripts/mine.ts",
           "scripts/player.ts",
           "scripts/lib/rules.ts");
@@ -60,14 +66,18 @@ final class InitCommand implements Callable<Integer> {
       return 0;
     }
     List<String> names = usesTypeScript ? TYPESCRIPT_FILES : WORLD_FILES;
-    for (String name : names.stream().map(path -> path.replaceFirst("/.*", "")).toList()) {
-      if (Files.exists(directory.resolve(name), java.nio.file.LinkOption.NOFOLLOW_LINKS)) {
-        throw new IllegalArgumentException(
-            directory.resolve(name)
-                + " already exists; choose another directory, or use --update-types");
-      }
+    Path existing = findExistingPath(names);
+    if (existing != null) {
+      throw new IllegalArgumentException(
+          existing + " already exists; choose another directory, or use --update-types");
     }
+    // A JavaScript world needs no package.json, so it can be added to an existing project.
+    Path testConflict = usesTypeScript ? null : findExistingPath(JAVASCRIPT_TEST_FILES);
     for (String name : names) {
+      writeFile(name);
+    }
+    for (String name :
+        usesTypeScript || testConflict != null ? List.<String>of() : JAVASCRIPT_TEST_FILES) {
       writeFile(name);
     }
     output.printf(
@@ -75,17 +85,38 @@ final class InitCommand implements Callable<Integer> {
         directory,
         directory.resolve(".leasehold"),
         usesTypeScript ? "  npm install --prefix %s%n".formatted(directory) : "");
+    if (testConflict == null) {
+      output.printf(
+          "%nRun its test with Node.js:%n%n  npm install --prefix %1$s%n  npm test --prefix %1$s%n",
+          directory);
+    } else {
+      output.printf("%nNo test was written, because %s already exists.%n", testConflict);
+    }
     return 0;
+  }
+
+  private @Nullable Path findExistingPath(List<String> names) {
+    return names.stream()
+        .map(name -> directory.resolve(name.replaceFirst("/.*", "")))
+        .filter(path -> Files.exists(path, LinkOption.NOFOLLOW_LINKS))
+        .findFirst()
+        .orElse(null);
   }
 
   private void writeFile(String name) throws IOException {
     Path file = directory.resolve(name).toAbsolutePath();
     Files.createDirectories(requireNonNull(file.getParent()));
-    boolean isTypeScript = name.startsWith("scripts/") && name.endsWith(".ts");
-    String resource = "world/" + (isTypeScript ? name.replace(".ts", ".js") : name);
+    boolean isTypeScript = name.endsWith(".ts") && !name.equals(TYPES_FILE);
+    String variant = usesTypeScript && name.endsWith(".json") ? "typescript/" : "";
+    String resource = "world/" + variant + (isTypeScript ? name.replace(".ts", ".js") : name);
     try (InputStream input =
         requireNonNull(InitCommand.class.getResourceAsStream(resource), name)) {
-      String text = new String(input.readAllBytes(), UTF_8);
+      // The client package is not in the npm registry, so the world links to that of this
+      // installation.
+      String clientLink = "file:" + Installation.getHomeDirectory().resolve("clients/typescript");
+      String text =
+          new String(input.readAllBytes(), UTF_8)
+              .replace("\"CLIENT_LINK\"", TextNode.valueOf(clientLink).toString());
       // The scripts of both languages differ only in where a parameter's type stands.
       Files.writeString(
           file,

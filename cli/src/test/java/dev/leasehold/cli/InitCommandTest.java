@@ -28,4 +28,12 @@ class InitCommandTest {
     assertThat(world.resolve("scripts/mine.js")).hasContent("edited");
     assertThat(world.resolve("leasehold.d.ts")).content().contains("defineObject");
   }
+
+  @Test
+  void keepsPackageFileOfExistingProject(@TempDir Path project) throws IOException {
+    Files.writeString(project.resolve("package.json"), "{}");
+    assertThat(Main.createCommandLine().execute("init", project.toString())).isZero();
+    assertThat(project.resolve("package.json")).hasContent("{}");
+    assertThat(project.resolve("scripts/mine.js")).exists();
+  }
 }

@@ -36,6 +36,14 @@ public interface ScriptEngine extends AutoCloseable {
   }
 
   /**
+   * Creates an engine with the limits of {@link #create}, which keeps its releases as that of
+   * {@link #createDeterministic} does.
+   */
+  static ScriptEngine createShared(ScriptLimits limits, Consumer<String> onUnstoppableStep) {
+    return GraalEngine.createShared(new Watchdog(limits, onUnstoppableStep));
+  }
+
+  /**
    * Compiles and evaluates {@code sources} in a temporary context. Callable from any thread.
    *
    * @param loadTimeMillis the time that top-level code sees, now and whenever the release is loaded

@@ -28,6 +28,7 @@ public final class GraalEngine implements ScriptEngine {
   private final @Nullable Watchdog watchdog;
 
   private final Set<GraalRelease> releases = ConcurrentHashMap.newKeySet();
+  private final boolean sharesReleases;
   private final IdentityHashMap<Release, GraalRelease> sharedReleases = new IdentityHashMap<>();
 
   public GraalEngine(@Nullable Watchdog watchdog) {
@@ -35,16 +36,26 @@ public final class GraalEngine implements ScriptEngine {
   }
 
   GraalEngine(@Nullable Watchdog watchdog, boolean isCompilerEnabled) {
+    this(watchdog, isCompilerEnabled, /* sharesReleases= */ watchdog == null);
+  }
+
+  private GraalEngine(
+      @Nullable Watchdog watchdog, boolean isCompilerEnabled, boolean sharesReleases) {
+    this.sharesReleases = sharesReleases;
     mode = isCompilerEnabled ? GraalRelease.Mode.COMPILED : GraalRelease.Mode.INTERPRETED;
     this.watchdog = watchdog;
+  }
+
+  public static GraalEngine createShared(Watchdog watchdog) {
+    return new GraalEngine(watchdog, IS_COMPILER_ENABLED, /* sharesReleases= */ true);
   }
 
   @Override
   public LoadedRelease loadRelease(Release release) {
     GraalRelease loaded =
-        watchdog == null
+        sharesReleases
             ? sharedReleases.computeIfAbsent(
-                release, _ -> new GraalRelease(release, mode, null, _ -> {}))
+                release, _ -> new GraalRelease(release, mode, watchdog, _ -> {}))
             : loadOnOwnThread(release);
     releases.add(loaded);
     return loaded;

@@ -11,15 +11,34 @@ package dev.leasehold.worker.executor;
  * @param maxRetainedLogBytes a suspended handler fails once other handlers of its object have
  *     logged more, because the log cannot be cut past its start. While a shard is unreachable, the
  *     object holds back its inputs from half of this on
+ * @param reloadsAtEveryAwait gives up an object whenever a handler suspends, and replays the
+ *     handler in another context. It finds scripts that a failover would break, but costs an
+ *     activation per await, so only {@code createTestWorld} sets it (journal/script-tests.md)
  */
 public record ExecutorLimits(
     long idleTimeoutMillis,
     int maxChainMessageCount,
     long maxQueueDelayMillis,
     int maxPopulationGrowth,
-    long maxRetainedLogBytes) {
+    long maxRetainedLogBytes,
+    boolean reloadsAtEveryAwait) {
   public static final ExecutorLimits DEFAULT =
       new ExecutorLimits(30_000, 1_000_000, 5_000, 20_000, 128 << 20);
+
+  public ExecutorLimits(
+      long idleTimeoutMillis,
+      int maxChainMessageCount,
+      long maxQueueDelayMillis,
+      int maxPopulationGrowth,
+      long maxRetainedLogBytes) {
+    this(
+        idleTimeoutMillis,
+        maxChainMessageCount,
+        maxQueueDelayMillis,
+        maxPopulationGrowth,
+        maxRetainedLogBytes,
+        false);
+  }
 
   public ExecutorLimits withIdleTimeout(long millis) {
     return new ExecutorLimits(
@@ -27,6 +46,17 @@ public record ExecutorLimits(
         maxChainMessageCount,
         maxQueueDelayMillis,
         maxPopulationGrowth,
-        maxRetainedLogBytes);
+        maxRetainedLogBytes,
+        reloadsAtEveryAwait);
+  }
+
+  public ExecutorLimits withReloadAtEveryAwait(boolean isEnabled) {
+    return new ExecutorLimits(
+        idleTimeoutMillis,
+        maxChainMessageCount,
+        maxQueueDelayMillis,
+        maxPopulationGrowth,
+        maxRetainedLogBytes,
+        isEnabled);
   }
 }

@@ -417,6 +417,13 @@ final class HandlerRunner {
     if (handler.replyAddress() instanceof ReplyAddress.Tick) {
       activation.endTickStep(!result.finished());
     }
+    // After a failover, a client's query starts again instead of being replayed.
+    if (context.limits().reloadsAtEveryAwait()
+        && !result.finished()
+        && result.handlerId() > 0
+        && !(handler.replyAddress() instanceof ReplyAddress.ClientRead)) {
+      activation.requestDeactivation();
+    }
     if (result.finished() && activation.getLog().findEarliestSleep() != null) {
       activation.getLog().getOrCreateSleeps().removeSleeps(result.handlerId());
     }

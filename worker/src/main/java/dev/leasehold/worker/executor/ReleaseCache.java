@@ -80,13 +80,16 @@ final class ReleaseCache {
     resumeRegistrations();
   }
 
+  /** Returns the context in which handlers of the release are replayed. */
   LoadedRelease getScripts(int number) {
     Entry entry = entries.get(number);
     if (entry == null) {
       throw new IllegalStateException(
           "Release " + number + " is not among the loaded releases " + entries.keySet());
     }
-    return entry.scripts();
+    return context.limits().reloadsAtEveryAwait()
+        ? context.engine().loadRelease(entry.scripts().getRelease())
+        : entry.scripts();
   }
 
   @Nullable TypeBinding findType(int number, String objectId) {

@@ -1,0 +1,94 @@
+import type { CallOptions, CallResult, ObjectEvent } from "../index.js";
+
+export { LeaseholdError, RefusedError } from "../index.js";
+
+export interface TestWorldOptions {
+  /** Decides random numbers, call IDs and the order of concurrent messages. Default 1. */
+  seed?: number;
+  /** Reloads an object whenever one of its handlers waits, and replays the handler in another context. */
+  failoverAtEveryAwait?: boolean;
+  /** Receives console output and script errors. By default they are printed to standard error. */
+  onLog?(entry: LogEntry): void;
+}
+
+export interface LogEntry {
+  timeMillis: number;
+  level: "debug" | "info" | "warn" | "error" | "script_error";
+  objectId: string;
+  method: string;
+  callId?: string;
+  release: number;
+  message: string;
+}
+
+/** `caller` is `"service"` by default, and `timeoutMs` is 30,000 of virtual time. */
+export interface TestCallOptions extends CallOptions {
+  /** Calls as with this player's token: it is `ctx.caller`, and `playerAccess` applies. */
+  player?: string;
+}
+
+/** One line of `leasehold import`. */
+export interface ImportedObject {
+  id: string;
+  state: unknown;
+  stateVersion?: number;
+  holder?: string;
+  balances?: Record<string, number>;
+  moveCount?: number;
+  ticking?: boolean;
+  tickNumber?: number;
+  timers?: { name: string; dueTimeMs: number; method: string; args?: unknown }[];
+}
+
+export interface Inspection<State = any> {
+  id: string;
+  version: number;
+  release: number;
+  stateVersion: number;
+  /** A `SortedMap` appears as `{$sortedMap: entries}`, and a `ByteArray` as `{$bytes: base64}`. */
+  state: State;
+  holder: string | null;
+  inventory: string[];
+  reserved: string[];
+  balances: Record<string, number>;
+  reservedBalances: Record<string, number>;
+  ticking: boolean;
+  tickNumber: number;
+  timers: { name: string; method: string; dueTimeMs: number }[];
+  suspendedHandlerCount: number;
+  /** Why the object runs no script, such as a failed migration. */
+  blockedReason?: string;
+}
+
+/** A world in memory. Virtual time passes only while one of its promises is pending. */
+export interface TestWorld {
+  /** What `Date.now()` gives in a script. */
+  readonly timeMs: number;
+  /** Runs a method or query. Rejects with the errors of `LeaseholdClient.call`. */
+  call<Result = any>(
+    objectId: string,
+    method: string,
+    args?: unknown,
+    options?: TestCallOptions,
+  ): Promise<CallResult<Result>>;
+  /** Rejects with `not_found` if the object does not exist. */
+  inspect<State = any>(objectId: string): Promise<Inspection<State>>;
+  /** Creates all of `objects` or none, without running `init` or a hook. */
+  importObjects(objects: Iterable<ImportedObject>): Promise<void>;
+  /** Returns the object's events after the ID `after`, by default all. */
+  listEvents(objectId: string, options?: { after?: number }): Promise<ObjectEvent[]>;
+  /** Runs the ticks, timers and sleeps of that period. With `skipTicks`, ticks are paused meanwhile. */
+  advanceTime(durationMs: number, options?: { skipTicks?: boolean }): Promise<void>;
+  /** Runs until no message, handler or exchange is open. `timeoutMs` is 60,000 by default. */
+  waitUntilIdle(options?: { timeoutMs?: number }): Promise<void>;
+  /** Hot-swaps the scripts of `directory`, by default the current files of the world's own. */
+  deploy(directory?: string | URL): Promise<void>;
+  /** Frees the world, and rejects its pending promises. */
+  close(): Promise<void>;
+}
+
+/**
+ * Starts an empty world with the scripts of `directory`. The first call starts `leasehold`: the program in
+ * `LEASEHOLD_BIN`, else that of the installation which contains this package, else the one on `PATH`.
+ */
+export function createTestWorld(directory: string | URL, options?: TestWorldOptions): Promise<TestWorld>;

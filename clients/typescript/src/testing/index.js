@@ -1,0 +1,106 @@
+/** @import * as Testing from "./index.js" */
+import { resolve } from "node:path";
+import { fileURLToPath } from "node:url";
+import { rejectLossyValue } from "../pending-call.js";
+import { HostProcess } from "./host-process.js";
+import { WorldSession } from "./world-session.js";
+
+export { LeaseholdError, RefusedError } from "../errors.js";
+
+const MAX_TIMEOUT_MS = 2 ** 31 - 1;
+const MAX_DURATION_MS = 3650 * 86_400_000;
+
+/** @type {HostProcess | undefined} Shared by all worlds, because it takes seconds to start. */
+let host;
+
+/** @type {typeof Testing.createTestWorld} */
+export async function createTestWorld(directory, { seed = 1, failoverAtEveryAwait = false, onLog = printEntry } = {}) {
+  const options = {
+    directory: toPath(directory),
+    seed: requireInteger("seed", seed, Number.MIN_SAFE_INTEGER, Number.MAX_SAFE_INTEGER),
+    failoverAtEveryAwait: Boolean(failoverAtEveryAwait),
+  };
+  if (!host || host.hasExited) host = new HostProcess();
+  const session = new WorldSession(host, onLog);
+  await session.sendRequest("Create", options);
+
+  return {
+    get timeMs() {
+      return session.timeMs;
+    },
+    async call(objectId, method, args = {}, { callId, player, caller = player ?? "service", timeoutMs = 30_000 } = {}) {
+      if (player !== undefined && caller !== player)
+        throw new TypeError(`player (${player}) cannot act for caller (${caller})`);
+      return session.sendRequest("Invoke", {
+        objectId: requireString("objectId", objectId),
+        method: requireString("method", method),
+        argumentsJson: requireString("the JSON of args", JSON.stringify(args, rejectLossyValue)),
+        callId: callId === undefined ? null : requireString("callId", callId),
+        caller: requireString("caller", caller),
+        isPlayer: player !== undefined,
+        timeoutMs: requireInteger("timeoutMs", timeoutMs, 1, MAX_TIMEOUT_MS),
+      });
+    },
+    async inspect(objectId) {
+      return session.sendRequest("Inspect", { objectId: requireString("objectId", objectId) });
+    },
+    async importObjects(objects) {
+      await session.sendRequest("ImportObjects", {
+        lines: [...objects].map((object) => JSON.stringify(object, rejectLossyValue) ?? "null"),
+      });
+    },
+    async listEvents(objectId, { after = 0 } = {}) {
+      return session.sendRequest("ListEvents", {
+        objectId: requireString("objectId", objectId),
+        after: requireInteger("after", after, 0, Number.MAX_SAFE_INTEGER),
+      });
+    },
+    async advanceTime(durationMs, { skipTicks = false } = {}) {
+      await session.sendRequest("AdvanceTime", {
+        durationMs: requireInteger("durationMs", durationMs, 0, MAX_DURATION_MS),
+        skipTicks: Boolean(skipTicks),
+      });
+    },
+    async waitUntilIdle({ timeoutMs = 60_000 } = {}) {
+      await session.sendRequest("WaitUntilIdle", {
+        timeoutMs: requireInteger("timeoutMs", timeoutMs, 1, MAX_TIMEOUT_MS),
+      });
+    },
+    async deploy(nextDirectory = options.directory) {
+      await session.sendRequest("Deploy", { directory: toPath(nextDirectory) });
+    },
+    close: () => session.close(),
+  };
+}
+
+/** @param {Testing.LogEntry} entry */
+function printEntry({ level, objectId, method, message }) {
+  console.error(`${level} ${objectId} ${method}: ${message}`);
+}
+
+/** @param {string | URL} directory */
+function toPath(directory) {
+  return resolve(typeof directory === "string" ? directory : fileURLToPath(directory));
+}
+
+/**
+ * @param {string} name
+ * @param {unknown} value
+ */
+function requireString(name, value) {
+  if (typeof value !== "string" || value === "") throw new TypeError(`${name} (${value}) must be a non-empty string`);
+  return value;
+}
+
+/**
+ * @param {string} name
+ * @param {number} value
+ * @param {number} minimum
+ * @param {number} maximum
+ */
+function requireInteger(name, value, minimum, maximum) {
+  if (!Number.isInteger(value) || value < minimum || value > maximum) {
+    throw new RangeError(`${name} (${value}) must be an integer from ${minimum} to ${maximum}`);
+  }
+  return value;
+}

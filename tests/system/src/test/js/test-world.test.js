@@ -1,0 +1,149 @@
+import assert from "node:assert/strict";
+import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { dirname, join } from "node:path";
+import { test } from "node:test";
+import { createTestWorld, RefusedError } from "@leasehold/client/testing";
+
+const DAY_MS = 86_400_000;
+const BOX_SCRIPT = `import { defineObject, refuse } from "leasehold";
+import { countUse } from "./lib/cache.js";
+export default defineObject({
+  init: () => ({ count: 0 }),
+  methods: {
+    add(ctx) { ctx.emit("added", ++ctx.state.count); return ctx.state.count; },
+    echo: (ctx, { text }) => text,
+    roll: (ctx) => [Math.random(), Date.now(), ctx.callId],
+    decline: () => refuse("too_far", { distance: 9 }),
+    fail() { throw new Error("broken"); },
+    loop() { for (;;); },
+    post: (ctx, { method }) => ctx.send("box/receiver", method),
+    schedule: (ctx, { delayMs }) => ctx.setTimer("alarm", delayMs, "recordTime"),
+    recordTime(ctx) { ctx.state.firedAtMs = Date.now(); },
+    async addLater(ctx, { delayMs }) { await ctx.sleep(delayMs); ctx.state.count++; return "release 1"; },
+    async storeCached(ctx) { const count = countUse(); ctx.state.count = count; await ctx.sleep(1); return count; },
+  },
+  queries: {
+    getCaller: (ctx) => ctx.caller,
+    relay: (ctx) => ctx.call("box/1", "getCaller"),
+  },
+  playerAccess: { add: "self" },
+});`;
+const FILES = {
+  "scripts/box.js": BOX_SCRIPT,
+  "scripts/lib/cache.js": "let useCount = 0; export const countUse = () => ++useCount;",
+  "scripts/clock.js": `import { defineObject } from "leasehold"; export default defineObject({ tickIntervalMs: 1000, tick() {} });`,
+};
+
+function writeWorld(context, files) {
+  const directory = mkdtempSync(join(tmpdir(), "test world "));
+  context.after(() => rmSync(directory, { recursive: true }));
+  for (const [path, text] of Object.entries({ ...FILES, ...files })) {
+    mkdirSync(dirname(join(directory, path)), { recursive: true });
+    writeFileSync(join(directory, path), text);
+  }
+  return directory;
+}
+
+async function startWorld(context, options = {}, files = {}) {
+  const world = await createTestWorld(writeWorld(context, files), { onLog() {}, ...options });
+  context.after(() => world.close());
+  return world;
+}
+
+test("gives the results and errors of the client", async (context) => {
+  const world = await startWorld(context);
+  const text = "zoë \u2028\n😀".repeat(20_000);
+  assert.equal((await world.call("box/1", "echo", { text })).result, text);
+  assert.equal((await world.call("box/1", "getCaller", {}, { caller: "box/2" })).result, "box/2");
+  await assert.rejects(world.call("box/1", "decline"), RefusedError);
+  await assert.rejects(world.call("box/1", "decline"), { reason: "too_far", details: { distance: 9 } });
+  await assert.rejects(world.call("box/1", "fail"), { code: "script_error", message: /scripts\/box.js:10/ });
+  await assert.rejects(world.call("box/1", "add", {}, { player: "box/2" }), { code: "forbidden" });
+  await assert.rejects(world.call("box", "add"), { code: "invalid_request" });
+  await assert.rejects(world.inspect("box/2"), { code: "not_found" });
+  await assert.rejects(world.advanceTime(-1), RangeError);
+  for (const callId of ["first", "first", "second"]) await world.call("box/1", "add", {}, { callId });
+  assert.deepEqual(await world.listEvents("box/1", { after: 1 }), [{ eventId: 2, name: "added", data: 2 }]);
+});
+
+test("repeats an execution only for the same seed", async (context) => {
+  const rollDice = async (seed) => {
+    const world = await startWorld(context, { seed });
+    return Promise.all([1, 2, 3].map((key) => world.call(`box/${key}`, "roll")));
+  };
+  const [first, repeated, other] = await Promise.all([7, 7, 8].map(rollDice));
+  assert.deepEqual(repeated, first);
+  assert.notDeepEqual(other, first);
+});
+
+test("finishes a sleeping handler on its release after a hot swap and failover", async (context) => {
+  const world = await startWorld(context, { failoverAtEveryAwait: true });
+  const sleeping = world.call("box/1", "addLater", { delayMs: 600_000 }, { timeoutMs: 700_000 });
+  await world.advanceTime(1000);
+  const suspended = await world.inspect("box/1");
+  assert.deepEqual([suspended.state.count, suspended.suspendedHandlerCount], [0, 1]);
+  assert.equal((await world.call("box/1", "relay")).result, "box/1");
+  await assert.rejects(world.deploy(writeWorld(context, { "scripts/box.js": "\n{{" })), /scripts\/box.js:2/);
+  await world.deploy(writeWorld(context, { "scripts/box.js": BOX_SCRIPT.replace("release 1", "release 2") }));
+  assert.equal((await world.call("box/1", "addLater", { delayMs: 1 })).result, "release 2");
+  assert.equal((await sleeping).result, "release 1");
+  assert.equal((await world.inspect("box/1")).state.count, 2);
+});
+
+test("exposes a result that depends on a mutable module only with failoverAtEveryAwait", async (context) => {
+  const storeTwice = async (failoverAtEveryAwait) => {
+    const settings = { "leasehold.json": '{"mutableModules": ["scripts/lib/cache.js"]}' };
+    const world = await startWorld(context, { failoverAtEveryAwait }, settings);
+    assert.equal((await world.call("box/1", "storeCached")).result, 1);
+    return world.call("box/2", "storeCached");
+  };
+  assert.equal((await storeTwice(false)).result, 2);
+  await assert.rejects(storeTwice(true), { code: "script_error", message: /replay/i });
+});
+
+test("runs ticks and distant timers at their time", async (context) => {
+  const world = await startWorld(context);
+  await world.call("box/1", "schedule", { delayMs: 7 * DAY_MS });
+  const [{ dueTimeMs }] = (await world.inspect("box/1")).timers;
+  await world.advanceTime(30 * DAY_MS);
+  const latenessMs = (await world.inspect("box/1")).state.firedAtMs - dueTimeMs;
+  assert.ok(latenessMs >= 0 && latenessMs < 10, `latenessMs is ${latenessMs}`);
+
+  await world.importObjects([{ id: "clock/1", state: {} }]);
+  await world.advanceTime(60_000);
+  await world.advanceTime(DAY_MS, { skipTicks: true });
+  await world.advanceTime(5000);
+  assert.equal((await world.inspect("clock/1")).tickNumber, 65);
+  assert.ok(Math.abs((await world.call("box/1", "roll")).result[1] - world.timeMs) < 20);
+});
+
+test("imports all objects or none", async (context) => {
+  const world = await startWorld(context);
+  await world.call("box/holder", "add");
+  const item = { id: "box/item", state: {}, holder: "box/holder" };
+  await assert.rejects(world.importObjects([item, { ...item, id: "box/2", holder: "box/3" }]), /line 2: holder box\/3/);
+  await world.importObjects([item]);
+  assert.deepEqual((await world.inspect("box/holder")).inventory, ["box/item"]);
+  await assert.rejects(world.importObjects([item]), /box\/item already exists/);
+});
+
+test("reports the error of a send, and ends an infinite loop", async (context) => {
+  const entries = [];
+  const world = await startWorld(context, { onLog: (entry) => entries.push(entry) });
+  await world.call("box/1", "post", { method: "fail" });
+  await world.waitUntilIdle();
+  assert.deepEqual(
+    entries.map(({ level, objectId }) => [level, objectId]),
+    [["script_error", "box/receiver"]],
+  );
+  await assert.rejects(world.call("box/1", "loop"), /CPU limit/);
+});
+
+test("times out in virtual time, and rejects pending requests on close", async (context) => {
+  const world = await startWorld(context);
+  await assert.rejects(world.call("box/1", "addLater", { delayMs: 60_000 }), { code: "outcome_unknown" });
+  await assert.rejects(world.waitUntilIdle({ timeoutMs: 100 }), /timed out after 100 ms/);
+  await Promise.all([assert.rejects(world.advanceTime(1000), /was closed/), world.close()]);
+  await assert.rejects(world.inspect("box/1"), /is closed/);
+});
