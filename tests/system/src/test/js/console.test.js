@@ -59,6 +59,14 @@ test("shows the cluster and an object, and keeps markup as text", async (context
   await waitForText("#releases", "active");
   await waitForText("#script-errors", MARKUP);
   await checkPage("scripts");
+
+  await page.getByRole("link", { name: "Calls" }).click();
+  await waitForText("#method-latencies", /counter\.add[1-9]/);
+  await checkPage("calls");
+  await page.locator("#traced-calls tr", { hasText: "counter/console-0fail" }).getByRole("link").first().click();
+  await waitForText("#trace-turns", /counter\/console-0fail.*script_error/);
+  await waitForText("#trace-logs", MARKUP);
+  await checkPage("trace");
   assert.deepEqual(problems, []);
 });
 

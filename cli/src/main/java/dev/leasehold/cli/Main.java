@@ -16,6 +16,7 @@ import dev.leasehold.cli.admin.RollbackCommand;
 import dev.leasehold.cli.admin.TicksCommand;
 import dev.leasehold.cli.admin.TokenCommand;
 import dev.leasehold.cli.admin.TopCommand;
+import dev.leasehold.cli.admin.TraceCommand;
 import dev.leasehold.cli.admin.WaitIdleCommand;
 import dev.leasehold.cli.cluster.ClusterCommand;
 import dev.leasehold.cli.data.AuditCommand;
@@ -55,6 +56,7 @@ import picocli.CommandLine.Command;
       ObjectCommand.class,
       LogsCommand.class,
       TopCommand.class,
+      TraceCommand.class,
       TicksCommand.class,
       MethodCommand.class,
       WaitIdleCommand.class,

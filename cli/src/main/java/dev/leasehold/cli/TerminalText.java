@@ -3,7 +3,7 @@ package dev.leasehold.cli;
 import java.util.regex.Pattern;
 
 /** Keeps players' text in results and errors from sending commands to the operator's terminal. */
-final class TerminalText {
+public final class TerminalText {
   private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}&&[^\\n\\t]]");
 
   private TerminalText() {}
@@ -12,7 +12,7 @@ final class TerminalText {
    * Replaces control characters, except line feeds and tabs, with JSON escapes. JSON text keeps its
    * value.
    */
-  static String escapeLines(String text) {
+  public static String escapeLines(String text) {
     return CONTROL_CHARACTER
         .matcher(text.replace("\r\n", "\n"))
         .replaceAll(match -> "\\\\u%04x".formatted((int) match.group().charAt(0)));

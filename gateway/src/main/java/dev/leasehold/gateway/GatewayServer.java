@@ -2,6 +2,7 @@ package dev.leasehold.gateway;
 
 import dev.leasehold.gateway.api.ApiEndpoint;
 import dev.leasehold.gateway.api.CallMetrics;
+import dev.leasehold.gateway.api.CallStatistics;
 import dev.leasehold.gateway.api.ObjectApi;
 import dev.leasehold.gateway.auth.Authenticator;
 import dev.leasehold.gateway.auth.PlayerQuotas;
@@ -126,6 +127,11 @@ public final class GatewayServer implements AutoCloseable {
 
   public InetSocketAddress getAddress() {
     return httpServer.getAddress();
+  }
+
+  /** Returns those of each loop. */
+  public List<CallStatistics> listStatistics() {
+    return loops.stream().map(loop -> loop.api().getStatistics()).toList();
   }
 
   /** Replaces the token keys. Connections whose key is gone are closed within 4 s. */

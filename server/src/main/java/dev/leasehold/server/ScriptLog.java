@@ -91,6 +91,10 @@ public final class ScriptLog implements Consumer<ScriptLogEntry> {
     if (selector != null) {
       entries.removeIf(numbered -> !(numbered.entry().objectId() + "/").startsWith(selector + "/"));
     }
+    String callId = query.callId();
+    if (callId != null) {
+      entries.removeIf(numbered -> !callId.equals(numbered.entry().callId()));
+    }
     entries.sort(Comparator.comparingLong(NumberedEntry::sequence));
     return new NodeResult.Logs(
         entries.subList(Math.max(0, entries.size() - query.limit()), entries.size()));

@@ -60,6 +60,7 @@ public final class WorkerProcess implements NodeAgent, AutoCloseable {
   private final StoreProber prober;
   private final WorkerNode worker;
   private final GatewayServer gateway;
+  private final CallTracer tracer;
   private final Deployer deployer;
   private final NodeInfo info;
 
@@ -137,6 +138,7 @@ public final class WorkerProcess implements NodeAgent, AutoCloseable {
             List.of(),
             FormatVersions.LATEST_VERSION);
 
+    tracer = new CallTracer(control, gateway.listStatistics(), worker.getTraces());
     ClusterAccess cluster = new ClusterAccess(control);
     deployer = new Deployer(cluster, WorkerProcess::compileRelease);
     StoreRoutes.register(routes, network, controlRouter);
@@ -183,7 +185,15 @@ public final class WorkerProcess implements NodeAgent, AutoCloseable {
           worker.preloadRelease(number).thenApply(_ -> new NodeResult.Done());
       case NodeCommand.Drain _ -> drain().thenApply(_ -> new NodeResult.Done());
       case NodeCommand.ReadCosts(int limit) ->
-          worker.readCosts(limit).thenApply(NodeResult.Costs::new);
+          worker
+              .readCosts(limit)
+              .thenApply(costs -> new NodeResult.Costs(costs, tracer.listLatencies()));
+      case NodeCommand.RequestTrace(String callId) ->
+          CompletableFuture.completedFuture(tracer.requestTrace(callId));
+      case NodeCommand.RetainTraces retain ->
+          CompletableFuture.completedFuture(tracer.retainTraces(retain.calls()));
+      case NodeCommand.ReadTrace(String callId) -> tracer.readTrace(callId);
+      case NodeCommand.ListTraces(int limit) -> tracer.listTraces(limit);
       case NodeCommand.ReadLogs query ->
           CompletableFuture.completedFuture(scriptLog.readEntries(query));
     };
@@ -192,6 +202,7 @@ public final class WorkerProcess implements NodeAgent, AutoCloseable {
   @Override
   public void close() {
     gateway.close();
+    tracer.close();
     worker.close();
     prober.close();
     control.close();

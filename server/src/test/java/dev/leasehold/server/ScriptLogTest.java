@@ -35,7 +35,7 @@ class ScriptLogTest {
 
   private List<String> readObjectIds(String selector, boolean errorsOnly) {
     return log
-        .readEntries(new NodeCommand.ReadLogs(selector, errorsOnly, 10_000))
+        .readEntries(new NodeCommand.ReadLogs(selector, null, errorsOnly, 10_000))
         .entries()
         .stream()
         .map(numbered -> numbered.entry().objectId())

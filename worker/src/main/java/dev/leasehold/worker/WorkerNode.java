@@ -2,6 +2,7 @@ package dev.leasehold.worker;
 
 import dev.leasehold.protocol.control.CostReport;
 import dev.leasehold.protocol.control.ScriptLogEntry;
+import dev.leasehold.protocol.control.TracedTurn;
 import dev.leasehold.script.ScriptEngine;
 import dev.leasehold.script.limits.HeapUsage;
 import dev.leasehold.transport.ClusterRouter;
@@ -12,13 +13,19 @@ import dev.leasehold.worker.executor.ExecutorContext;
 import dev.leasehold.worker.executor.ExecutorStatus;
 import dev.leasehold.worker.executor.ObjectExecutor;
 import dev.leasehold.worker.executor.ReleaseSource;
+import dev.leasehold.worker.executor.TurnHistory;
 import dev.leasehold.worker.executor.WorkerMemory;
 import dev.leasehold.worker.executor.WorkerMetrics;
 import dev.leasehold.worker.lease.LeaseRenewer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -26,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
@@ -44,8 +52,15 @@ public final class WorkerNode implements AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerNode.class);
 
+  /** 3.5 MiB, which a saturated executor fills in about a second. */
+  private static final int TURN_HISTORY_CAPACITY = 1 << 16;
+
   private record RunningExecutor(
-      ObjectExecutor executor, NettyEventLoop loop, ScriptEngine engine, int number) {}
+      ObjectExecutor executor,
+      NettyEventLoop loop,
+      ScriptEngine engine,
+      TurnHistory history,
+      int number) {}
 
   private final WorkerConfig config;
   private final Network network;
@@ -62,6 +77,8 @@ public final class WorkerNode implements AutoCloseable {
 
   private final WorkerMemory memory =
       new WorkerMemory(HeapUsage.MAX_BYTES, HeapUsage::getRetainedBytes);
+
+  private final TraceStore traces = new TraceStore(this::takeTurns);
 
   // Guarded by this.
   private int startedExecutorCount;
@@ -145,6 +162,10 @@ public final class WorkerNode implements AutoCloseable {
     return streamExecutors().mapToInt(executor -> executor.getStatus().activeObjectCount()).sum();
   }
 
+  public TraceStore getTraces() {
+    return traces;
+  }
+
   /** Compiles a release on every executor. */
   public CompletableFuture<?> preloadRelease(int number) {
     return CompletableFuture.allOf(
@@ -200,6 +221,7 @@ public final class WorkerNode implements AutoCloseable {
         ScriptEngine.create(config.scriptLimits(), objectId -> haltProcess(number, objectId));
     ClusterRouter router = new ClusterRouter(loop, network, config.storeAddresses());
     RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+    TurnHistory history = new TurnHistory(TURN_HISTORY_CAPACITY);
     ObjectExecutor executor =
         new ObjectExecutor(
             new ExecutorContext(
@@ -213,8 +235,9 @@ public final class WorkerNode implements AutoCloseable {
                 metrics,
                 scriptLog,
                 memory,
-                config.executorLimits()));
-    executors.add(new RunningExecutor(executor, loop, engine, number));
+                config.executorLimits()),
+            history);
+    executors.add(new RunningExecutor(executor, loop, engine, history, number));
     executor.start();
     if (isDraining) {
       executor.drain();
@@ -243,6 +266,33 @@ public final class WorkerNode implements AutoCloseable {
     } finally {
       Runtime.getRuntime().halt(1);
     }
+  }
+
+  private CompletableFuture<?> takeTurns(
+      LongSet hashes, boolean isForUncommitted, BiConsumer<Long, List<TracedTurn>> consumer) {
+    long wallOffsetNanos =
+        ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()) - System.nanoTime();
+    List<CompletableFuture<?>> readings = new ArrayList<>();
+    for (RunningExecutor running : executors) {
+      IntList slots = running.history().findSlots(hashes);
+      if (!slots.isEmpty()) {
+        readings.add(
+            CompletableFuture.supplyAsync(
+                    () ->
+                        running
+                            .history()
+                            .takeTurns(
+                                slots,
+                                hashes,
+                                TraceStore.MAX_TURNS_PER_TRACE,
+                                config.name(),
+                                wallOffsetNanos,
+                                isForUncommitted),
+                    running.loop())
+                .thenAcceptAsync(turns -> turns.forEach(consumer), background));
+      }
+    }
+    return CompletableFuture.allOf(readings.toArray(CompletableFuture[]::new));
   }
 
   private Optional<RunningExecutor> findExecutor(int number) {

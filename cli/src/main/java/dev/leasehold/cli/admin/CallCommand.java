@@ -3,9 +3,11 @@ package dev.leasehold.cli.admin;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.client.AdminException;
+import dev.leasehold.cli.TerminalText;
 import dev.leasehold.protocol.CallIds;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -56,10 +58,36 @@ public final class CallCommand extends AdminCommand {
       description = "The value of ctx.caller, such as player/ann. Default: the token's subject.")
   private @Nullable String caller;
 
+  @Option(names = "--trace", description = "Also print the call's turns, to standard error.")
+  private boolean isTraced;
+
   @Override
   void execute(AdminClient client) throws IOException, InterruptedException {
-    JsonNode reply = callWithRetries(client, JsonArguments.read(arguments));
-    output.print(reply, reply.path("result").toPrettyString());
+    Object body = JsonArguments.read(arguments);
+    if (isTraced) {
+      client.post("/v1/admin/trace", Map.of("callId", callId));
+    }
+    try {
+      JsonNode reply = callWithRetries(client, body);
+      output.print(reply, reply.path("result").toPrettyString());
+    } finally {
+      if (isTraced) {
+        printTrace(client);
+      }
+    }
+  }
+
+  /** A failure here must not replace the call's outcome. */
+  private void printTrace(AdminClient client) throws InterruptedException {
+    String text;
+    try {
+      JsonNode trace = TraceCommand.fetchTrace(client, callId);
+      reportUnresponsiveWorkers(trace);
+      text = output.isJson() ? trace.toString() : TraceCommand.formatTrace(trace);
+    } catch (IOException error) {
+      text = "warning: cannot read the trace of call " + callId + ": " + error.getMessage();
+    }
+    output.getErrorWriter().println(TerminalText.escapeLines(text));
   }
 
   private JsonNode callWithRetries(AdminClient client, Object body)

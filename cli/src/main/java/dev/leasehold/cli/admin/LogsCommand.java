@@ -23,6 +23,12 @@ public final class LogsCommand extends AdminCommand {
       description = "Only this object, or objects of this type.")
   private @Nullable String object;
 
+  @Option(
+      names = "--call-id",
+      paramLabel = "ID",
+      description = "Only the handlers that this call caused.")
+  private @Nullable String callId;
+
   @Option(names = "--errors", description = "Only handlers that threw or passed a limit.")
   private boolean errorsOnly;
 
@@ -42,6 +48,7 @@ public final class LogsCommand extends AdminCommand {
     String path =
         "/v1/admin/logs?errors="
             + errorsOnly
+            + (callId == null ? "" : "&callId=" + AdminClient.encode(callId))
             + (object == null ? "" : "&object=" + AdminClient.encode(object));
     if (follow) {
       followLogs(client, path + "&limit=1000");

@@ -9,7 +9,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "top",
-    description = "List the objects and methods that used the most script time recently.")
+    description =
+        "List the objects and methods with the most script time, and the slowest methods.")
 public final class TopCommand extends AdminCommand {
   @Option(
       names = "--limit",
@@ -24,7 +25,16 @@ public final class TopCommand extends AdminCommand {
         costs,
         Table.format(costs.path("objects"), "id", "worker", "turnsPerSecond", "cpuMillisPerSecond")
             + "\n\n"
-            + Table.format(costs.path("methods"), "name", "turnsPerSecond", "cpuMillisPerSecond"));
+            + Table.format(costs.path("methods"), "name", "turnsPerSecond", "cpuMillisPerSecond")
+            + "\n\n"
+            + Table.format(
+                costs.path("latencies"),
+                "name",
+                "callCount",
+                "errorCount",
+                "p50Millis",
+                "p99Millis",
+                "maxMillis"));
     reportUnresponsiveWorkers(costs);
   }
 }

@@ -12,6 +12,7 @@ public final class AdminRoutes {
     new ReleaseRoutes(cluster, deployer).register(routes);
     new SettingsRoutes(cluster).register(routes);
     new NodeRoutes(cluster).register(routes);
+    new TraceRoutes(cluster).register(routes);
     new TokenRoutes(cluster).register(routes);
     new ObjectRoutes(cluster, caller).register(routes);
     new DeadLetterRoutes(cluster, caller).register(routes);

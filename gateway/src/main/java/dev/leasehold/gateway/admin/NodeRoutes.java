@@ -4,10 +4,12 @@ import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.http.RouteRequest;
 import dev.leasehold.gateway.http.RouteResponse;
 import dev.leasehold.gateway.http.Routes;
+import dev.leasehold.protocol.CallIds;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.control.ControlResponse;
 import dev.leasehold.protocol.control.CostEntry;
 import dev.leasehold.protocol.control.CostReport;
+import dev.leasehold.protocol.control.MethodLatency;
 import dev.leasehold.protocol.control.NodeCommand;
 import dev.leasehold.protocol.control.NodeResult;
 import dev.leasehold.protocol.control.ScriptLogEntry;
@@ -57,11 +59,13 @@ final class NodeRoutes {
         cluster.runOnNodes(null, new NodeCommand.ReadCosts(limit), READ_TIMEOUT);
     List<ObjectCost> objects = new ArrayList<>();
     List<CostEntry> methods = new ArrayList<>();
+    List<MethodLatency> latencies = new ArrayList<>();
     answers
         .results()
         .forEach(
             (worker, result) -> {
-              if (result instanceof NodeResult.Costs(CostReport report)) {
+              if (result instanceof NodeResult.Costs(CostReport report, var workerLatencies)) {
+                latencies.addAll(workerLatencies);
                 report
                     .objects()
                     .forEach(
@@ -78,19 +82,25 @@ final class NodeRoutes {
     return RouteResponse.json(
         Map.of(
             "objects",
-                objects.stream()
-                    .sorted(Comparator.comparingDouble(ObjectCost::cpuMillisPerSecond).reversed())
-                    .limit(limit)
-                    .toList(),
-            "methods", CostEntry.mergeEntries(methods.stream(), limit),
-            "silentWorkers", answers.silentNodes()));
+            objects.stream()
+                .sorted(Comparator.comparingDouble(ObjectCost::cpuMillisPerSecond).reversed())
+                .limit(limit)
+                .toList(),
+            "latencies",
+            LatencyRow.mergeLatencies(latencies, limit),
+            "methods",
+            CostEntry.mergeEntries(methods.stream(), limit),
+            "silentWorkers",
+            answers.silentNodes()));
   }
 
   private RouteResponse listLogs(RouteRequest request) {
     int limit = RequestChecks.readLimit(request, 100, 1000);
+    String callId = request.getQueryParameter("callId");
     NodeCommand command =
         new NodeCommand.ReadLogs(
             request.getQueryParameter("object"),
+            callId == null ? null : CallIds.normalize(callId),
             "true".equals(request.getQueryParameter("errors")),
             limit);
     ControlResponse.NodeResults answers = cluster.runOnNodes(null, command, READ_TIMEOUT);

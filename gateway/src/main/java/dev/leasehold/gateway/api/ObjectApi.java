@@ -35,6 +35,7 @@ public final class ObjectApi {
   private final Forwarder forwarder;
   private final PlayerQuotas quotas;
   private final CallMetrics metrics;
+  private final CallStatistics statistics = new CallStatistics();
 
   /** A player that could predict the ID of a service's call on its behalf could read the reply. */
   private final RandomGenerator secureRandom = new SecureRandom();
@@ -51,6 +52,10 @@ public final class ObjectApi {
     this.quotas = quotas;
     this.metrics = metrics;
     sessions = new SessionRegistry(loop, forwarder, random);
+  }
+
+  public CallStatistics getStatistics() {
+    return statistics;
   }
 
   /** Sends later calls and subscriptions to other gateways. */
@@ -103,7 +108,10 @@ public final class ObjectApi {
             new CallKey(caller, callId),
             timeoutMillis),
         reply -> {
-          metrics.recordReply(reply, loop.getNanoTime() - startNanos);
+          long endNanos = loop.getNanoTime();
+          metrics.recordReply(reply, endNanos - startNanos);
+          statistics.recordReply(
+              invocation.objectId(), invocation.method(), callId, reply, startNanos, endNanos);
           replyConsumer.accept(reply);
         });
   }

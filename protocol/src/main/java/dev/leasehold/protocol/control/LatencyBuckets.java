@@ -13,6 +13,14 @@ public final class LatencyBuckets {
 
   private LatencyBuckets() {}
 
+  public static int findBucket(double millis) {
+    int index = 0;
+    while (index < UPPER_BOUNDS_MILLIS.size() && millis > UPPER_BOUNDS_MILLIS.get(index)) {
+      index++;
+    }
+    return index;
+  }
+
   /**
    * Interpolates linearly within a bucket, as Prometheus does. Returns 0 for an empty histogram,
    * and at most the last bound.

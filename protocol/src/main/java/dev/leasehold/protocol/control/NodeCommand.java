@@ -1,6 +1,7 @@
 package dev.leasehold.protocol.control;
 
 import dev.leasehold.protocol.codec.Tag;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An idempotent operation that the control leader relays to nodes. */
@@ -19,6 +20,23 @@ public sealed interface NodeCommand {
 
   /** Answered with the last {@code limit} matching entries, as {@link NodeResult.Logs}. */
   @Tag(3)
-  record ReadLogs(@Nullable String objectOrType, boolean errorsOnly, int limit)
+  record ReadLogs(
+      @Nullable String objectOrType, @Nullable String callId, boolean errorsOnly, int limit)
       implements NodeCommand {}
+
+  /** Retains the turns of a call that is about to be made. */
+  @Tag(10)
+  record RequestTrace(String callId) implements NodeCommand {}
+
+  /** Retains the past and future turns of calls that a gateway has selected. */
+  @Tag(11)
+  record RetainTraces(List<TracedCall> calls) implements NodeCommand {}
+
+  /** Answered with {@link NodeResult.Trace}. */
+  @Tag(12)
+  record ReadTrace(String callId) implements NodeCommand {}
+
+  /** Answered with {@link NodeResult.TracedCalls}. */
+  @Tag(13)
+  record ListTraces(int limit) implements NodeCommand {}
 }

@@ -47,6 +47,10 @@ class OperatorClusterTest {
         init: () => ({ count: 0, isOpen: false }),
         methods: {
           add(ctx) { console.log("adding to", ctx.state.count); return ++ctx.state.count; },
+          async relay(ctx, { target }) {
+            while (!ctx.state.isOpen) await ctx.sleep(500);
+            return ctx.call(target, "receive");
+          },
           open(ctx) { ctx.state.isOpen = true; },
           post(ctx, { to }) { ctx.send(to, "receive", {}); },
           receive(ctx) {
@@ -104,6 +108,7 @@ class OperatorClusterTest {
 
   @Test
   void deploysRefusesAndRollsBackReleases() throws Exception {
+    int releaseCount = readJson("releases").path("releases").size();
     Path second = writeWorld("second", PROBE_SCRIPT);
     assertThat(runCommand("deploy", second, "--dry-run").requireSuccess())
         .contains("changed  scripts/probe.js");
@@ -117,7 +122,8 @@ class OperatorClusterTest {
     assertLabelOnEveryWorker("first");
 
     assertThat(readJson("releases").findValuesAsText("status"))
-        .containsExactly("superseded", "superseded", "active");
+        .hasSize(releaseCount + 2)
+        .endsWith("superseded", "superseded", "active");
   }
 
   @Test
@@ -317,6 +323,79 @@ class OperatorClusterTest {
             line ->
                 line.path("callId").asText().equals("logged-call")
                     && line.path("object").asText().equals("probe/log"));
+  }
+
+  @Test
+  void tracesCallAcrossWorkerKillAndHotSwap() throws Exception {
+    assertThat(runCommand("call", "probe/traced", "add", "--trace").error())
+        .containsPattern("probe/traced +add +worker-.* ok");
+    runCommand("object", "move", "probe/traced", "worker-2").requireSuccess();
+    CompletableFuture<CommandResult> call =
+        CompletableFuture.supplyAsync(
+            () ->
+                runCommand(
+                    "call",
+                    "probe/traced",
+                    "relay",
+                    "{\"target\":\"probe/closed\"}",
+                    "--call-id",
+                    "traced call&1"),
+            Thread.ofPlatform()::start);
+    Polling.awaitCondition(
+        "the handler sleeps",
+        () -> readJson("inspect", "probe/traced").path("suspendedHandlerCount").asInt() == 1);
+    int oldRelease = readJson("releases").path("activeRelease").asInt();
+    load.runFault(
+        "kill",
+        "worker-2",
+        () -> {
+          cluster.killNode("worker-2");
+          runCommand("cluster", "up").requireSuccess();
+        });
+    int newRelease = readJson("deploy", directory.resolve("first")).path("release").asInt();
+    runCommand("call", "probe/traced", "open").requireSuccess();
+    assertThat(call.join().requireFailure()).containsPattern("outcome_unknown|receiver is closed");
+
+    Polling.awaitCondition(
+        "the failed turns have committed",
+        () ->
+            readJson("trace", "traced call&1")
+                    .path("turns")
+                    .valueStream()
+                    .filter(
+                        turn ->
+                            turn.path("outcome").asText().equals("script_error")
+                                && turn.path("committingMillis").asDouble() > 0)
+                    .count()
+                == 2);
+    assertThat(readJson("trace", "traced call&1").path("turns"))
+        .allMatch(turn -> turn.path("runningMillis").asDouble() > 0)
+        .extracting(
+            turn ->
+                turn.path("object").asText()
+                    + " "
+                    + turn.path("method").asText()
+                    + " "
+                    + turn.path("release"))
+        .endsWith("probe/closed receive " + newRelease, "probe/traced relay " + oldRelease);
+    assertThat(readJson("trace", "--limit", 1000).findValuesAsText("callId"))
+        .contains("traced call&1");
+    assertThat(readJson("logs", "--call-id", "traced call&1").findValuesAsText("object"))
+        .containsExactlyInAnyOrder("probe/closed", "probe/traced");
+    assertThat(readJson("top", "--limit", 100).path("latencies").findValuesAsText("name"))
+        .contains("probe.open");
+    assertThat(runCommand("trace", "unknown").requireFailure())
+        .contains("no live worker has a trace");
+    for (Object[] a :
+        new Object[][] {
+          {"trace", "traced call&1"},
+          {"trace", "--limit", 8},
+          {"top"},
+          {"call", "probe/traced", "relay", "{\"target\":\"probe/closed\"}", "--trace"}
+        }) {
+      var r = runCommand(a);
+      System.out.println(r.output() + r.error());
+    } // TEMP
   }
 
   @Test

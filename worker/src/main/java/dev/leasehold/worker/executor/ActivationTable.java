@@ -211,7 +211,11 @@ final class ActivationTable {
         ByteReader content = new ByteReader(query.content());
         addInput(
             activation,
-            new Input.FromQuery(query.deliveryId(), content.readString(), readMessage(content)));
+            new Input.FromQuery(
+                query.deliveryId(),
+                content.readString(),
+                readMessage(content),
+                clock.getNanoTime()));
       }
       case Delivery.Withdrawal withdrawal ->
           withdrawnIds
@@ -231,7 +235,8 @@ final class ActivationTable {
     ByteReader content = new ByteReader(delivery.content());
     String sender = content.readString();
     ChainRoot root = ChainRoot.readPrefix(content, sender);
-    return new Input.FromObject(delivery.input(), sender, root, readMessage(content));
+    return new Input.FromObject(
+        delivery.input(), sender, root, readMessage(content), clock.getNanoTime());
   }
 
   private ObjectMessage readMessage(ByteReader content) {

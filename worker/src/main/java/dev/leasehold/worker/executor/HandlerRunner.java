@@ -96,6 +96,7 @@ final class HandlerRunner {
     host.beginStep(handler, method.kind == HandlerKind.TICK);
     currentHandlerId = 0;
     turn.chargeTo(method);
+    turn.history.setHandler(chain.callId(), method.name, type.releaseNumber);
     StepResult result;
     Failure failure = method.overruns.checkBudget(activation.objectId, clock.getNanoTime());
     if (failure != null) {
@@ -303,6 +304,8 @@ final class HandlerRunner {
   }
 
   void sendFailure(ReplyAddress address, String method, @Nullable String callId, Failure failure) {
+    turn.history.setFailure(
+        callId, method, turn.getActivation().getBoundReleaseNumber(), failure.code());
     switch (address) {
       case ReplyAddress.ObjectCall call ->
           turn.sendInScriptOrder(
@@ -375,7 +378,13 @@ final class HandlerRunner {
     turn.setRoot(handler.root());
     host.beginStep(handler, false);
     currentHandlerId = handlerId;
-    turn.chargeTo(findMethod(handler));
+    MethodBinding method = findMethod(handler);
+    turn.chargeTo(method);
+    // The decoded name is a new string, which the history would keep alive.
+    turn.history.setHandler(
+        handler.chain().callId(),
+        method == null ? handler.method() : method.name,
+        handler.releaseNumber());
     return handler;
   }
 

@@ -8,12 +8,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A decoded delivery in a mailbox. */
 sealed interface Input {
+  long arrivalNanos();
+
   record FromObject(
-      TurnInput.MessageId id, String sender, @Nullable ChainRoot root, ObjectMessage message)
+      TurnInput.MessageId id,
+      String sender,
+      @Nullable ChainRoot root,
+      ObjectMessage message,
+      long arrivalNanos)
       implements Input {}
 
   /** An unlogged query's call, or the response to one. */
-  record FromQuery(long deliveryId, String sender, ObjectMessage message) implements Input {}
+  record FromQuery(long deliveryId, String sender, ObjectMessage message, long arrivalNanos)
+      implements Input {}
 
   /** {@code call} is null for a read, and {@code isLogged} then applies if its handler suspends. */
   record FromClient(

@@ -52,6 +52,7 @@ public final class ObjectExecutor implements AutoCloseable {
   private final ExecutorContext context;
   private final EventLoop loop;
   private final TurnClock clock;
+  private final TurnHistory history;
   private final Turn turn;
   private final Scheduler scheduler;
   private final ReleaseCache releases;
@@ -68,11 +69,17 @@ public final class ObjectExecutor implements AutoCloseable {
   private double load;
   private double hotLoad;
 
+  /** Creates an executor whose turns cannot be traced. */
   public ObjectExecutor(ExecutorContext context) {
+    this(context, new TurnHistory(0));
+  }
+
+  public ObjectExecutor(ExecutorContext context, TurnHistory history) {
+    this.history = history;
     this.context = context;
     loop = context.getLoop();
     clock = new TurnClock(loop, context.leaseRenewer().getClock());
-    turn = new Turn(clock, context.metrics());
+    turn = new Turn(clock, history, context.metrics());
     scheduler = new Scheduler(loop, clock);
     releases = new ReleaseCache(context, clock, scheduler);
     admission = new AdmissionControl(context, clock);
@@ -200,7 +207,7 @@ public final class ObjectExecutor implements AutoCloseable {
 
   private ShardRegistration createRegistration(int shardId) {
     return new ShardRegistration(
-        shardId, context, clock, scheduler, releases, admission, memory, crashLoops);
+        shardId, context, clock, history, scheduler, releases, admission, memory, crashLoops);
   }
 
   /** Keeps running after the drain is complete, because a grant may have been in flight. */

@@ -34,6 +34,7 @@ final class ShardRegistration {
   private final ReleaseCache releases;
   private final MemoryBudget memory;
   private final GrantCredit credit = new GrantCredit();
+  private final CommitTimer commitTimer;
   private final LogLoader logs;
   private final ActivationTable activations;
   private final List<UnloggedOutput> answers = new ArrayList<>();
@@ -57,6 +58,7 @@ final class ShardRegistration {
       int shardId,
       ExecutorContext context,
       TurnClock clock,
+      TurnHistory history,
       Scheduler scheduler,
       ReleaseCache releases,
       AdmissionControl admission,
@@ -68,6 +70,7 @@ final class ShardRegistration {
     this.scheduler = scheduler;
     this.releases = releases;
     this.memory = memory;
+    commitTimer = new CommitTimer(history, clock, shardId);
     channelOutageEndNanos = clock.getNanoTime();
     logs = new LogLoader(context, clock, scheduler, memory, credit);
     activations =
@@ -131,6 +134,11 @@ final class ShardRegistration {
     resumeBlockedActivations();
   }
 
+  /** Adds the turn that has just ended to the {@link TurnHistory}. */
+  void traceTurn(String objectId, long startNanos, boolean hasRecord) {
+    commitTimer.addTurn(objectId, startNanos, hasRecord ? batches.getLatestNumber() : 0);
+  }
+
   void appendRecord(TurnRecord record) {
     batches.append(record, link);
   }
@@ -161,7 +169,7 @@ final class ShardRegistration {
       return;
     }
     batches.seal(link);
-    if (hasNewCommitWaiter) {
+    if (commitTimer.countSentBatch() || hasNewCommitWaiter) {
       hasNewCommitWaiter = false;
       link.send(new WorkerMessage.RequestAcknowledgement());
     }
@@ -288,6 +296,7 @@ final class ShardRegistration {
     blockedActivations.clear();
     commitWaiters.forEach(waiter -> waiter.callback().run());
     commitWaiters.clear();
+    commitTimer.abandonCommits();
     batches = new BatchStream(context.metrics());
     RegistrationLease expired = lease;
     if (expired != null) {
@@ -326,6 +335,7 @@ final class ShardRegistration {
 
   private void acknowledgeBatches(long batchNumber) {
     batches.acknowledge(batchNumber);
+    commitTimer.markCommitted(batchNumber);
     while (!commitWaiters.isEmpty()
         && batches.isCommitted(commitWaiters.getFirst().batchNumber())) {
       commitWaiters.removeFirst().callback().run();

@@ -26,6 +26,7 @@ final class Turn {
 
   private record ReadReply(long deliveryId, byte[] reply) {}
 
+  final TurnHistory history;
   private final TurnClock clock;
   private final WorkerMetrics metrics;
   private final List<TurnRecord.OutgoingMessage> messages = new ArrayList<>();
@@ -46,13 +47,15 @@ final class Turn {
   private int initialStatusFlags;
   private double hotLoad;
 
-  Turn(TurnClock clock, WorkerMetrics metrics) {
+  Turn(TurnClock clock, TurnHistory history, WorkerMetrics metrics) {
     this.clock = clock;
+    this.history = history;
     this.metrics = metrics;
   }
 
   void begin(Activation target) {
     activation = target;
+    history.beginTurn();
     root = null;
     initialStatusFlags = target.getStatusFlags();
   }
@@ -159,7 +162,8 @@ final class Turn {
     if (hasChanges) {
       current.getLog().advanceVersion();
     }
-    if (hasChanges || hasOutput || !(input instanceof TurnInput.None)) {
+    boolean hasRecord = hasChanges || hasOutput || !(input instanceof TurnInput.None);
+    if (hasRecord) {
       appendRecord(current, 0, false);
     }
     // A record holds one dead letter. Several handlers rarely fail in one turn.
@@ -172,7 +176,11 @@ final class Turn {
     }
     readReplies.clear();
     metrics.turns.increment();
+    long startNanos = clock.getNanoTime();
     chargeElapsedTime(current);
+    if (history.isRecordingTurn()) {
+      current.registration.traceTurn(current.objectId, startNanos, hasRecord);
+    }
   }
 
   /** Writes a record that runs no script, outside any turn. */

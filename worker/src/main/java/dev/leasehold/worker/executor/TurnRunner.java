@@ -139,6 +139,7 @@ final class TurnRunner {
       return true;
     }
     turn.begin(activation);
+    turn.history.setQueuedNanos(clock.getNanoTime() - input.arrivalNanos());
     try {
       switch (input) {
         case Input.FromObject message -> runMessage(activation, message);

@@ -17,7 +17,7 @@ class MailboxTest {
     var request = new ObjectMessage.Request("add", new byte[0], null, false, 1, chain);
     for (int index = 0; index < 40; index++) {
       arrivals.add(
-          new Input.FromObject(new TurnInput.MessageId(1, 1, index), "box/1", null, request));
+          new Input.FromObject(new TurnInput.MessageId(1, 1, index), "box/1", null, request, 0));
     }
     Input command =
         new Input.FromClient(

@@ -1,3 +1,4 @@
+import { showCalls, showTrace } from "./call-pages.js";
 import { showObjects, showOverview, showScripts } from "./cluster-pages.js";
 import { addSubmitListener, findElement } from "./dom.js";
 import { showObject } from "./object-page.js";
@@ -6,7 +7,14 @@ import { Page } from "./page.js";
 const TOKEN_KEY = "leasehold.adminToken";
 
 /** @type {Record<string, (page: Page, parameter: string) => void>} */
-const PAGES = { overview: showOverview, scripts: showScripts, objects: showObjects, object: showObject };
+const PAGES = {
+  overview: showOverview,
+  scripts: showScripts,
+  calls: showCalls,
+  trace: showTrace,
+  objects: showObjects,
+  object: showObject,
+};
 
 /** @type {Page | undefined} */
 let currentPage;

@@ -1,0 +1,174 @@
+package dev.leasehold.gateway.api;
+
+import dev.leasehold.protocol.CallIds;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.control.LatencyBuckets;
+import dev.leasehold.protocol.control.MethodLatency;
+import dev.leasehold.protocol.control.TracedCall;
+import dev.leasehold.protocol.control.TracedCall.Reason;
+import dev.leasehold.protocol.control.TracedTurn;
+import dev.leasehold.protocol.object.ObjectReply;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latency of one gateway loop's calls by function, and the selection of calls to trace. Each
+ * function has its own candidates, so one that is slow by design hides no other. Thread-safe; the
+ * lock is contended only by the occasional reader.
+ */
+public final class CallStatistics {
+  private static final long WINDOW_NANOS = 30_000_000_000L;
+  private static final double SLOW_CALL_MILLIS = 100;
+  private static final int MAX_REQUESTED_ID_COUNT = 100;
+  private static final int BUCKET_COUNT = LatencyBuckets.UPPER_BOUNDS_MILLIS.size() + 1;
+
+  private static final class Window {
+    final long[] bucketCounts = new long[BUCKET_COUNT];
+    long errorCount;
+    double maxMillis;
+    boolean hasSample;
+  }
+
+  private static final class FunctionStatistics {
+    final Map<Reason, TracedCall> candidates = new EnumMap<>(Reason.class);
+    Window current = new Window();
+    Window previous = new Window();
+    long windowNumber;
+
+    void advanceWindow(long nowNanos) {
+      long number = Math.floorDiv(nowNanos, WINDOW_NANOS);
+      // A reader's time may be slightly ahead of the loop's.
+      if (number != windowNumber && number != windowNumber - 1) {
+        previous = number == windowNumber + 1 ? current : new Window();
+        current = new Window();
+        windowNumber = number;
+      }
+    }
+  }
+
+  private final Map<String, FunctionStatistics> functions = new HashMap<>();
+  private final LinkedHashSet<String> requestedIds = new LinkedHashSet<>();
+  private final List<TracedCall> requestedCalls = new ArrayList<>();
+
+  public synchronized void requestTrace(String callId) {
+    requestedIds.add(callId);
+    if (requestedIds.size() > MAX_REQUESTED_ID_COUNT) {
+      requestedIds.removeFirst();
+    }
+  }
+
+  /** Returns the calls that were selected since the previous call. */
+  public synchronized List<TracedCall> takeSelectedCalls() {
+    List<TracedCall> calls = new ArrayList<>(requestedCalls);
+    requestedCalls.clear();
+    for (FunctionStatistics function : functions.values()) {
+      calls.addAll(function.candidates.values());
+      function.candidates.clear();
+    }
+    return calls;
+  }
+
+  /** Returns the functions that were called in the last 30 to 60 s. */
+  public synchronized List<MethodLatency> listLatencies(long nowNanos) {
+    List<MethodLatency> latencies = new ArrayList<>();
+    functions.forEach(
+        (name, function) -> {
+          function.advanceWindow(nowNanos);
+          Window current = function.current;
+          Window previous = function.previous;
+          List<Long> counts =
+              IntStream.range(0, BUCKET_COUNT)
+                  .mapToObj(index -> current.bucketCounts[index] + previous.bucketCounts[index])
+                  .toList();
+          if (counts.stream().anyMatch(count -> count > 0)) {
+            latencies.add(
+                new MethodLatency(
+                    name,
+                    counts,
+                    current.errorCount + previous.errorCount,
+                    Math.max(current.maxMillis, previous.maxMillis)));
+          }
+        });
+    return latencies;
+  }
+
+  synchronized void recordReply(
+      String objectId,
+      String method,
+      String callId,
+      ObjectReply reply,
+      long startNanos,
+      long endNanos) {
+    ErrorCode code = reply instanceof ObjectReply.Failure failure ? failure.code() : null;
+    boolean isError =
+        code == ErrorCode.SCRIPT_ERROR
+            || code == ErrorCode.UNAVAILABLE
+            || code == ErrorCode.OUTCOME_UNKNOWN;
+    boolean isFromWorker =
+        code == null || code == ErrorCode.REFUSED || code == ErrorCode.SCRIPT_ERROR;
+    String name = ObjectIds.getType(objectId) + "." + method;
+    // Only a worker's reply proves that the function exists, so invented names take no memory.
+    FunctionStatistics function =
+        isFromWorker
+            ? functions.computeIfAbsent(name, _ -> new FunctionStatistics())
+            : isError ? functions.get(name) : null;
+    double latencyMillis = (endNanos - startNanos) / 1e6;
+    Reason reason = function == null ? null : countCall(function, latencyMillis, isError, endNanos);
+    if (!requestedIds.isEmpty() && requestedIds.remove(CallIds.normalize(callId))) {
+      requestedCalls.add(
+          describeCall(
+              Reason.REQUESTED, objectId, method, callId, code, startNanos, latencyMillis));
+    } else if (function != null && reason != null) {
+      function.candidates.put(
+          reason, describeCall(reason, objectId, method, callId, code, startNanos, latencyMillis));
+    }
+  }
+
+  /** Returns why the call becomes a candidate, or null. */
+  private static @Nullable Reason countCall(
+      FunctionStatistics function, double latencyMillis, boolean isError, long nowNanos) {
+    function.advanceWindow(nowNanos);
+    Window window = function.current;
+    window.bucketCounts[LatencyBuckets.findBucket(latencyMillis)]++;
+    window.errorCount += isError ? 1 : 0;
+    window.maxMillis = Math.max(window.maxMillis, latencyMillis);
+    if (isError || latencyMillis >= SLOW_CALL_MILLIS) {
+      Reason reason = isError ? Reason.FAILED : Reason.SLOW;
+      TracedCall candidate = function.candidates.get(reason);
+      return candidate == null || candidate.latencyMillis() < latencyMillis ? reason : null;
+    }
+    boolean isFirst = !window.hasSample;
+    window.hasSample = true;
+    return isFirst ? Reason.SAMPLED : null;
+  }
+
+  private static TracedCall describeCall(
+      Reason reason,
+      String objectId,
+      String method,
+      String callId,
+      @Nullable ErrorCode code,
+      long startNanos,
+      double latencyMillis) {
+    long startMicros =
+        ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now())
+            - (System.nanoTime() - startNanos) / 1000;
+    return new TracedCall(
+        CallIds.normalize(callId),
+        reason,
+        startMicros,
+        objectId,
+        method,
+        latencyMillis,
+        TracedTurn.describeOutcome(code));
+  }
+}
