@@ -386,16 +386,6 @@ class OperatorClusterTest {
         .contains("probe.open");
     assertThat(runCommand("trace", "unknown").requireFailure())
         .contains("no live worker has a trace");
-    for (Object[] a :
-        new Object[][] {
-          {"trace", "traced call&1"},
-          {"trace", "--limit", 8},
-          {"top"},
-          {"call", "probe/traced", "relay", "{\"target\":\"probe/closed\"}", "--trace"}
-        }) {
-      var r = runCommand(a);
-      System.out.println(r.output() + r.error());
-    } // TEMP
   }
 
   @Test

@@ -12,9 +12,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.WeakHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -34,9 +36,20 @@ final class RuntimeScripts {
               Collectors.toMap(
                   path -> ModulePaths.SCRIPT_DIRECTORY + path, RuntimeScripts::readSource));
 
+  private static final Map<Release, Release> EXTENDED_RELEASES =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
   private RuntimeScripts() {}
 
+  /**
+   * Returns the same instance each time, because a shared engine creates a context for each
+   * instance.
+   */
   static Release addToRelease(Release release) {
+    return EXTENDED_RELEASES.computeIfAbsent(release, RuntimeScripts::extendRelease);
+  }
+
+  private static Release extendRelease(Release release) {
     Map<String, String> sources = new TreeMap<>(release.sources());
     sources.putAll(SOURCES);
     String settings = sources.get(ModulePaths.SETTINGS_FILE);
