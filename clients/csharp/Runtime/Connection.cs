@@ -1,0 +1,226 @@
+using System;
+using System.Collections.Generic;
+using System.IO;
+using System.Net.WebSockets;
+using System.Text;
+using System.Threading;
+using System.Threading.Tasks;
+using Newtonsoft.Json;
+using Newtonsoft.Json.Linq;
+
+namespace Leasehold
+{
+    /// <summary>Is not called after <see cref="Connection.Close"/>.</summary>
+    internal interface IConnectionListener
+    {
+        void OnOpen(Connection connection);
+
+        /// <summary>Called before each message, and for each part of one.</summary>
+        void OnInput(Connection connection);
+
+        /// <summary>Called in each ping interval while a response is due.</summary>
+        void OnSilence(Connection connection, long intervalCount);
+
+        void OnNotification(JObject notification);
+
+        void OnFailure(Connection connection, string description);
+    }
+
+    /// <summary>One WebSocket to one worker: matches responses to requests and measures the worker's silence.</summary>
+    internal sealed class Connection
+    {
+        private const int PingAfterIntervals = 2;
+        private const int IdlePingAfterMs = 2000;
+        private const int MaxRoundTripMs = 2000;
+
+        /// <summary>A ping waits behind the requests that were sent before it. This is 256 kbit/s.</summary>
+        private const int MinUploadBytesPerMs = 32;
+
+        /// <summary>Small, so that a slow download is not taken for silence.</summary>
+        private const int ReceiveBufferBytes = 8192;
+
+        private sealed class PendingRequest
+        {
+            public Action<JObject> Handler;
+
+            /// <summary>Whether the worker answers without waiting for an object.</summary>
+            public bool IsImmediate;
+
+            public long SentAtMs;
+
+            /// <summary>The length of this request and all earlier ones.</summary>
+            public long EndOffset;
+        }
+
+        private readonly EventLoop loop;
+        private readonly IConnectionListener listener;
+        private readonly double pingIntervalMs;
+        private readonly ClientWebSocket socket = new ClientWebSocket();
+        private readonly CancellationTokenSource lifetime = new CancellationTokenSource();
+        private readonly Dictionary<long, PendingRequest> requests = new Dictionary<long, PendingRequest>();
+
+        /// <summary>The head is being sent. A WebSocket permits one send at a time.</summary>
+        private readonly Queue<byte[]> sendQueue = new Queue<byte[]>();
+
+        private long nextRequestId = 1;
+        private int silentIntervalCount;
+        private double idleMs;
+        private bool isPingPending;
+        private long roundTripMs;
+        private long sentBytes;
+
+        /// <summary>The part of <see cref="sentBytes"/> that the worker is known to have read.</summary>
+        private long confirmedBytes;
+
+        public Connection(EventLoop loop, int urlIndex, Uri uri, double pingIntervalMs, IConnectionListener listener)
+        {
+            this.loop = loop;
+            this.listener = listener;
+            this.pingIntervalMs = pingIntervalMs;
+            UrlIndex = urlIndex;
+            loop.Post(() => RunSocket(uri));
+        }
+
+        public int UrlIndex { get; }
+
+        private bool IsClosed => lifetime.IsCancellationRequested;
+
+        /// <param name="handler">Gets the response. Dropped if the connection fails.</param>
+        public void SendRequest(string op, JObject members, Action<JObject> handler = null)
+        {
+            if (IsClosed) return;
+            long id = nextRequestId++;
+            var request = new JObject(new JProperty("id", id), new JProperty("op", op), members.Properties());
+            byte[] bytes = Encoding.UTF8.GetBytes(request.ToString(Formatting.None));
+            sentBytes += bytes.Length;
+            requests[id] = new PendingRequest
+            {
+                Handler = handler,
+                IsImmediate = op == "ping" || op == "authenticate",
+                SentAtMs = loop.NowMs,
+                EndOffset = sentBytes,
+            };
+            sendQueue.Enqueue(bytes);
+            if (sendQueue.Count == 1) loop.Post(DrainSendQueue);
+        }
+
+        /// <summary>Skips the closing handshake, which a silent worker would not complete.</summary>
+        public void Close()
+        {
+            if (IsClosed) return;
+            lifetime.Cancel();
+            socket.Dispose();
+        }
+
+        private async void RunSocket(Uri uri)
+        {
+            try
+            {
+                // The lookup of a proxy can block.
+                await Task.Run(() => socket.ConnectAsync(uri, lifetime.Token));
+                if (IsClosed) return;
+                loop.Schedule(pingIntervalMs, CheckLiveness);
+                listener.OnOpen(this);
+                await ReceiveMessagesAsync();
+            }
+            catch (Exception error)
+            {
+                ReportFailure(error.GetBaseException().Message);
+            }
+        }
+
+        private async void DrainSendQueue()
+        {
+            try
+            {
+                while (sendQueue.Count > 0)
+                {
+                    var bytes = new ArraySegment<byte>(sendQueue.Peek());
+                    await socket.SendAsync(bytes, WebSocketMessageType.Text, true, lifetime.Token);
+                    sendQueue.Dequeue();
+                }
+            }
+            catch (Exception error)
+            {
+                ReportFailure(error.GetBaseException().Message);
+            }
+        }
+
+        private async Task ReceiveMessagesAsync()
+        {
+            var buffer = new byte[ReceiveBufferBytes];
+            var message = new MemoryStream();
+            while (!IsClosed)
+            {
+                WebSocketReceiveResult part = await socket.ReceiveAsync(new ArraySegment<byte>(buffer), lifetime.Token);
+                if (part.MessageType == WebSocketMessageType.Close)
+                {
+                    ReportFailure($"closed with code {(int?)part.CloseStatus} {part.CloseStatusDescription}");
+                }
+                if (IsClosed) return;
+                silentIntervalCount = 0;
+                idleMs = 0;
+                listener.OnInput(this);
+                message.Write(buffer, 0, part.Count);
+                if (!part.EndOfMessage) continue;
+                DispatchMessage(ParseMessage(message));
+                message = new MemoryStream();
+                // Reads of buffered input complete synchronously, and would starve the loop's other work.
+                await Task.Yield();
+            }
+        }
+
+        private static JObject ParseMessage(MemoryStream message)
+        {
+            string text = Encoding.UTF8.GetString(message.GetBuffer(), 0, (int)message.Length);
+            // By default, the reader rewrites strings that look like dates, and limits the depth to 64.
+            return JObject.Load(
+                new JsonTextReader(new StringReader(text)) { DateParseHandling = DateParseHandling.None, MaxDepth = null });
+        }
+
+        private void DispatchMessage(JObject message)
+        {
+            if (message["id"] == null)
+            {
+                listener.OnNotification(message);
+                return;
+            }
+            long id = (long?)message["id"] ?? 0;
+            if (!requests.TryGetValue(id, out PendingRequest request)) return;
+            requests.Remove(id);
+            confirmedBytes = Math.Max(confirmedBytes, request.EndOffset);
+            roundTripMs = Math.Min(loop.NowMs - request.SentAtMs, request.IsImmediate ? MaxRoundTripMs : roundTripMs);
+            request.Handler?.Invoke(message);
+        }
+
+        /// <summary>Counts intervals rather than elapsed time, so a suspended application fails no connection.</summary>
+        private void CheckLiveness()
+        {
+            if (IsClosed) return;
+            loop.Schedule(pingIntervalMs, CheckLiveness);
+            if (requests.Count == 0)
+            {
+                idleMs += pingIntervalMs;
+                if (idleMs >= IdlePingAfterMs) SendPing();
+                return;
+            }
+            if (++silentIntervalCount >= PingAfterIntervals) SendPing();
+            long transferMs = 2 * roundTripMs + (sentBytes - confirmedBytes) / MinUploadBytesPerMs;
+            listener.OnSilence(this, silentIntervalCount - (long)(transferMs / pingIntervalMs));
+        }
+
+        private void SendPing()
+        {
+            if (isPingPending) return;
+            isPingPending = true;
+            SendRequest("ping", new JObject(), _ => isPingPending = false);
+        }
+
+        private void ReportFailure(string description)
+        {
+            if (IsClosed) return;
+            Close();
+            listener.OnFailure(this, description);
+        }
+    }
+}

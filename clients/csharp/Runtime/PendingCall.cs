@@ -1,0 +1,100 @@
+using System;
+using System.Linq;
+using System.Text;
+using System.Threading;
+using System.Threading.Tasks;
+using Newtonsoft.Json;
+using Newtonsoft.Json.Linq;
+
+namespace Leasehold
+{
+    /// <summary>A call from its submission to its final outcome, across attempts.</summary>
+    internal sealed class PendingCall
+    {
+        private const int MaxArgumentBytes = 1 << 20;
+        private const int MaxArgumentDepth = 64;
+        private const int MaxNameLength = 256;
+        private static readonly Encoding StrictUtf8 = new UTF8Encoding(false, throwOnInvalidBytes: true);
+
+        private readonly JObject request;
+
+        /// <summary>
+        /// Serializes <paramref name="args"/>, so that later changes to it do not affect a retry. Limits are checked
+        /// here because the server cannot attribute a message far beyond them to its request.
+        /// </summary>
+        public PendingCall(string objectId, string method, object args, CallOptions options)
+        {
+            if (new[] { objectId, method, options.CallId, options.Caller }.Any(name => name?.Length > MaxNameLength))
+            {
+                throw CreateInvalidRequest($"objectId, method, CallId or Caller exceeds {MaxNameLength} characters");
+            }
+            request = new JObject { ["object"] = objectId, ["method"] = method, ["args"] = SerializeArguments(args) };
+            if (options.CallId != null) request["callId"] = options.CallId;
+            if (options.Caller != null) request["caller"] = options.Caller;
+        }
+
+        public TaskCompletionSource<CallResult> Outcome { get; } =
+            new TaskCompletionSource<CallResult>(TaskCreationOptions.RunContinuationsAsynchronously);
+
+        public long SequenceNumber { get; set; }
+        public CancellationTokenSource TimeoutTimer { get; set; }
+
+        /// <summary>Whether an attempt on the current connection has no response yet.</summary>
+        public bool IsInFlight { get; set; }
+
+        /// <summary>Whether a finished attempt may have been executed.</summary>
+        public bool IsPossiblyExecuted { get; set; }
+
+        public int RetryCount { get; set; }
+        public Problem LastProblem { get; set; }
+        public string CallId => (string)request["callId"];
+
+        /// <summary>Returns the next attempt's request. The first attempt fixes the call ID.</summary>
+        public JObject StartAttempt(long serverTimeMs)
+        {
+            IsInFlight = true;
+            if (CallId == null) request["callId"] = GenerateUuidV7(serverTimeMs);
+            return request;
+        }
+
+        private static JRaw SerializeArguments(object args)
+        {
+            try
+            {
+                JToken value = args == null ? new JObject() : args as JToken ?? JToken.FromObject(args);
+                ValidateValue(value, MaxArgumentDepth);
+                string json = value.ToString(Formatting.None);
+                if (StrictUtf8.GetByteCount(json) <= MaxArgumentBytes) return new JRaw(json);
+            }
+            catch (Exception error) when (error is JsonException || error is EncoderFallbackException)
+            {
+                throw CreateInvalidRequest($"args cannot be serialized as JSON: {error.Message}");
+            }
+            throw new Problem(ErrorCodes.TooLarge, $"args exceed {MaxArgumentBytes} bytes").CreateException();
+        }
+
+        /// <summary>The serializer would silently send a non-finite number as a string.</summary>
+        private static void ValidateValue(JToken value, int remainingDepth)
+        {
+            if (value.Type == JTokenType.Float && (double.IsNaN((double)value) || double.IsInfinity((double)value)))
+            {
+                throw CreateInvalidRequest($"argument '{value.Path}' ({(double)value}) is not a finite number");
+            }
+            if ((value is JObject || value is JArray) && --remainingDepth < 0)
+            {
+                throw CreateInvalidRequest($"args are nested deeper than {MaxArgumentDepth} levels");
+            }
+            foreach (JToken child in value.Children()) ValidateValue(child, remainingDepth);
+        }
+
+        private static LeaseholdException CreateInvalidRequest(string detail) =>
+            new Problem(ErrorCodes.InvalidRequest, detail).CreateException();
+
+        private static string GenerateUuidV7(long timestampMs)
+        {
+            // After the version digit, a UUIDv4 has the same layout: random bits and the variant.
+            string randomSuffix = Guid.NewGuid().ToString("D").Substring(15);
+            return timestampMs.ToString("x12").Insert(8, "-") + "-7" + randomSuffix;
+        }
+    }
+}

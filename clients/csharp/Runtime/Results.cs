@@ -1,0 +1,35 @@
+using Newtonsoft.Json.Linq;
+
+namespace Leasehold
+{
+    public sealed class CallResult
+    {
+        internal CallResult(JToken result, long version)
+        {
+            Result = result ?? JValue.CreateNull();
+            Version = version;
+        }
+
+        public JToken Result { get; }
+
+        /// <summary>The object's version that the result reflects.</summary>
+        public long Version { get; }
+
+        public T ConvertTo<T>() => Result.ToObject<T>();
+    }
+
+    /// <summary>One <c>ctx.emit(name, data)</c>.</summary>
+    public sealed class ObjectEvent
+    {
+        internal ObjectEvent(long eventId, string name, JToken data)
+        {
+            EventId = eventId;
+            Name = name;
+            Data = data ?? JValue.CreateNull();
+        }
+
+        public long EventId { get; }
+        public string Name { get; }
+        public JToken Data { get; }
+    }
+}

@@ -1,0 +1,205 @@
+using System;
+using System.Collections.Concurrent;
+using System.Collections.Generic;
+using System.Diagnostics;
+using System.IO;
+using System.Linq;
+using System.Threading;
+using System.Threading.Tasks;
+using Leasehold;
+
+/// <summary>Run by ClientsClusterTest. The argument is a token of visitor/ann. Kills the first worker.</summary>
+internal static class ClientTest
+{
+    private const string Player = "visitor/ann";
+    private static readonly string[] Urls = Environment.GetEnvironmentVariable("LEASEHOLD_URL").Split(',');
+
+    private static readonly string AdminToken =
+        File.ReadAllText(Environment.GetEnvironmentVariable("LEASEHOLD_TOKEN_FILE")).Trim();
+
+    private static void Main(string[] args) => MainThreadContext.RunUntilComplete(async () =>
+    {
+        await ReportsTypedErrors();
+        await ReplacesRefusedToken();
+        await PreservesValuesAndReportsRevocation(args[0]);
+        await HidesWorkerPause();
+        await HidesWorkerKillAndKeepsSession(args[0]);
+    });
+
+    private static async Task ReportsTypedErrors()
+    {
+        using (var client = new LeaseholdClient(Urls, AdminToken))
+        {
+            var refusal = (RefusedException)await AssertFails(ErrorCodes.Refused, client.CallAsync("counter/cs", "decline"));
+            AssertEqual("too_far", refusal.Reason);
+            AssertEqual(9, (int)refusal.Details["distance"]);
+            await AssertFails(ErrorCodes.ScriptError, client.CallAsync("counter/cs", "fail", new { text = "broken" }));
+            await AssertFails(ErrorCodes.TooLarge, client.CallAsync("counter/cs", "add", new string('x', 5000000)));
+            await AssertFails(ErrorCodes.InvalidRequest, client.CallAsync("counter/cs", "add", new { x = float.NaN }));
+            await AssertFails(ErrorCodes.InvalidRequest, client.CallAsync("counter/cs", "add", "\ud800"));
+            await AssertFails(ErrorCodes.NotFound, client.SubscribeAsync("dragon/1", RecordEvents(new ConcurrentQueue<string>())));
+        }
+        var neverAuthenticated = new LeaseholdClient(Urls, () => new TaskCompletionSource<string>().Task);
+        Task unsentCall = neverAuthenticated.CallAsync("counter/cs", "add");
+        neverAuthenticated.Dispose();
+        await AssertFails(ErrorCodes.Unavailable, unsentCall);
+    }
+
+    private static async Task ReplacesRefusedToken()
+    {
+        string token = "wrong";
+        Thread tokenThread = null;
+        Func<Task<string>> getToken = () =>
+        {
+            tokenThread = Thread.CurrentThread;
+            return Task.FromResult(token);
+        };
+        using (var client = new LeaseholdClient(Urls, getToken))
+        {
+            await AssertFails(ErrorCodes.Unauthenticated, client.CallAsync("counter/cs-token", "add"));
+            token = AdminToken;
+            await AssertResult(1, client.CallAsync("counter/cs-token", "add"));
+            AssertEqual(Thread.CurrentThread, tokenThread);
+        }
+    }
+
+    private static async Task PreservesValuesAndReportsRevocation(string playerToken)
+    {
+        using (var client = new LeaseholdClient(Urls, playerToken, new ClientOptions { CallbackContext = null }))
+        {
+            string longText = string.Concat(Enumerable.Repeat("\u00e9\U0001F5E1\"", 5000));
+            foreach (string text in new[] { "2020-01-02T03:04:05.000+09:00", longText })
+            {
+                await AssertResult(text, client.CallAsync(Player, "echo", text));
+            }
+            var events = new ConcurrentQueue<string>();
+            await client.SubscribeAsync(Player, RecordEvents(events));
+            await client.CallAsync(Player, "emitAndRevoke");
+            await WaitUntil(() => events.Count >= 2);
+            AssertEqual("2 visible ,forbidden revoked", string.Join(",", events));
+        }
+    }
+
+    private static async Task HidesWorkerPause()
+    {
+        using (var pinned = new LeaseholdClient(Urls.Take(1), AdminToken))
+        {
+            await pinned.CallAsync("counter/cs-pinned", "add");
+            Task timedOutCall = null;
+            try
+            {
+                await CountAcrossFault("pause", new ClientOptions(), () =>
+                {
+                    SignalFirstWorker("STOP");
+                    var options = new CallOptions { Timeout = TimeSpan.FromMilliseconds(200) };
+                    timedOutCall = pinned.CallAsync("counter/cs-pinned", "add", null, options);
+                });
+            }
+            finally
+            {
+                SignalFirstWorker("CONT");
+            }
+            LeaseholdException error = await AssertFails(ErrorCodes.OutcomeUnknown, timedOutCall);
+            await AssertResult(2, pinned.CallAsync("counter/cs-pinned", "add", null, new CallOptions { CallId = error.CallId }));
+            await AssertResult(2, pinned.CallAsync("counter/cs-pinned", "getCount"));
+        }
+    }
+
+    private static async Task HidesWorkerKillAndKeepsSession(string playerToken)
+    {
+        // With this interval, only the kill moves a client.
+        TimeSpan pingInterval = TimeSpan.FromSeconds(5);
+        var connectedUrls = new List<string>();
+        var options = new ClientOptions { PingInterval = pingInterval, OnConnected = connectedUrls.Add };
+        using (var player = new LeaseholdClient(Urls, playerToken, options))
+        {
+            // The first session was that of the previous player client.
+            await AssertResult(2, player.CallAsync(Player, "getConnectCount"));
+            await CountAcrossFault("kill", new ClientOptions { PingInterval = pingInterval }, () => SignalFirstWorker("KILL"));
+            await AssertResult(2, player.CallAsync(Player, "getConnectCount"));
+            AssertEqual(string.Join(",", Urls.Take(2)), string.Join(",", connectedUrls.Take(2)));
+        }
+    }
+
+    /// <summary>Increments 16 counters concurrently, and calls <paramref name="injectFault"/> halfway.</summary>
+    private static async Task CountAcrossFault(string keyPrefix, ClientOptions options, Action injectFault)
+    {
+        const int FinalCount = 20;
+        string expectedEvents = string.Join(",", Enumerable.Range(1, FinalCount).Select(count => $"{count} added {count}"));
+        Thread mainThread = Thread.CurrentThread;
+        int replyCount = 0;
+        using (var client = new LeaseholdClient(Urls, AdminToken, options))
+        {
+            await Task.WhenAll(Enumerable.Range(0, 16).Select(async index =>
+            {
+                string objectId = $"counter/cs-{keyPrefix}-{index}";
+                var events = new ConcurrentQueue<string>();
+                SubscribeOptions listeners = RecordEvents(events);
+                listeners.OnEvent += _ =>
+                {
+                    if (Thread.CurrentThread != mainThread) events.Enqueue("not on the main thread");
+                };
+                using (await client.SubscribeAsync(objectId, listeners))
+                {
+                    for (int count = 1; count <= FinalCount; count++)
+                    {
+                        await AssertResult(count, client.CallAsync(objectId, "add"));
+                        if (++replyCount == 150) injectFault();
+                    }
+                    await WaitUntil(() => events.Count >= FinalCount);
+                }
+                AssertEqual(expectedEvents, string.Join(",", events));
+            }));
+        }
+    }
+
+    private static SubscribeOptions RecordEvents(ConcurrentQueue<string> events) => new SubscribeOptions
+    {
+        OnEvent = received => events.Enqueue($"{received.EventId} {received.Name} {(int?)received.Data}"),
+        OnGap = (firstEventId, lastEventId) => events.Enqueue($"gap {firstEventId} {lastEventId}"),
+        OnError = error => events.Enqueue($"{error.Code} {error.Reason}"),
+    };
+
+    private static void SignalFirstWorker(string signal)
+    {
+        int processId = int.Parse(Environment.GetEnvironmentVariable("FIRST_WORKER_PID"));
+        using (Process process = Process.Start("/bin/sh", $"-c \"kill -{signal} {processId}\""))
+        {
+            process.WaitForExit();
+            AssertEqual(0, process.ExitCode);
+        }
+    }
+
+    private static async Task WaitUntil(Func<bool> condition)
+    {
+        for (int attempt = 0; !condition(); attempt++)
+        {
+            if (attempt == 3000) throw new TimeoutException("the condition is still false after 30 s");
+            await Task.Delay(10);
+        }
+    }
+
+    private static async Task<LeaseholdException> AssertFails(string expectedCode, Task task)
+    {
+        try
+        {
+            await task;
+        }
+        catch (LeaseholdException error) when (error.Code == expectedCode)
+        {
+            return error;
+        }
+        throw new Exception($"expected {expectedCode}, but the request succeeded");
+    }
+
+    private static async Task AssertResult<T>(T expected, Task<CallResult> call)
+    {
+        CallResult actual = await call;
+        AssertEqual(expected, actual.ConvertTo<T>());
+    }
+
+    private static void AssertEqual<T>(T expected, T actual)
+    {
+        if (!Equals(expected, actual)) throw new Exception($"expected {expected}, but got {actual}");
+    }
+}
