@@ -189,12 +189,36 @@ class ClientsClusterTest {
 
   @Test
   @Order(Order.DEFAULT + 1)
+  void csharpClientHidesWorkerPauseAndKill() throws Exception {
+    Path home = Path.of(System.getProperty("leasehold.home"));
+    String program = directory.resolve("ClientTest.exe").toString();
+    runProgram(
+        "mcs",
+        "-warnaserror",
+        "-out:" + program,
+        "-reference:/usr/lib/cli/Newtonsoft.Json-5.0/Newtonsoft.Json.dll",
+        "-recurse:" + home.resolve("clients/csharp/Runtime/*.cs"),
+        "-recurse:" + home.resolve("tests/system/src/test/csharp/*.cs"));
+    String playerToken =
+        runCommand("token", "create", "--role", "player", "--subject", "visitor/ann")
+            .requireSuccess()
+            .strip();
+    try {
+      runProgram("mono", program, playerToken);
+    } finally {
+      cluster.startMissingNodes();
+      cluster.waitUntilReady();
+    }
+  }
+
+  @Test
+  @Order(Order.DEFAULT + 2)
   void typeScriptClientHidesWorkerKill() throws Exception {
     runNodeTest("client.test.js");
   }
 
   @Test
-  @Order(Order.DEFAULT + 2)
+  @Order(Order.DEFAULT + 3)
   void javaClientHidesWorkerPause() throws Exception {
     String token = cluster.readAdminToken();
     try (LeaseholdClient pinned =
@@ -224,7 +248,7 @@ class ClientsClusterTest {
   }
 
   @Test
-  @Order(Order.DEFAULT + 3)
+  @Order(Order.DEFAULT + 4)
   void javaClientHidesWorkerKill() throws Exception {
     countAcrossFault("kill", () -> cluster.killNode("worker-2"));
   }
@@ -313,9 +337,13 @@ class ClientsClusterTest {
   }
 
   private static void runNodeTest(String fileName) throws Exception {
-    Path outputFile = directory.resolve(fileName + ".log");
+    runProgram("node", SCRIPT_DIRECTORY.resolve(fileName).toString());
+  }
+
+  private static void runProgram(String... command) throws Exception {
+    Path outputFile = Files.createTempFile(directory, command[0], ".log");
     ProcessBuilder builder =
-        new ProcessBuilder("node", SCRIPT_DIRECTORY.resolve(fileName).toString())
+        new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(outputFile.toFile());
     Map<String, String> environment = builder.environment();
