@@ -47,17 +47,19 @@ internal static class ClientTest
 
     private static async Task ReplacesRefusedToken()
     {
-        string token = "wrong";
+        int tokenCount = 0;
         Thread tokenThread = null;
         Func<Task<string>> getToken = () =>
         {
             tokenThread = Thread.CurrentThread;
-            return Task.FromResult(token);
+            return Task.FromResult(++tokenCount == 1 ? "wrong" : AdminToken);
         };
-        using (var client = new LeaseholdClient(Urls, getToken))
+        using (var client = new LeaseholdClient(Urls, "wrong"))
         {
             await AssertFails(ErrorCodes.Unauthenticated, client.CallAsync("counter/cs-token", "add"));
-            token = AdminToken;
+        }
+        using (var client = new LeaseholdClient(Urls, getToken))
+        {
             await AssertResult(1, client.CallAsync("counter/cs-token", "add"));
             AssertEqual(Thread.CurrentThread, tokenThread);
         }

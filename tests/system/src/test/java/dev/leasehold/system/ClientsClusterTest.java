@@ -343,9 +343,7 @@ class ClientsClusterTest {
   private static void runProgram(String... command) throws Exception {
     Path outputFile = Files.createTempFile(directory, command[0], ".log");
     ProcessBuilder builder =
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(outputFile.toFile());
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(outputFile.toFile());
     Map<String, String> environment = builder.environment();
     environment.put(
         "LEASEHOLD_URL",
