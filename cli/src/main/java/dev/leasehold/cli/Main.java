@@ -10,6 +10,7 @@ import dev.leasehold.cli.admin.MethodCommand;
 import dev.leasehold.cli.admin.NodeCommands;
 import dev.leasehold.cli.admin.ObjectCommand;
 import dev.leasehold.cli.admin.ObjectsCommand;
+import dev.leasehold.cli.admin.PromoteCommand;
 import dev.leasehold.cli.admin.QuarantineCommand;
 import dev.leasehold.cli.admin.ReleasesCommand;
 import dev.leasehold.cli.admin.RollbackCommand;
@@ -48,6 +49,7 @@ import picocli.CommandLine.Command;
       WorkerCommand.class,
       CertificatesCommand.class,
       DeployCommand.class,
+      PromoteCommand.class,
       RollbackCommand.class,
       ReleasesCommand.class,
       CallCommand.class,

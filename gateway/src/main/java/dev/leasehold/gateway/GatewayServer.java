@@ -217,10 +217,18 @@ public final class GatewayServer implements AutoCloseable {
     }
     control
         .fetchRelease(settings.activeRelease())
+        .thenCompose(
+            release ->
+                control
+                    .fetchRelease(release.getBaseNumber())
+                    .thenApply(
+                        base ->
+                            new WorldView(
+                                settings, release.manifest(), release.canary(), base.manifest())))
         .whenComplete(
-            (release, failure) -> {
+            (world, failure) -> {
               if (failure == null) {
-                updateWorld(new WorldView(settings, release.manifest()));
+                updateWorld(world);
               } else if (!isClosing && control.getConfiguration().settings().equals(settings)) {
                 control
                     .getRouter()

@@ -7,7 +7,10 @@ public enum HandlerKind {
    * suspends.
    */
   INIT,
-  /** Runs all migrations above the object's state version, as one step. Never suspends. */
+  /**
+   * Runs all migrations, or reverse migrations, from the object's state version on, as one step.
+   * Never suspends.
+   */
   MIGRATION,
   /** A method, whether a call, a send or a timer started it. */
   METHOD,

@@ -140,7 +140,9 @@ public final class WorkerProcess implements NodeAgent, AutoCloseable {
 
     tracer = new CallTracer(control, gateway.listStatistics(), worker.getTraces());
     ClusterAccess cluster = new ClusterAccess(control);
-    deployer = new Deployer(cluster, WorkerProcess::compileRelease);
+    deployer =
+        new Deployer(
+            cluster, WorkerProcess::compileRelease, new ScriptObjectCopies(), gateway::callObject);
     StoreRoutes.register(routes, network, controlRouter);
     ProbeRoutes.register(routes, this::isReady, metrics.getRegistry());
     AdminRoutes.register(routes, cluster, deployer, gateway::callObject);

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.oracle.truffle.js.builtins.json.JSON;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -98,7 +99,12 @@ public final class AdminClient {
 
   /** Posts {@code body}, which is any value that Jackson can serialize. */
   public JsonNode post(String path, Object body) throws IOException, InterruptedException {
-    return readJson(openStream("POST", path, toJson(body), REQUEST_TIMEOUT));
+    return post(path, body, REQUEST_TIMEOUT);
+  }
+
+  public JsonNode post(String path, Object body, Duration timeout)
+      throws IOException, InterruptedException {
+    return readJson(openStream("POST", path, toJson(body), timeout));
   }
 
   /** Returns the object's state, custody and lease. */

@@ -6,23 +6,34 @@ import dev.leasehold.admin.client.AdminClient;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "rollback",
     description = "Deploy an earlier release's scripts as a new release.",
-    footer = "%nRefused if it would lower the stateVersion of a type.")
+    footer =
+        "%nIf a stateVersion falls, objects that have migrated need the reverseMigrations of the active release.")
 public final class RollbackCommand extends AdminCommand {
   @Parameters(
       arity = "0..1",
       paramLabel = "RELEASE",
-      description = "Release number. Default: the one that was active before the current one.")
+      description = "Release number. Default: the latest earlier one that was no canary.")
   private @Nullable Integer target;
+
+  @Option(
+      names = "--force",
+      description =
+          "Skip the checks. An object that cannot return keeps its state, and runs no script.")
+  private boolean isForced;
 
   @Override
   void execute(AdminClient client) throws IOException, InterruptedException {
     JsonNode deployment =
-        client.post("/v1/admin/rollback", JsonNodeFactory.instance.objectNode().put("to", target));
+        DeployCommand.requestDeployment(
+            client,
+            "/v1/admin/rollback",
+            JsonNodeFactory.instance.objectNode().put("to", target).put("force", isForced));
     output.print(deployment, DeployCommand.describeDeployment(deployment));
   }
 }

@@ -3,6 +3,7 @@ package dev.leasehold.cli.node;
 import dev.leasehold.admin.client.WorldFiles;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.admin.Deployer;
+import dev.leasehold.gateway.admin.DeploymentOptions;
 import dev.leasehold.protocol.ErrorCode;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -91,11 +92,13 @@ final class ScriptWatcher {
     long startNanos = System.nanoTime();
     try {
       Deployer.Deployment deployment =
-          deployer.deploySources(sources, "dev", /* isDryRun= */ false);
+          deployer.deploySources(
+              sources, "dev", new DeploymentOptions(DeploymentOptions.Checks.MIGRATIONS));
       activeSources = sources;
       output.println(
           "Release %d is active (%d ms)."
               .formatted(deployment.release(), (System.nanoTime() - startNanos) / 1_000_000));
+      deployment.warnings().forEach(output::println);
     } catch (ApiException e) {
       output.println(e.getMessage());
       if (e.getCode() == ErrorCode.OUTCOME_UNKNOWN) {

@@ -202,6 +202,8 @@ declare module "leasehold" {
     stateVersion?: number;
     /** One function for each version from 2 to `stateVersion`. Each changes the older state in place. */
     migrations?: Record<number, (state: any) => void>;
+    /** Function `n` changes the state in place from version `n` to `n - 1`, when this release is rolled back. */
+    reverseMigrations?: Record<number, (state: any) => void>;
     /** Whether the first method call creates the object. Default `true`. */
     autoCreate?: boolean;
     /** Default 2000. */

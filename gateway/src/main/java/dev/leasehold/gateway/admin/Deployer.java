@@ -18,8 +18,12 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Deploys a release: validates it, stores it, loads it on the workers, then activates it. */
+/**
+ * Deploys a release: validates it, checks it against the stored objects, stores it, loads it on the
+ * workers, then activates it.
+ */
 public final class Deployer {
+
   /** A worker that misses this deadline loads the release when a delivery first names it. */
   private static final Duration PRELOAD_TIMEOUT = Duration.ofSeconds(5);
 
@@ -31,51 +35,78 @@ public final class Deployer {
    * The outcome of a deployment, with the paths that differ from the previous release.
    *
    * @param release the number now active; null after a dry run
+   * @param checkedObjectCount the number of copies on which migrations ran
    * @param waitingMigrations null after a dry run, or if a shard did not answer
    */
   public record Deployment(
       @Nullable Integer release,
       int previousRelease,
+      @Nullable Integer canaryPercent,
       List<String> added,
       List<String> changed,
       List<String> removed,
-      @Nullable WaitingMigrations waitingMigrations) {}
+      long checkedObjectCount,
+      @Nullable WaitingMigrations waitingMigrations,
+      List<String> warnings) {}
 
   private final ClusterAccess cluster;
   private final ReleaseCompiler compiler;
+  private final ObjectCopies copies;
+  private final ObjectCaller caller;
 
-  public Deployer(ClusterAccess cluster, ReleaseCompiler compiler) {
+  public Deployer(
+      ClusterAccess cluster, ReleaseCompiler compiler, ObjectCopies copies, ObjectCaller caller) {
     this.cluster = cluster;
     this.compiler = compiler;
+    this.copies = copies;
+    this.caller = caller;
   }
 
   /** Returns the sources of the active release, or none before the first deployment. */
   public Map<String, String> fetchActiveSources() {
-    return fetchSources(cluster.fetchSettings().activeRelease());
+    return RunningReleases.fetchFromCluster(cluster).active().sources();
   }
 
   /** Returns once every shard delivers work under the new release. */
   public Deployment deploySources(
-      SortedMap<String, String> sources, String description, boolean isDryRun) {
-    return deployRelease(compiler.compileRelease(sources), description, isDryRun);
+      SortedMap<String, String> sources, String description, DeploymentOptions options) {
+    Release scripts = compiler.compileRelease(sources);
+    return deployRelease(RunningReleases.fetchFromCluster(cluster), scripts, description, options);
   }
 
   /**
-   * Deploys the scripts of {@code targetNumber}, or if null of the release that was active before
-   * this one.
+   * Deploys the scripts of {@code targetNumber}, or if null of the latest earlier release that all
+   * objects ran.
    */
-  Deployment rollBack(@Nullable Integer targetNumber) {
+  Deployment rollBack(@Nullable Integer targetNumber, DeploymentOptions options) {
     int number = targetNumber == null ? findPreviousRelease() : targetNumber;
     return deployRelease(
-        cluster.fetchRelease(number), "rollback to release " + number, /* isDryRun= */ false);
+        RunningReleases.fetchFromCluster(cluster),
+        cluster.fetchRelease(number),
+        "rollback to release " + number,
+        options);
   }
 
-  private Deployment deployRelease(Release release, String description, boolean isDryRun) {
-    int previousNumber = cluster.fetchSettings().activeRelease();
-    Map<String, String> previous = fetchSources(previousNumber);
-    Map<String, String> next = release.sources();
+  /** Deploys the scripts of the active canary to all objects. */
+  Deployment promoteCanary(DeploymentOptions options) {
+    RunningReleases running = RunningReleases.fetchFromCluster(cluster);
+    Release active = running.active();
+    if (active.canary() == null) {
+      throw new ApiException(ErrorCode.REFUSED, "there is no canary to promote");
+    }
+    return deployRelease(running, active, "promotion of release " + active.number(), options);
+  }
+
+  private Deployment deployRelease(
+      RunningReleases running, Release scripts, String description, DeploymentOptions options) {
+    Release release = running.createSuccessor(scripts, options.canaryPercent());
+    ReleaseCheck check = new ReleaseCheck(cluster, copies, caller, running, release);
+    long checkedObjectCount = check.requireCompatibility(options.checks());
+    int previousNumber = running.active().number();
     Integer number = null;
-    if (isDryRun) {
+    WaitingMigrations waiting = null;
+    List<String> warnings = List.of();
+    if (options.isDryRun()) {
       cluster.queryControl(new ControlRequest.CheckRelease(release), ControlResponse.Done.class);
     } else {
       number =
@@ -85,18 +116,25 @@ public final class Deployer {
                           release, System.currentTimeMillis(), description)))
               .number();
       preloadRelease(number);
-      cluster.applyChange(new ControlChange.ActivateRelease(number));
+      cluster.applyChange(new ControlChange.ActivateRelease(number, previousNumber));
+      waiting = awaitMigrations(number);
+      warnings = check.completeReversals();
     }
+    Map<String, String> previous = running.active().sources();
+    Map<String, String> next = release.sources();
     return new Deployment(
         number,
         previousNumber,
+        options.canaryPercent(),
         selectPaths(next, path -> !previous.containsKey(path)),
         selectPaths(
             next,
             path ->
                 previous.containsKey(path) && !Objects.equals(previous.get(path), next.get(path))),
         selectPaths(previous, path -> !next.containsKey(path)),
-        number == null ? null : awaitMigrations(number));
+        checkedObjectCount,
+        waiting,
+        warnings);
   }
 
   private void preloadRelease(int number) {
@@ -129,17 +167,13 @@ public final class Deployer {
     ControlResponse.Releases history =
         cluster.queryControl(new ControlRequest.ListReleases(), ControlResponse.Releases.class);
     return history.releases().stream()
-        .filter(ReleaseSummary::wasActivated)
+        .filter(release -> release.wasActivated() && release.canaryPercent() == 0)
         .mapToInt(ReleaseSummary::number)
         .filter(number -> number < history.activeRelease())
         .max()
         .orElseThrow(
             () ->
                 new ApiException(ErrorCode.REFUSED, "there is no earlier release to roll back to"));
-  }
-
-  private Map<String, String> fetchSources(int number) {
-    return number == 0 ? Map.of() : cluster.fetchRelease(number).sources();
   }
 
   private static List<String> selectPaths(Map<String, String> sources, Predicate<String> filter) {

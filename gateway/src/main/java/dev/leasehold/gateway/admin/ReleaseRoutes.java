@@ -1,12 +1,14 @@
 package dev.leasehold.gateway.admin;
 
 import dev.leasehold.gateway.ApiException;
+import dev.leasehold.gateway.admin.DeploymentOptions.Checks;
 import dev.leasehold.gateway.http.RouteResponse;
 import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.control.ControlResponse;
 import dev.leasehold.protocol.control.ReleaseSummary;
+import dev.leasehold.protocol.release.Canary;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,14 +16,21 @@ import java.util.Objects;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
-/** Deploys, rolls back and lists releases. */
+/** Deploys, promotes, rolls back and lists releases. */
 final class ReleaseRoutes {
   private static final int MAX_DESCRIPTION_LENGTH = 200;
 
   private record DeployBody(
-      @Nullable SortedMap<String, String> files, @Nullable String description, boolean dryRun) {}
+      @Nullable SortedMap<String, String> files,
+      @Nullable String description,
+      boolean dryRun,
+      boolean force,
+      boolean checkAll,
+      @Nullable Integer canaryPercent) {}
 
-  private record RollbackBody(@Nullable Integer to) {}
+  private record PromoteBody(boolean force, boolean checkAll) {}
+
+  private record RollbackBody(@Nullable Integer to, boolean force) {}
 
   private record ReleaseRow(
       int number, boolean active, String status, String createdAt, String description) {}
@@ -44,10 +53,31 @@ final class ReleaseRoutes {
     routes.addAdmin(
         "POST", "/v1/admin/releases", request -> deployFiles(request.readJson(DeployBody.class)));
     routes.addAdmin(
-        "POST",
-        "/v1/admin/rollback",
-        request ->
-            RouteResponse.json(deployer.rollBack(request.readJson(RollbackBody.class).to())));
+        "POST", "/v1/admin/rollback", request -> rollBack(request.readJson(RollbackBody.class)));
+    routes.addAdmin(
+        "POST", "/v1/admin/promote", request -> promoteCanary(request.readJson(PromoteBody.class)));
+  }
+
+  private RouteResponse rollBack(RollbackBody body) {
+    Checks checks = body.force() ? Checks.NONE : Checks.MIGRATIONS;
+    return RouteResponse.json(deployer.rollBack(body.to(), new DeploymentOptions(checks)));
+  }
+
+  private RouteResponse promoteCanary(PromoteBody body) {
+    return RouteResponse.json(
+        deployer.promoteCanary(new DeploymentOptions(selectChecks(body.force(), body.checkAll()))));
+  }
+
+  private static Checks selectChecks(boolean isForced, boolean checksAll) {
+    if (isForced && checksAll) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          "--force skips the checks, so it cannot be combined with --check-all");
+    }
+    if (isForced) {
+      return Checks.NONE;
+    }
+    return checksAll ? Checks.ALL : Checks.MIGRATIONS_AND_REMOVALS;
   }
 
   private RouteResponse deployFiles(DeployBody body) {
@@ -62,21 +92,29 @@ final class ReleaseRoutes {
           "description has %d characters; the limit is %d"
               .formatted(description.length(), MAX_DESCRIPTION_LENGTH));
     }
-    return RouteResponse.json(deployer.deploySources(files, description, body.dryRun()));
+    return RouteResponse.json(
+        deployer.deploySources(
+            files,
+            description,
+            new DeploymentOptions(
+                selectChecks(body.force(), body.checkAll()), body.canaryPercent(), body.dryRun())));
   }
 
   private RouteResponse listReleases() {
     ControlResponse.Releases history =
         cluster.queryControl(new ControlRequest.ListReleases(), ControlResponse.Releases.class);
+    Canary canary =
+        history.activeRelease() == 0
+            ? null
+            : cluster.fetchRelease(history.activeRelease()).canary();
     List<ReleaseRow> rows = new ArrayList<>();
     for (ReleaseSummary release : history.releases()) {
       boolean isActive = release.number() == history.activeRelease();
-      String inactiveStatus = release.wasActivated() ? "superseded" : "not activated";
       rows.add(
           new ReleaseRow(
               release.number(),
               isActive,
-              isActive ? "active" : inactiveStatus,
+              describeStatus(release, isActive, canary),
               Instant.ofEpochMilli(release.createdAtMillis()).toString(),
               release.description()));
     }
@@ -85,5 +123,16 @@ final class ReleaseRoutes {
             history.activeRelease(),
             rows,
             WaitingMigrations.fetchFromShards(cluster, history.activeRelease())));
+  }
+
+  private static String describeStatus(
+      ReleaseSummary release, boolean isActive, @Nullable Canary canary) {
+    if (isActive) {
+      return canary == null ? "active" : "canary " + canary.percent() + "%";
+    }
+    if (canary != null && release.number() == canary.baseRelease()) {
+      return "active " + (100 - canary.percent()) + "%";
+    }
+    return release.wasActivated() ? "superseded" : "not activated";
   }
 }

@@ -55,7 +55,8 @@ final class SettingsRoutes {
 
   private boolean isDeclared(String method, int release) {
     return release > 0
-        && cluster.fetchRelease(release).manifest().types().stream()
+        && Stream.of(release, cluster.fetchRelease(release).getBaseNumber())
+            .flatMap(number -> cluster.fetchRelease(number).manifest().types().stream())
             .flatMap(
                 type ->
                     Stream.concat(type.methods().stream(), type.queries().stream())

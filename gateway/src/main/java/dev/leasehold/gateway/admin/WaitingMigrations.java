@@ -2,6 +2,7 @@ package dev.leasehold.gateway.admin;
 
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.ObjectHeader;
@@ -27,7 +28,11 @@ public record WaitingMigrations(int count, List<WaitingObject> objects) {
 
   /** Returns null if a shard does not answer. */
   static @Nullable WaitingMigrations fetchFromShards(ClusterAccess cluster, int activeRelease) {
+    if (activeRelease == 0) {
+      return new WaitingMigrations(0, List.of());
+    }
     try {
+      Release active = cluster.fetchRelease(activeRelease);
       Map<Integer, ReleaseManifest> manifests = new HashMap<>();
       IntFunction<ReleaseManifest> getManifest =
           number -> manifests.computeIfAbsent(number, _ -> cluster.fetchRelease(number).manifest());
@@ -36,7 +41,10 @@ public record WaitingMigrations(int count, List<WaitingObject> objects) {
                   .listObjects(ShardRequest.ObjectFilter.OPEN_WORK, "", null, "", Integer.MAX_VALUE)
                   .stream()
                   .map(ShardResponse.ObjectSummary::header)
-                  .filter(header -> needsMigration(header, activeRelease, getManifest))
+                  .filter(
+                      header ->
+                          needsMigration(
+                              header, active.selectRelease(header.objectId()), getManifest))
                   .map(header -> new WaitingObject(header.objectId(), header.release()))
                   .toList();
       return new WaitingMigrations(

@@ -4,6 +4,7 @@ import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.release.Canary;
 import dev.leasehold.protocol.release.PlayerAccess;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.release.RuntimeTypes;
@@ -21,13 +22,44 @@ public final class WorldView {
       new WorldView(WorldSettings.INITIAL, new ReleaseManifest(List.of()));
 
   private final WorldSettings settings;
-  private final Map<String, TypeManifest> types = new HashMap<>();
+  private final Map<String, TypeManifest> types;
+  private final @Nullable Canary canary;
+  private final Map<String, TypeManifest> baseTypes;
 
   /** {@code manifest} belongs to the release that {@code settings} names. */
   public WorldView(WorldSettings settings, ReleaseManifest manifest) {
+    this(settings, manifest, null, manifest);
+  }
+
+  /** Applies {@code baseManifest} to the objects outside {@code canary}. */
+  public WorldView(
+      WorldSettings settings,
+      ReleaseManifest manifest,
+      @Nullable Canary canary,
+      ReleaseManifest baseManifest) {
     this.settings = settings;
+    this.canary = canary;
+    types = indexTypes(manifest);
+    baseTypes = indexTypes(baseManifest);
+  }
+
+  private static Map<String, TypeManifest> indexTypes(ReleaseManifest manifest) {
+    Map<String, TypeManifest> types = new HashMap<>();
     manifest.types().forEach(type -> types.put(type.name(), type));
     RuntimeTypes.listConsumerTypes().forEach(type -> types.put(type.name(), type));
+    return types;
+  }
+
+  /** Returns the release that {@code objectId} runs. */
+  int selectRelease(String objectId) {
+    return canary == null || canary.includesObject(objectId)
+        ? settings.activeRelease()
+        : canary.baseRelease();
+  }
+
+  private @Nullable TypeManifest findType(String objectId) {
+    return (selectRelease(objectId) == settings.activeRelease() ? types : baseTypes)
+        .get(ObjectIds.getType(objectId));
   }
 
   long getVersion() {
@@ -39,7 +71,7 @@ public final class WorldView {
   }
 
   CallPlan planCall(Role role, String subject, String objectId, String method) {
-    TypeManifest type = types.get(ObjectIds.getType(objectId));
+    TypeManifest type = findType(objectId);
     if (type == null) {
       return CallPlan.refuse(createUnknownTypeFailure(objectId));
     }
@@ -73,18 +105,18 @@ public final class WorldView {
   }
 
   boolean hasSessionHook(String objectId) {
-    TypeManifest type = types.get(ObjectIds.getType(objectId));
+    TypeManifest type = findType(objectId);
     return type != null && type.hasSessionHook();
   }
 
   boolean hasSubscriptionHook(String objectId) {
-    TypeManifest type = types.get(ObjectIds.getType(objectId));
+    TypeManifest type = findType(objectId);
     return type != null && type.hooks().contains(TypeManifest.CAN_SUBSCRIBE);
   }
 
   ObjectReply.@Nullable Failure findSubscriptionRefusal(
       Role role, String subject, String objectId) {
-    TypeManifest type = types.get(ObjectIds.getType(objectId));
+    TypeManifest type = findType(objectId);
     if (type == null) {
       return createUnknownTypeFailure(objectId);
     }

@@ -1,6 +1,7 @@
 package dev.leasehold.protocol.control;
 
 import dev.leasehold.protocol.auth.TokenKey;
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Tag;
 import dev.leasehold.protocol.release.Release;
 import java.util.List;
@@ -15,9 +16,19 @@ public sealed interface ControlChange {
   record AddRelease(Release release, long timeMillis, String description)
       implements ControlChange {}
 
-  /** Refused if a higher release is active, or if a type's state version would fall. */
+  /**
+   * Refused if a higher release is active, or if a type's state version would fall without a
+   * reversal.
+   *
+   * @param previousRelease the release from which the canary and the reversals were derived. If
+   *     this or the active release has either, it must still be the active one
+   */
   @Tag(1)
-  record ActivateRelease(int number) implements ControlChange {}
+  record ActivateRelease(int number, @Added int previousRelease) implements ControlChange {
+    public ActivateRelease(int number) {
+      this(number, 0);
+    }
+  }
 
   @Tag(2)
   record SetTicksPaused(boolean isPaused) implements ControlChange {}

@@ -157,4 +157,11 @@ public sealed interface ShardRequest {
   /** Passes on an encoded read for a node that cannot reach the control group's leader. */
   @Tag(30)
   record ForwardControlRequest(byte[] body) implements ShardRequest {}
+
+  /**
+   * Answered with a {@link ShardResponse.ImagePage} of the first of {@code objectIds}: at least
+   * one, and about 1 MiB.
+   */
+  @Tag(31)
+  record ReadObjects(List<String> objectIds) implements ShardRequest {}
 }

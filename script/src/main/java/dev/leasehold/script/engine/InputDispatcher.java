@@ -93,12 +93,11 @@ final class InputDispatcher {
   private static Object runMigrations(Step step) {
     ObjectType type = step.getType();
     step.migrationResults = new ArrayList<>();
-    for (int version = step.instance.getStateVersion() + 1;
-        version <= type.manifest.stateVersion();
-        version++) {
+    int version = step.instance.getStateVersion();
+    for (ObjectType.EntryPoint migration :
+        type.listMigrations(version, type.getMigratedVersion(step.handler.invocation, version))) {
       step.migrationResults.add(
-          requireSynchronous(
-              "A migration", type.getMigration(version).call(step.getState(), null)));
+          requireSynchronous("A migration", migration.call(step.getState(), null)));
     }
     return Values.UNDEFINED;
   }

@@ -200,9 +200,10 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     Step step = runStep(handler, StepInput.START, host);
     if (!step.undone
         && (invocation.kind() == HandlerKind.INIT || invocation.kind() == HandlerKind.MIGRATION)) {
-      int version = type.manifest.stateVersion();
       setStateVersion(
-          invocation.kind() == HandlerKind.INIT ? version : Math.max(version, stateVersion));
+          invocation.kind() == HandlerKind.INIT
+              ? type.manifest.stateVersion()
+              : type.getMigratedVersion(invocation, stateVersion));
     }
     return createResult(step);
   }

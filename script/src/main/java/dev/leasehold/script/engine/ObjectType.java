@@ -12,6 +12,7 @@ import dev.leasehold.script.graal.PropertyKey;
 import dev.leasehold.script.graal.Realm;
 import dev.leasehold.script.graal.ScriptErrors;
 import dev.leasehold.script.graal.Values;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -44,6 +45,7 @@ final class ObjectType {
   private final Map<String, EntryPoint> methods;
   private final Map<String, EntryPoint> queries;
   private final Map<String, EntryPoint> migrations;
+  private final Map<String, EntryPoint> reverseMigrations;
   private final @Nullable EntryPoint tick;
 
   /** A function and its {@code this}. */
@@ -63,6 +65,7 @@ final class ObjectType {
     methods = readEntryPoints(realm, properties.apply("methods"));
     queries = readEntryPoints(realm, properties.apply("queries"));
     migrations = readEntryPoints(realm, properties.apply("migrations"));
+    reverseMigrations = readEntryPoints(realm, properties.apply("reverseMigrations"));
     Map<String, PlayerAccess> playerAccess = new LinkedHashMap<>();
     Values.getProperties(properties.apply("playerAccess"))
         .forEach(
@@ -80,7 +83,8 @@ final class ObjectType {
                 : 0,
             (Boolean) properties.apply("autoCreate"),
             playerAccess,
-            HOOKS.stream().filter(members::containsKey).toList());
+            HOOKS.stream().filter(members::containsKey).toList(),
+            reverseMigrations.keySet().stream().map(Integer::valueOf).toList());
     // These hooks run like methods and queries. The manifest omits them there, so nobody can call
     // them.
     methods.computeIfAbsent(TypeManifest.ON_CONNECT, members::get);
@@ -108,7 +112,9 @@ final class ObjectType {
       case TICK -> tick;
       case INIT -> members.get("init");
       case HOOK -> members.get(invocation.name());
-      case MIGRATION -> migrations.get(Integer.toString(manifest.stateVersion()));
+      case MIGRATION ->
+          (invocation.getReverseTargetVersion() == 0 ? migrations : reverseMigrations)
+              .get(Integer.toString(manifest.stateVersion()));
     };
   }
 
@@ -118,9 +124,30 @@ final class ObjectType {
         || findEntryPoint(invocation) != null;
   }
 
-  EntryPoint getMigration(int version) {
-    return requireNonNull(
-        migrations.get(Integer.toString(version)), "The object has no state to migrate");
+  /** Returns the version that a state of {@code stateVersion} has after {@code migration}. */
+  int getMigratedVersion(Invocation migration, int stateVersion) {
+    int targetVersion = migration.getReverseTargetVersion();
+    return targetVersion == 0
+        ? Math.max(manifest.stateVersion(), stateVersion)
+        : Math.min(targetVersion, stateVersion);
+  }
+
+  /** Lists the functions that lead from {@code fromVersion} up or down to {@code toVersion}. */
+  List<EntryPoint> listMigrations(int fromVersion, int toVersion) {
+    List<EntryPoint> functions = new ArrayList<>();
+    for (int version = fromVersion + 1; version <= toVersion; version++) {
+      functions.add(
+          requireNonNull(
+              migrations.get(Integer.toString(version)), "The object has no state to migrate"));
+    }
+    for (int version = fromVersion; version > toVersion; version--) {
+      EntryPoint function = reverseMigrations.get(Integer.toString(version));
+      if (function == null) {
+        throw Values.createTypeError("reverseMigrations." + version + " is missing");
+      }
+      functions.add(function);
+    }
+    return functions;
   }
 
   /** Names the function of {@code invocation}, in the form of a stack frame. */

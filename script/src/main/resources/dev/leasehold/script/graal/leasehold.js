@@ -3,7 +3,8 @@ const { natives } = globalThis;
 
 const CLIENT_HOOKS = ["onConnect", "onDisconnect", "canSubscribe"];
 const FUNCTION_KEYS = ["init", "tick", "canGive", "canReceive", "onGiven", "onReceived", ...CLIENT_HOOKS];
-const TABLE_KEYS = ["methods", "queries", "migrations"];
+const MIGRATION_KEYS = ["migrations", "reverseMigrations"];
+const TABLE_KEYS = ["methods", "queries", ...MIGRATION_KEYS];
 const OTHER_KEYS = ["stateVersion", "tickIntervalMs", "autoCreate", "playerAccess"];
 const MIN_TICK_INTERVAL_MS = 10;
 const MAX_INT = 2 ** 31 - 1;
@@ -35,7 +36,7 @@ export function defineObject(definition) {
       checkFunction(key, value, key === "tick" || CLIENT_HOOKS.includes(key));
     } else if (TABLE_KEYS.includes(key)) {
       checkObject(key, value);
-      for (const name in value) checkFunction(`${key}.${name}`, value[name], key !== "migrations");
+      for (const name in value) checkFunction(`${key}.${name}`, value[name], !MIGRATION_KEYS.includes(key));
     } else {
       const expected = [...FUNCTION_KEYS, ...TABLE_KEYS, ...OTHER_KEYS].join(", ");
       check(OTHER_KEYS.includes(key), `Unknown key "${key}"; expected one of ${expected}`);
@@ -55,11 +56,13 @@ export function defineObject(definition) {
       `${name} is both a hook and a method or query`,
     );
   }
-  for (const key in migrations) {
-    check(
-      key === String(Math.trunc(key)) && key >= 2 && key <= stateVersion,
-      `migrations.${key} would never run: keys must be from 2 to stateVersion (${stateVersion})`,
-    );
+  for (const table of MIGRATION_KEYS) {
+    for (const key in definition[table]) {
+      check(
+        key === String(Math.trunc(key)) && key >= 2 && key <= stateVersion,
+        `${table}.${key} would never run: keys must be from 2 to stateVersion (${stateVersion})`,
+      );
+    }
   }
   for (let version = 2; version <= stateVersion; version++) {
     check(version in migrations, `stateVersion is ${stateVersion}, but migrations.${version} is missing`);

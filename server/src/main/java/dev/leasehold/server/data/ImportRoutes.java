@@ -103,6 +103,8 @@ final class ImportRoutes {
           ErrorCode.INVALID_REQUEST,
           "the cluster has no scripts; run 'leasehold deploy WORLD' before an import");
     }
-    return control.fetchRelease(release).join().manifest();
+    // A canary can migrate the state of its base, but not the other way round.
+    int baseNumber = control.fetchRelease(release).join().getBaseNumber();
+    return control.fetchRelease(baseNumber).join().manifest();
   }
 }

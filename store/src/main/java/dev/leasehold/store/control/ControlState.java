@@ -9,6 +9,7 @@ import dev.leasehold.protocol.control.ClusterConfiguration;
 import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.control.ControlResponse;
 import dev.leasehold.protocol.control.ReleaseSummary;
+import dev.leasehold.protocol.release.Canary;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.WorldSettings;
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ final class ControlState {
   /** Release {@code n} has index {@code n - 1}. */
   private final List<ReleaseSummary> releases = new ArrayList<>();
 
-  /** The highest state version ever activated per type. Removing the type does not reset it. */
+  /** The state version last activated per type. Removing the type does not reset it. */
   private final Map<String, Integer> stateVersions = new TreeMap<>();
 
   /** The results of recent changes by change ID, oldest first. */
@@ -100,13 +101,24 @@ final class ControlState {
       return verdict;
     }
     int number = releases.size() + 1;
-    releases.add(new ReleaseSummary(number, change.timeMillis(), change.description(), false));
+    Canary canary = change.release().canary();
+    releases.add(
+        new ReleaseSummary(
+            number,
+            change.timeMillis(),
+            change.description(),
+            false,
+            canary == null ? 0 : canary.percent()));
     return new ControlResponse.ReleaseAdded(number);
   }
 
-  ControlResponse activateRelease(Release release) {
+  ControlResponse activateRelease(Release release, int previousNumber, @Nullable Release active) {
     WorldSettings settings = configuration.settings();
-    if (release.number() < settings.activeRelease()) {
+    boolean isOutdated =
+        active != null
+            && active.number() != previousNumber
+            && (dependsOnPredecessor(release) || dependsOnPredecessor(active));
+    if (isOutdated || release.number() < settings.activeRelease()) {
       return refuse(
           "release %d was not activated, because release %d was deployed meanwhile"
               .formatted(release.number(), settings.activeRelease()));
@@ -120,17 +132,25 @@ final class ControlState {
     releases.set(
         release.number() - 1,
         new ReleaseSummary(
-            summary.number(), summary.createdAtMillis(), summary.description(), true));
+            summary.number(),
+            summary.createdAtMillis(),
+            summary.description(),
+            true,
+            summary.canaryPercent()));
     return replaceSettings(release.number(), settings.ticksPaused(), settings.disabledMethods());
+  }
+
+  private static boolean dependsOnPredecessor(Release release) {
+    return release.canary() != null || !release.reversals().isEmpty();
   }
 
   ControlResponse checkStateVersions(Release release) {
     for (var type : release.manifest().types()) {
-      int highestVersion = stateVersions.getOrDefault(type.name(), 0);
-      if (type.stateVersion() < highestVersion) {
+      int activeVersion = stateVersions.getOrDefault(type.name(), 0);
+      if (type.stateVersion() < activeVersion && !release.reversals().containsKey(type.name())) {
         return refuse(
             "stateVersion of type %s would fall from %d to %d, but objects may already be migrated; deploy scripts with stateVersion %d or higher"
-                .formatted(type.name(), highestVersion, type.stateVersion(), highestVersion));
+                .formatted(type.name(), activeVersion, type.stateVersion(), activeVersion));
       }
     }
     return DONE;

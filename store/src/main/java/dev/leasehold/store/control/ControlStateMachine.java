@@ -97,14 +97,18 @@ public final class ControlStateMachine implements StateMachine {
       case ControlChange.AddRelease add -> {
         ControlResponse result = state.addRelease(add);
         if (result instanceof ControlResponse.ReleaseAdded(int number)) {
-          unsavedReleases.put(
-              number, new Release(number, add.release().sources(), add.release().manifest()));
+          unsavedReleases.put(number, add.release().withNumber(number));
         }
         yield result;
       }
-      case ControlChange.ActivateRelease(int number) -> {
+      case ControlChange.ActivateRelease(int number, int previousNumber) -> {
         Release release = findRelease(number);
-        yield release == null ? describeMissingRelease(number) : state.activateRelease(release);
+        yield release == null
+            ? describeMissingRelease(number)
+            : state.activateRelease(
+                release,
+                previousNumber,
+                findRelease(state.getConfiguration().settings().activeRelease()));
       }
       case ControlChange.SetTicksPaused(boolean isPaused) -> state.setTicksPaused(isPaused);
       case ControlChange.SetMethodDisabled(String method, boolean isDisabled) ->

@@ -43,6 +43,16 @@ class DevClusterTest {
               CommandResult.execute("cluster", "down", "--data-dir", getDataDirectory())
                   .requireFailure())
           .contains("is in use");
+
+      Path scripts = directory.resolve("my world/scripts");
+      Files.writeString(
+          scripts.resolve("counter.js"),
+          Files.readString(scripts.resolve("counter.js"))
+              .replace("+*", "+=")
+              .replace("init:", "stateVersion: 2, migrations: { 2() {} }, init:"));
+      dev.waitForOutput("Release 3 is active");
+      writeScript("ctx.state.count += 10");
+      dev.waitForOutput("Release 4 is active");
     }
 
     writeScript("ctx.state.count += 100");

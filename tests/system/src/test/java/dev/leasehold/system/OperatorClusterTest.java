@@ -52,6 +52,7 @@ class OperatorClusterTest {
             return ctx.call(target, "receive");
           },
           open(ctx) { ctx.state.isOpen = true; },
+          addTomorrow(ctx) { ctx.setTimer("add", 86400000, "add", {}); },
           post(ctx, { to }) { ctx.send(to, "receive", {}); },
           receive(ctx) {
             if (!ctx.state.isOpen) throw new Error("receiver is closed");
@@ -124,6 +125,110 @@ class OperatorClusterTest {
     assertThat(readJson("releases").findValuesAsText("status"))
         .hasSize(releaseCount + 2)
         .endsWith("superseded", "superseded", "active");
+  }
+
+  @Test
+  void refusesReleasesThatWouldBreakStoredObjects() throws Exception {
+    callForInteger("probe/timer", "addTomorrow");
+    Path world =
+        writeWorld(
+            "breaking",
+            PROBE_SCRIPT
+                .replace("add(ctx)", "increment(ctx)")
+                .replace(
+                    "init:",
+                    "stateVersion: 2, migrations: { 2(state) { state.bag.size = 1; } }, init:"));
+    Files.delete(world.resolve("scripts/trader.js"));
+    JsonNode expectedReleases = readJson("releases").path("releases");
+
+    for (String option : List.of("--dry-run", "--check-all")) {
+      assertThat(runCommand("deploy", world, option).requireFailure())
+          .contains(
+              "type trader would be removed",
+              "probe.add would be removed, but a pending timer of probe/timer",
+              "cannot be migrated from stateVersion 1 to 2",
+              "scripts/probe.js:3");
+    }
+    assertThat(runCommand("deploy", world, "--canary", 100).requireFailure()).contains("1 to 99");
+    assertThat(runCommand("promote").requireFailure()).contains("no canary");
+    assertThat(readJson("releases").path("releases")).isEqualTo(expectedReleases);
+  }
+
+  @Test
+  void rollsBackStateVersionWithoutReverseMigrationsUnlessAnObjectHasMigrated() throws Exception {
+    String script =
+        PROBE_SCRIPT.replace(
+            "init:", "stateVersion: 2, migrations: { 2(state) { state.bag.size = 1; } }, init:");
+    assertThat(callForInteger("probe/unmigrated", "add")).isOne();
+    runCommand("deploy", writeWorld("throwing", script), "--force").requireSuccess();
+    assertThat(runCommand("call", "probe/unmigrated", "add").requireFailure())
+        .contains("cannot be migrated");
+    runCommand("rollback").requireSuccess();
+    assertThat(callForInteger("probe/unmigrated", "add")).isEqualTo(2);
+
+    int originalRelease = readJson("rollback", "--force").path("previousRelease").asInt();
+    assertThat(callForInteger("probe/created-in-2", "add")).isOne();
+    assertThat(runCommand("rollback").requireFailure())
+        .contains("probe/created-in-2", "lacks the reverseMigrations");
+    runCommand(
+            "deploy",
+            writeWorld(
+                "reversible",
+                script.replace(
+                    "init:", "reverseMigrations: { 2(state) { state.count += 10; } }, init:")))
+        .requireSuccess();
+    runCommand("rollback", originalRelease).requireSuccess();
+    assertThat(callForInteger("probe/created-in-2", "add")).isEqualTo(12);
+  }
+
+  /** The load's handlers fail on state of another version, and its history shows any lost write. */
+  @Test
+  void promotesCanaryAndReversesItsMigrationUnderLoad() throws Exception {
+    Path world = writeWorld("canary", PROBE_SCRIPT);
+    Files.writeString(
+        world.resolve("scripts/lib/revision.js"), "export const REVISION = 1, STATE_VERSION = 2;");
+    Path logScript = world.resolve("scripts/lib/log.js");
+    Files.writeString(
+        logScript,
+        Files.readString(logScript)
+            + """
+    logDefinition.reverseMigrations = {
+      2(state) {
+        state.digest1 = state.digest2;
+        delete state.digest2;
+        state.stateVersions = [1];
+      },
+    };
+    """);
+
+    JsonNode canary = readJson("deploy", world, "--canary", 50);
+    assertThat(canary.path("checkedObjectCount").asInt()).isPositive();
+    assertThat(runCommand("deploy", world, "--canary", 10).requireFailure())
+        .contains("roll back first");
+    load.waitForSuccesses(50);
+    assertThat(listCounterStateVersions()).containsOnly(1, 2);
+    JsonNode releases = readJson("releases");
+    assertThat(releases.findValuesAsText("status")).endsWith("active 50%", "canary 50%");
+    assertThat(
+            releases
+                .path("comparison")
+                .valueStream()
+                .filter(
+                    row ->
+                        row.path("callCount").asInt() > 0
+                            && row.path("p99Millis").asDouble() > 0
+                            && row.path("turnsPerSecond").asDouble() > 0)
+                .map(row -> row.path("release")))
+        .containsOnly(canary.path("previousRelease"), canary.path("release"));
+
+    runCommand("promote").requireSuccess();
+    Polling.awaitCondition(
+        "all counters have migrated", () -> !listCounterStateVersions().contains(1));
+    assertThat(readJson("rollback").path("checkedObjectCount").asInt()).isPositive();
+    Polling.awaitCondition(
+        "all counters have returned", () -> !listCounterStateVersions().contains(2));
+    load.waitForSuccesses(50);
+    assertLabelOnEveryWorker("first");
   }
 
   @Test
@@ -536,6 +641,14 @@ class OperatorClusterTest {
         .filter(node -> node.path("name").asText().equals(name))
         .findFirst()
         .orElseThrow();
+  }
+
+  private static List<Integer> listCounterStateVersions() throws IOException {
+    List<Integer> versions = new ArrayList<>();
+    for (String objectId : readJson("objects", "--type", "counter").findValuesAsText("id")) {
+      versions.add(readJson("inspect", objectId).path("stateVersion").asInt());
+    }
+    return versions;
   }
 
   private static long readTickNumber() throws IOException {

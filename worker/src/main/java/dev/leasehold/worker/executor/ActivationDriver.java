@@ -1,7 +1,9 @@
 package dev.leasehold.worker.executor;
 
 import dev.leasehold.object.log.ObjectLog;
+import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.script.AbandonedStepError;
@@ -136,6 +138,13 @@ final class ActivationDriver implements Scheduler.Tasks {
     if (!releases.requireRelease(activeNumber, activation)) {
       return false;
     }
+    Release active = releases.findActiveRelease();
+    int selectedNumber = active == null ? 0 : active.selectRelease(activation.objectId);
+    int reversingNumber = active == null ? 0 : findReversingRelease(active, activation);
+    if (!releases.requireRelease(selectedNumber, activation)
+        || !releases.requireRelease(reversingNumber, activation)) {
+      return false;
+    }
     for (int number : activation.listUsedReleases()) {
       if (!releases.requireRelease(number, activation)) {
         return false;
@@ -144,7 +153,7 @@ final class ActivationDriver implements Scheduler.Tasks {
     // Neither a migration nor the unloading of a release waits for these.
     UnloggedQueries.abandonQueries(activation);
     boolean isFirstBinding = activation.getType() == null;
-    TypeBinding type = releases.findType(activeNumber, activation.objectId);
+    TypeBinding type = releases.findType(selectedNumber, activation.objectId);
     activation.bindType(activeNumber, type);
     if (activation.mailbox.hasHeldInput()) {
       activation.resumeHeldInputs(clock.getNanoTime());
@@ -156,7 +165,7 @@ final class ActivationDriver implements Scheduler.Tasks {
                   + " is quarantined until a new release is deployed or an operator lifts the quarantine: "
                   + activation.quarantine.reason()));
     } else if (type != null) {
-      upgradeState(activation, type, isFirstBinding);
+      convertState(activation, type, reversingNumber, isFirstBinding);
     }
     if (isFirstBinding && activation.isTicking() && activation.getRecovery() != null) {
       context.metrics().lastRecoveryMillis.lazySet(clock.getWallTimeMillis());
@@ -164,7 +173,16 @@ final class ActivationDriver implements Scheduler.Tasks {
     return true;
   }
 
-  private void upgradeState(Activation activation, TypeBinding type, boolean isFirstBinding) {
+  /** Returns the release whose reverse migrations {@code activation} needs, or 0. */
+  private static int findReversingRelease(Release active, Activation activation) {
+    Release.Reversal reversal = active.reversals().get(ObjectIds.getType(activation.objectId));
+    return reversal != null && activation.getScript().getStateVersion() > reversal.stateVersion()
+        ? reversal.release()
+        : 0;
+  }
+
+  private void convertState(
+      Activation activation, TypeBinding type, int reversingNumber, boolean isFirstBinding) {
     if (!activation.exists()
         || activation.getScript().getStateVersion() == type.manifest.stateVersion()) {
       activation.adoptRelease();
@@ -176,7 +194,7 @@ final class ActivationDriver implements Scheduler.Tasks {
           releases.findType(activation.getReleaseNumber(), activation.objectId),
           new MigrationWait(activation.getScript(), clock.getNanoTime(), holdNanos));
     } else {
-      turns.migrateState(activation, type);
+      turns.migrateState(activation, type, releases.findType(reversingNumber, activation.objectId));
     }
   }
 

@@ -83,8 +83,33 @@ final class HandlerRunner {
       @Nullable String caller,
       Chain chain,
       ReplyAddress replyAddress) {
+    return runFirstStep(
+        requireNonNull(turn.getActivation().getType()),
+        method,
+        arguments,
+        caller,
+        chain,
+        replyAddress);
+  }
+
+  /**
+   * Runs the reverse migrations of {@code type} down to {@code targetVersion}. Returns null on
+   * success.
+   */
+  @Nullable Failure reverseMigrations(TypeBinding type, int targetVersion) {
+    byte[] arguments = Invocation.createReverseMigration(targetVersion).arguments();
+    return runFirstStep(type, type.migration, arguments, null, createOwnChain(), ReplyAddress.NONE)
+        .failure();
+  }
+
+  private StepResult runFirstStep(
+      TypeBinding type,
+      MethodBinding method,
+      byte[] arguments,
+      @Nullable String caller,
+      Chain chain,
+      ReplyAddress replyAddress) {
     Activation activation = turn.getActivation();
-    TypeBinding type = requireNonNull(activation.getType());
     HandlerContext handler =
         new HandlerContext(
             replyAddress,

@@ -3,6 +3,7 @@ package dev.leasehold.worker.executor;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.script.LoadedRelease;
 import java.util.HashMap;
@@ -11,16 +12,18 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The releases that an executor has compiled: the active one, preloaded ones, and those of
- * suspended handlers.
+ * The releases that an executor has compiled: the active one, the base of a canary, preloaded ones,
+ * and those of suspended handlers.
  */
 final class ReleaseCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReleaseCache.class);
@@ -97,9 +100,25 @@ final class ReleaseCache {
     return entry == null ? null : entry.types().get(ObjectIds.getType(objectId));
   }
 
-  List<TypeBinding> listActiveTypes() {
+  /** Returns the active release, or null unless it is loaded. */
+  @Nullable Release findActiveRelease() {
     Entry entry = entries.get(activeNumber);
-    return entry == null ? List.of() : List.copyOf(entry.types().values());
+    return entry == null ? null : entry.scripts().getRelease();
+  }
+
+  /** Lists the types of the active release, and of its base if it is a canary. */
+  List<TypeBinding> listActiveTypes() {
+    return Stream.of(activeNumber, getBaseNumber())
+        .distinct()
+        .map(entries::get)
+        .filter(Objects::nonNull)
+        .flatMap(entry -> entry.types().values().stream())
+        .toList();
+  }
+
+  private int getBaseNumber() {
+    Release active = findActiveRelease();
+    return active == null ? activeNumber : active.getBaseNumber();
   }
 
   CompletableFuture<?> loadRelease(int number) {
@@ -131,10 +150,10 @@ final class ReleaseCache {
     return !entries.isEmpty() && entries.firstKey() < activeNumber;
   }
 
-  /** Closes the releases below the active one, except {@code usedNumbers}. */
+  /** Closes the releases below the active one, except its base and {@code usedNumbers}. */
   void unloadOldReleases(Set<Integer> usedNumbers) {
     for (int number : List.copyOf(entries.headMap(activeNumber).keySet())) {
-      if (!usedNumbers.contains(number)) {
+      if (!usedNumbers.contains(number) && number != getBaseNumber()) {
         requireNonNull(entries.remove(number)).scripts().close();
       }
     }
@@ -161,7 +180,8 @@ final class ReleaseCache {
   }
 
   private void resumeRegistrations() {
-    if (isLoaded(activeNumber)) {
+    loadRelease(getBaseNumber());
+    if (isLoaded(activeNumber) && isLoaded(getBaseNumber())) {
       waitingRegistrations.values().forEach(Runnable::run);
       waitingRegistrations.clear();
     }

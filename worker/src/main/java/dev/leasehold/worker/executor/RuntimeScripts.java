@@ -59,7 +59,11 @@ final class RuntimeScripts {
     List<TypeManifest> types = new ArrayList<>(release.manifest().types());
     types.addAll(RuntimeTypes.ALL);
     return new Release(
-        release.number(), sources, new ReleaseManifest(types, release.manifest().loadTimeMillis()));
+        release.number(),
+        sources,
+        new ReleaseManifest(types, release.manifest().loadTimeMillis()),
+        release.canary(),
+        release.reversals());
   }
 
   private static String readSource(String path) {

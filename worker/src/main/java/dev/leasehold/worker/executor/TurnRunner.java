@@ -595,16 +595,25 @@ final class TurnRunner {
     activation.markUsed(clock.getNanoTime());
   }
 
-  /** Migrates the state of a newly bound activation, or blocks its scripts if that fails. */
-  void migrateState(Activation activation, TypeBinding type) {
+  /**
+   * Migrates the state of a newly bound activation, or blocks its scripts if that fails.
+   *
+   * @param reversingType has the reverse migrations, if the state's version was rolled back
+   */
+  void migrateState(Activation activation, TypeBinding type, @Nullable TypeBinding reversingType) {
     int stateVersion = activation.getScript().getStateVersion();
     turn.begin(activation);
-    Failure failure =
-        stateVersion > type.manifest.stateVersion()
-            ? Failure.createScriptError("The stored stateVersion is the higher one")
-            : handlers
-                .startRootHandler(type.migration, HandlerRunner.NO_ARGUMENTS, ReplyAddress.NONE)
-                .failure();
+    Failure failure;
+    if (stateVersion < type.manifest.stateVersion()) {
+      failure =
+          handlers
+              .startRootHandler(type.migration, HandlerRunner.NO_ARGUMENTS, ReplyAddress.NONE)
+              .failure();
+    } else if (reversingType != null) {
+      failure = handlers.reverseMigrations(reversingType, type.manifest.stateVersion());
+    } else {
+      failure = Failure.createScriptError("The stored stateVersion is the higher one");
+    }
     if (failure == null) {
       activation.adoptRelease();
     }

@@ -4,6 +4,7 @@ import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.shard.state.ObjectLogs;
 import dev.leasehold.store.shard.state.ObjectTable;
 import dev.leasehold.store.shard.state.StorageKeys;
 import dev.leasehold.store.shard.state.StoredObject;
@@ -20,6 +21,7 @@ import java.util.stream.Collectors;
 /** Lists a shard's objects by merging those in memory with those in storage. */
 final class ObjectLister {
   private static final int MAX_PAGE_SIZE = 100_000;
+  private static final int IMAGE_PAGE_BYTES = 1 << 20;
 
   private ObjectLister() {}
 
@@ -93,6 +95,25 @@ final class ObjectLister {
       objects.evictIfUnused(object);
     }
     return new ShardResponse.ObjectPage(found);
+  }
+
+  static void readObjects(
+      LeaderTerm term, List<String> objectIds, Consumer<ShardResponse> callback) {
+    ObjectTable objects = term.state.objects;
+    List<ObjectLogs.PartialImage> images = new ArrayList<>();
+    long byteCount = 0;
+    while (images.size() < objectIds.size() && byteCount < IMAGE_PAGE_BYTES) {
+      StoredObject object = objects.load(objectIds.get(images.size()));
+      images.addAll(objects.readPartialImages(List.of(object)));
+      byteCount += object.getLogLength();
+      objects.evictIfUnused(object);
+    }
+    term.readInBackground(
+        objects.getView(),
+        view ->
+            new ShardResponse.ImagePage(
+                images.stream().map(image -> image.readImage(view)).toList()),
+        callback);
   }
 
   private static ShardResponse.ObjectSummary createSummary(StoredObject object) {

@@ -53,6 +53,9 @@ final class RequestHandler {
       case ShardRequest.GetStatus _ -> readState(this::getStatus, callback);
       case ShardRequest.ListObjects list ->
           term.proposer.confirmLeadership(() -> ObjectLister.listObjects(term, list, callback));
+      case ShardRequest.ReadObjects read ->
+          term.proposer.confirmLeadership(
+              () -> ObjectLister.readObjects(term, read.objectIds(), callback));
       case ShardRequest.FindObjects find ->
           readState(() -> ObjectLister.findObjects(state.objects, find.objectIds()), callback);
       case ShardRequest.ListDeadLetters list ->

@@ -1,0 +1,30 @@
+package dev.leasehold.gateway.admin;
+
+import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.shard.ObjectImage;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Examines copies of stored objects. The gateway module cannot decode them, so the process supplies
+ * this.
+ */
+public interface ObjectCopies {
+  /**
+   * What a deployment must know of an object. One whose log cannot be decoded has version 0 and no
+   * timer.
+   */
+  record Summary(int stateVersion, List<String> timerMethods) {}
+
+  Summary summarizeObject(ObjectImage image);
+
+  /**
+   * Runs the migrations of {@code release} on each of {@code images}, or its reverse migrations if
+   * {@code targetVersion} is below its own version. Saves nothing.
+   *
+   * @return a description of the first failure
+   */
+  Optional<String> findMigrationFailure(
+      Release release, int targetVersion, Stream<ObjectImage> images);
+}

@@ -1,0 +1,296 @@
+package dev.leasehold.gateway.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.gateway.ApiException;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.protocol.release.TypeManifest;
+import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.protocol.shard.ObjectHeader;
+import dev.leasehold.protocol.shard.ObjectImage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the stored objects that one deployment would break. */
+final class ReleaseCheck {
+  private static final int MAX_CONCURRENT_ACTIVATIONS = 128;
+
+  private final ClusterAccess cluster;
+  private final ObjectCopies copies;
+  private final ObjectCaller caller;
+  private final StoredObjects objects;
+  private final RunningReleases running;
+  private final Release next;
+  private final Map<Integer, ReleaseManifest> manifests = new HashMap<>();
+  private final AtomicLong checkedObjectCount = new AtomicLong();
+
+  ReleaseCheck(
+      ClusterAccess cluster,
+      ObjectCopies copies,
+      ObjectCaller caller,
+      RunningReleases running,
+      Release next) {
+    this.cluster = cluster;
+    this.copies = copies;
+    this.caller = caller;
+    this.running = running;
+    this.next = next;
+    objects = new StoredObjects(cluster);
+  }
+
+  /**
+   * Returns the number of copies on which migrations ran.
+   *
+   * @throws ApiException with the first object of each problem
+   */
+  long requireCompatibility(DeploymentOptions.Checks checks) {
+    if (checks == DeploymentOptions.Checks.NONE) {
+      return 0;
+    }
+    boolean checksAll = checks == DeploymentOptions.Checks.ALL;
+    Set<String> problems = new LinkedHashSet<>();
+    if (checks != DeploymentOptions.Checks.MIGRATIONS) {
+      running.listTypes().forEach(type -> checkRemovals(type).ifPresent(problems::add));
+    }
+    for (TypeManifest type : next.manifest().types()) {
+      checkEarlierReversal(type).ifPresent(problems::add);
+      checkMigrations(type, checksAll).ifPresent(problems::add);
+    }
+    listNewReversals()
+        .forEach(
+            (typeName, reversal) ->
+                checkReversal(typeName, reversal, checksAll).ifPresent(problems::add));
+    if (!problems.isEmpty()) {
+      throw new ApiException(
+          ErrorCode.REFUSED,
+          String.join("\n", problems)
+              + "\nNothing was deployed. With --force, deploy, promote and rollback skip these checks.",
+          "incompatible_release",
+          null);
+    }
+    return checkedObjectCount.get();
+  }
+
+  /**
+   * Runs the reverse migrations of the activated release now, so that inactive objects do not keep
+   * a version that a later release may define differently.
+   *
+   * @return a warning for each type whose objects did not all return
+   */
+  List<String> completeReversals() {
+    List<String> warnings = new ArrayList<>();
+    listNewReversals()
+        .forEach(
+            (typeName, reversal) -> {
+              try {
+                List<String> remainingIds = reverseObjects(typeName, reversal).toList();
+                if (!remainingIds.isEmpty()) {
+                  warnings.add(
+                      "Objects still above stateVersion %d: %d, such as %s. They keep their state; 'leasehold inspect' shows what blocks them."
+                          .formatted(
+                              reversal.stateVersion(),
+                              remainingIds.size(),
+                              remainingIds.getFirst()));
+                }
+              } catch (ApiException error) {
+                warnings.add(
+                    "Some objects of type %s return to stateVersion %d only when they are next used: %s"
+                        .formatted(typeName, reversal.stateVersion(), error.getMessage()));
+              }
+            });
+    return warnings;
+  }
+
+  private Optional<String> checkRemovals(TypeManifest current) {
+    TypeManifest type = next.manifest().findType(current.name());
+    if (type == null) {
+      return objects
+          .findFirstId(current.name())
+          .map(
+              objectId ->
+                  "type %s would be removed, but %s exists".formatted(current.name(), objectId));
+    }
+    Set<String> removedMethods = new HashSet<>(current.methods());
+    type.methods().forEach(removedMethods::remove);
+    if (removedMethods.isEmpty()) {
+      return Optional.empty();
+    }
+    return objects
+        .readObjects(type.name(), header -> header.wakeTimeMillis() != 0)
+        .flatMap(
+            image ->
+                copies.summarizeObject(image).timerMethods().stream()
+                    .filter(removedMethods::contains)
+                    .map(
+                        method ->
+                            "method %s.%s would be removed, but a pending timer of %s names it"
+                                .formatted(type.name(), method, image.header().objectId())))
+        .findFirst();
+  }
+
+  private Optional<String> checkMigrations(TypeManifest type, boolean checksAll) {
+    TypeManifest baseType = running.base().manifest().findType(type.name());
+    boolean isNew = baseType == null || baseType.stateVersion() < type.stateVersion();
+    return type.stateVersion() > 1 && (isNew || checksAll)
+        ? runMigrations(
+            next,
+            type.name(),
+            type.stateVersion(),
+            version -> version < type.stateVersion(),
+            checksAll)
+        : Optional.empty();
+  }
+
+  private Optional<String> checkReversal(
+      String typeName, Release.Reversal reversal, boolean checksAll) {
+    int targetVersion = reversal.stateVersion();
+    if (hasReverseMigrations(typeName, reversal)) {
+      return runMigrations(
+          cluster.fetchRelease(reversal.release()),
+          typeName,
+          targetVersion,
+          version -> version > targetVersion,
+          checksAll);
+    }
+    return findObjectsAbove(typeName, targetVersion)
+        .findFirst()
+        .map(
+            objectId ->
+                "stateVersion of type %s would fall to %d, but %s is already above that, and release %d lacks the reverseMigrations. Deploy a release that adds them first, or keep the stateVersion"
+                    .formatted(typeName, targetVersion, objectId, reversal.release()));
+  }
+
+  /**
+   * An object that never returned from a withdrawn version would be mistaken for one of the new
+   * version.
+   */
+  private Optional<String> checkEarlierReversal(TypeManifest type) {
+    Release.Reversal earlier = running.active().reversals().get(type.name());
+    if (earlier == null || earlier.stateVersion() == type.stateVersion()) {
+      return Optional.empty();
+    }
+    return reverseObjects(type.name(), earlier)
+        .findFirst()
+        .map(
+            objectId ->
+                "stateVersion of type %s would change, but %s has not returned to version %d, and still has state of release %d"
+                    .formatted(type.name(), objectId, earlier.stateVersion(), earlier.release()));
+  }
+
+  private Optional<String> runMigrations(
+      Release release,
+      String typeName,
+      int targetVersion,
+      IntPredicate needsMigration,
+      boolean checksAll) {
+    Predicate<ObjectHeader> filter = header -> mayHaveVersion(header, needsMigration);
+    Stream<ObjectImage> images =
+        checksAll ? objects.readObjects(typeName, filter) : objects.readSample(typeName, filter);
+    return copies.findMigrationFailure(
+        release,
+        targetVersion,
+        selectByVersion(images, needsMigration).peek(_ -> checkedObjectCount.incrementAndGet()));
+  }
+
+  /**
+   * Activates the objects that need {@code reversal}, and returns those that still need it
+   * afterwards.
+   */
+  private Stream<String> reverseObjects(String typeName, Release.Reversal reversal) {
+    Stream<String> objectIds = findObjectsAbove(typeName, reversal.stateVersion());
+    if (!hasReverseMigrations(typeName, reversal)) {
+      return objectIds;
+    }
+    Stream<String> activatedIds =
+        objectIds
+            .gather(Gatherers.windowFixed(MAX_CONCURRENT_ACTIVATIONS))
+            .flatMap(this::activateObjects);
+    return selectIdsAbove(objects.readImages(activatedIds), reversal.stateVersion());
+  }
+
+  /**
+   * Any request makes an object bind the active release, and is answered after that is committed.
+   */
+  private Stream<String> activateObjects(List<String> objectIds) {
+    CompletableFuture.allOf(
+            objectIds.stream()
+                .map(
+                    objectId ->
+                        caller.callObject(
+                            objectId,
+                            new ObjectRequest.ListHandlers(),
+                            GatewayMessage.CallMode.READ,
+                            null))
+                .toArray(CompletableFuture<?>[]::new))
+        // The stored version shows the outcome, also of an object that was destroyed or overloaded.
+        .exceptionally(_ -> null)
+        .join();
+    return objectIds.stream();
+  }
+
+  private Stream<String> findObjectsAbove(String typeName, int stateVersion) {
+    return selectIdsAbove(
+        objects.readObjects(
+            typeName, header -> mayHaveVersion(header, version -> version > stateVersion)),
+        stateVersion);
+  }
+
+  private Stream<String> selectIdsAbove(Stream<ObjectImage> images, int stateVersion) {
+    return selectByVersion(images, version -> version > stateVersion)
+        .map(image -> image.header().objectId());
+  }
+
+  private Stream<ObjectImage> selectByVersion(Stream<ObjectImage> images, IntPredicate condition) {
+    return images.filter(
+        image -> {
+          int version = copies.summarizeObject(image).stateVersion();
+          return version > 0 && condition.test(version);
+        });
+  }
+
+  /**
+   * An object has the version of its header's release. That of a fresh import is only in its log.
+   */
+  private boolean mayHaveVersion(ObjectHeader header, IntPredicate condition) {
+    TypeManifest type =
+        header.release() == 0
+            ? null
+            : findType(header.release(), ObjectIds.getType(header.objectId()));
+    return type == null || condition.test(type.stateVersion());
+  }
+
+  private boolean hasReverseMigrations(String typeName, Release.Reversal reversal) {
+    return requireNonNull(findType(reversal.release(), typeName))
+        .canReverseTo(reversal.stateVersion());
+  }
+
+  private Map<String, Release.Reversal> listNewReversals() {
+    Map<String, Release.Reversal> reversals = new TreeMap<>(next.reversals());
+    running.active().reversals().forEach(reversals::remove);
+    return reversals;
+  }
+
+  private @Nullable TypeManifest findType(int releaseNumber, String typeName) {
+    return manifests
+        .computeIfAbsent(releaseNumber, _ -> cluster.fetchRelease(releaseNumber).manifest())
+        .findType(typeName);
+  }
+}

@@ -1,0 +1,94 @@
+package dev.leasehold.gateway.admin;
+
+import dev.leasehold.gateway.ApiException;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.release.Canary;
+import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.protocol.release.TypeManifest;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The releases that objects run, and the rules for their successor.
+ *
+ * @param base the release of the objects outside a canary; otherwise {@code active}
+ */
+record RunningReleases(Release active, Release base) {
+  private static final Release NONE = new Release(0, Map.of(), new ReleaseManifest(List.of()));
+
+  static RunningReleases fetchFromCluster(ClusterAccess cluster) {
+    int number = cluster.fetchSettings().activeRelease();
+    if (number == 0) {
+      return new RunningReleases(NONE, NONE);
+    }
+    Release active = cluster.fetchRelease(number);
+    return new RunningReleases(active, cluster.fetchRelease(active.getBaseNumber()));
+  }
+
+  /** Lists the definitions in use, those of {@code active} first. */
+  List<TypeManifest> listTypes() {
+    return Stream.of(active, base)
+        .flatMap(release -> release.manifest().types().stream())
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Returns the unnumbered release that replaces these with {@code scripts}, on all objects if
+   * {@code canaryPercent} is null.
+   */
+  Release createSuccessor(Release scripts, @Nullable Integer canaryPercent) {
+    Map<String, Release.Reversal> reversals = new TreeMap<>(active.reversals());
+    for (TypeManifest type : scripts.manifest().types()) {
+      Release current = active.manifest().findType(type.name()) != null ? active : base;
+      TypeManifest currentType = current.manifest().findType(type.name());
+      if (currentType == null || type.stateVersion() >= currentType.stateVersion()) {
+        reversals.computeIfPresent(
+            type.name(),
+            (_, reversal) -> reversal.stateVersion() == type.stateVersion() ? reversal : null);
+      } else if (canaryPercent == null) {
+        reversals.put(type.name(), new Release.Reversal(current.number(), type.stateVersion()));
+      } else {
+        throw new ApiException(
+            ErrorCode.REFUSED,
+            "a canary cannot lower the stateVersion of type %s from %d to %d; roll back first"
+                .formatted(type.name(), currentType.stateVersion(), type.stateVersion()));
+      }
+    }
+    return new Release(
+        0,
+        scripts.sources(),
+        scripts.manifest(),
+        canaryPercent == null ? null : createCanary(scripts, canaryPercent),
+        reversals);
+  }
+
+  private Canary createCanary(Release scripts, int percent) {
+    if (percent < 1 || percent > 99) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          "the canary's percentage (%d) must be from 1 to 99".formatted(percent));
+    }
+    if (active.number() == 0) {
+      throw new ApiException(ErrorCode.REFUSED, "the first release cannot be a canary");
+    }
+    Canary current = active.canary();
+    if (current != null && percent < current.percent()) {
+      throw new ApiException(
+          ErrorCode.REFUSED,
+          "the canary's percentage (%d) is below that of the active canary (%d); roll back first"
+              .formatted(percent, current.percent()));
+    }
+    return new Canary(
+        base.number(),
+        percent,
+        scripts.manifest().types().stream()
+            .map(TypeManifest::name)
+            .filter(name -> base.manifest().findType(name) == null)
+            .toList());
+  }
+}

@@ -1,0 +1,108 @@
+package dev.leasehold.server;
+
+import dev.leasehold.gateway.admin.ObjectCopies;
+import dev.leasehold.object.log.ObjectLog;
+import dev.leasehold.object.schedule.ObjectTimer;
+import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.shard.ObjectImage;
+import dev.leasehold.script.AbandonedStepError;
+import dev.leasehold.script.Invocation;
+import dev.leasehold.script.LoadedRelease;
+import dev.leasehold.script.MigrationHost;
+import dev.leasehold.script.ScriptEngine;
+import dev.leasehold.script.ScriptInstance;
+import dev.leasehold.script.ScriptLimits;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Decodes copies of objects, and migrates them on a temporary engine with the executors' limits.
+ */
+final class ScriptObjectCopies implements ObjectCopies {
+  @Override
+  public Summary summarizeObject(ObjectImage image) {
+    try {
+      ObjectLog log = ObjectLog.load(image.header().objectId(), image.log());
+      return new Summary(
+          log.getScript().getStateVersion(),
+          log.getSchedule().listTimers().stream().map(ObjectTimer::method).toList());
+    } catch (DecodingException _) {
+      // No release can run this object, so it must not prevent a deployment.
+      return new Summary(0, List.of());
+    }
+  }
+
+  /** Uses a thread of its own, because the watchdog may stop the thread that runs a script. */
+  @Override
+  public Optional<String> findMigrationFailure(
+      Release release, int targetVersion, Stream<ObjectImage> images) {
+    CompletableFuture<Optional<String>> outcome = new CompletableFuture<>();
+    Consumer<String> onUnstoppableStep =
+        objectId -> outcome.complete(Optional.of("the migration of " + objectId + " does not end"));
+    try {
+      return outcome
+          .completeAsync(
+              () -> {
+                try (ScriptEngine engine =
+                    ScriptEngine.create(ScriptLimits.DEFAULT, onUnstoppableStep)) {
+                  // Compiles the release only if there is an object to check.
+                  IdentityHashMap<Release, LoadedRelease> loaded = new IdentityHashMap<>();
+                  return images
+                      .flatMap(
+                          image ->
+                              migrateCopy(
+                                  loaded.computeIfAbsent(release, engine::loadRelease),
+                                  targetVersion,
+                                  image)
+                                  .stream())
+                      .findFirst();
+                }
+              },
+              task ->
+                  Thread.ofPlatform()
+                      .name("migration-check")
+                      .stackSize(ScriptEngine.THREAD_STACK_BYTES)
+                      .daemon()
+                      .start(task))
+          .join();
+    } catch (CompletionException error) {
+      throw error.getCause() instanceof RuntimeException cause ? cause : error;
+    }
+  }
+
+  private static Optional<String> migrateCopy(
+      LoadedRelease scripts, int targetVersion, ObjectImage image) {
+    String objectId = image.header().objectId();
+    ScriptInstance copy = ObjectLog.load(objectId, image.log()).getScript();
+    int stateVersion = copy.getStateVersion();
+    // The real migration waits for these handlers, whose replay would need their releases.
+    copy.listHandlers()
+        .forEach(
+            handler ->
+                copy.cancelHandler(
+                    handler.id(), ObjectReply.Failure.createScriptError("cancelled")));
+    Invocation migration =
+        targetVersion > stateVersion
+            ? Invocation.MIGRATION
+            : Invocation.createReverseMigration(targetVersion);
+    Optional<String> message;
+    try {
+      message =
+          Optional.ofNullable(copy.start(scripts, migration, new MigrationHost()).failure())
+              .map(ObjectReply.Failure::message);
+    } catch (AbandonedStepError | DecodingException error) {
+      message = Optional.of(String.valueOf(error.getMessage()));
+    }
+    return message.map(
+        cause ->
+            "%s cannot be migrated from stateVersion %d to %d: %s"
+                .formatted(objectId, stateVersion, targetVersion, cause));
+  }
+}
