@@ -74,6 +74,12 @@ final class CallTracer implements AutoCloseable {
         .toList();
   }
 
+  List<MethodLatency> listLatencies(int release) {
+    return statistics.stream()
+        .flatMap(loop -> loop.listLatencies(release, System.nanoTime()).stream())
+        .toList();
+  }
+
   @Override
   public void close() {
     thread.shutdownNow();

@@ -185,6 +185,12 @@ public final class WorkerProcess implements NodeAgent, AutoCloseable {
     return switch (command) {
       case NodeCommand.PreloadRelease(int number) ->
           worker.preloadRelease(number).thenApply(_ -> new NodeResult.Done());
+      case NodeCommand.ReadReleaseStatistics(int release) ->
+          worker
+              .readActivity(release)
+              .thenApply(
+                  functions ->
+                      new NodeResult.ReleaseStatistics(functions, tracer.listLatencies(release)));
       case NodeCommand.Drain _ -> drain().thenApply(_ -> new NodeResult.Done());
       case NodeCommand.ReadCosts(int limit) ->
           worker

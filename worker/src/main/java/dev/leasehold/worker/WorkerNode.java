@@ -1,6 +1,7 @@
 package dev.leasehold.worker;
 
 import dev.leasehold.protocol.control.CostReport;
+import dev.leasehold.protocol.control.FunctionActivity;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.protocol.control.TracedTurn;
 import dev.leasehold.script.ScriptEngine;
@@ -164,6 +165,14 @@ public final class WorkerNode implements AutoCloseable {
 
   public TraceStore getTraces() {
     return traces;
+  }
+
+  /** Returns what the functions of an active release did in the last 4 to 8 s. */
+  public CompletableFuture<List<FunctionActivity>> readActivity(int releaseNumber) {
+    List<CompletableFuture<List<FunctionActivity>>> parts =
+        streamExecutors().map(executor -> executor.readActivity(releaseNumber)).toList();
+    return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> parts.stream().flatMap(part -> part.join().stream()).toList());
   }
 
   /** Compiles a release on every executor. */

@@ -8,7 +8,7 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "releases",
-    description = "List the releases, and the objects whose migration waits.")
+    description = "List the releases and waiting migrations, and compare a canary with its base.")
 public final class ReleasesCommand extends AdminCommand {
   @Override
   void execute(AdminClient client) throws IOException, InterruptedException {
@@ -16,6 +16,24 @@ public final class ReleasesCommand extends AdminCommand {
     output.print(
         history,
         Table.format(history.path("releases"), "number", "status", "createdAt", "description")
+            + describeComparison(history.path("comparison"))
             + DeployCommand.describeWaitingMigrations(history));
+  }
+
+  private static String describeComparison(JsonNode rows) {
+    return rows.isEmpty()
+        ? ""
+        : "\n\n"
+            + Table.format(
+                rows,
+                "name",
+                "release",
+                "turnsPerSecond",
+                "errorsPerSecond",
+                "cpuMillisPerTurn",
+                "callCount",
+                "failedCallCount",
+                "p50Millis",
+                "p99Millis");
   }
 }

@@ -38,6 +38,7 @@ final class ReleaseRoutes {
   private record ReleaseListing(
       int activeRelease,
       List<ReleaseRow> releases,
+      List<ComparisonRow> comparison,
       @Nullable WaitingMigrations waitingMigrations) {}
 
   private final ClusterAccess cluster;
@@ -122,6 +123,10 @@ final class ReleaseRoutes {
         new ReleaseListing(
             history.activeRelease(),
             rows,
+            canary == null
+                ? List.of()
+                : ComparisonRow.fetchFromWorkers(
+                    cluster, canary.baseRelease(), history.activeRelease()),
             WaitingMigrations.fetchFromShards(cluster, history.activeRelease())));
   }
 

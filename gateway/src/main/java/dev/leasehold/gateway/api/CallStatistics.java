@@ -59,6 +59,11 @@ public final class CallStatistics {
   private final LinkedHashSet<String> requestedIds = new LinkedHashSet<>();
   private final List<TracedCall> requestedCalls = new ArrayList<>();
 
+  /** The calls during the latest canary, by the release of their object. */
+  private final Map<Integer, CallStatistics> releases = new HashMap<>();
+
+  private int canaryRelease;
+
   public synchronized void requestTrace(String callId) {
     requestedIds.add(callId);
     if (requestedIds.size() > MAX_REQUESTED_ID_COUNT) {
@@ -99,6 +104,23 @@ public final class CallStatistics {
           }
         });
     return latencies;
+  }
+
+  /**
+   * Returns the part of {@link #listLatencies(long)} that ran a canary, or its base, since that
+   * canary began.
+   */
+  public synchronized List<MethodLatency> listLatencies(int release, long nowNanos) {
+    CallStatistics part = releases.get(release);
+    return part == null ? List.of() : part.listLatencies(nowNanos);
+  }
+
+  synchronized CallStatistics getReleaseStatistics(int activeCanary, int release) {
+    if (canaryRelease != activeCanary) {
+      canaryRelease = activeCanary;
+      releases.clear();
+    }
+    return releases.computeIfAbsent(release, _ -> new CallStatistics());
   }
 
   synchronized void recordReply(

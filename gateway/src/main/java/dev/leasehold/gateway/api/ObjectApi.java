@@ -10,6 +10,7 @@ import dev.leasehold.gateway.forwarding.LongPoll;
 import dev.leasehold.gateway.forwarding.SessionRegistry;
 import dev.leasehold.gateway.forwarding.Subscriber;
 import dev.leasehold.gateway.forwarding.Subscription;
+import dev.leasehold.gateway.forwarding.WorldView;
 import dev.leasehold.gateway.json.JsonInput;
 import dev.leasehold.protocol.CallIds;
 import dev.leasehold.protocol.ErrorCode;
@@ -112,6 +113,19 @@ public final class ObjectApi {
           metrics.recordReply(reply, endNanos - startNanos);
           statistics.recordReply(
               invocation.objectId(), invocation.method(), callId, reply, startNanos, endNanos);
+          WorldView world = forwarder.getWorld();
+          if (world.getCanaryRelease() != 0) {
+            statistics
+                .getReleaseStatistics(
+                    world.getCanaryRelease(), world.selectRelease(invocation.objectId()))
+                .recordReply(
+                    invocation.objectId(),
+                    invocation.method(),
+                    callId,
+                    reply,
+                    startNanos,
+                    endNanos);
+          }
           replyConsumer.accept(reply);
         });
   }

@@ -181,4 +181,8 @@ public final class Forwarder implements Link.Listener {
     return ApiException.createGatewayUnavailable("this worker has not reached the store yet")
         .getFailure();
   }
+
+  public WorldView getWorld() {
+    return world;
+  }
 }

@@ -50,8 +50,13 @@ public final class WorldView {
     return types;
   }
 
+  /** Returns the active release if it is a canary, and otherwise 0. */
+  public int getCanaryRelease() {
+    return canary == null ? 0 : settings.activeRelease();
+  }
+
   /** Returns the release that {@code objectId} runs. */
-  int selectRelease(String objectId) {
+  public int selectRelease(String objectId) {
     return canary == null || canary.includesObject(objectId)
         ? settings.activeRelease()
         : canary.baseRelease();

@@ -39,4 +39,8 @@ public sealed interface NodeCommand {
   /** Answered with {@link NodeResult.TracedCalls}. */
   @Tag(13)
   record ListTraces(int limit) implements NodeCommand {}
+
+  /** Answered with {@link NodeResult.ReleaseStatistics}. */
+  @Tag(20)
+  record ReadReleaseStatistics(int release) implements NodeCommand {}
 }

@@ -28,4 +28,9 @@ public sealed interface NodeResult {
 
   @Tag(11)
   record TracedCalls(List<TracedCall> calls) implements NodeResult {}
+
+  /** One worker's recent work on a canary or on its base release. */
+  @Tag(20)
+  record ReleaseStatistics(List<FunctionActivity> functions, List<MethodLatency> latencies)
+      implements NodeResult {}
 }

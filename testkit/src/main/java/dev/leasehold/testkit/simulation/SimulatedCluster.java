@@ -11,6 +11,7 @@ import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.protocol.shard.ShardRequest;
@@ -363,8 +364,13 @@ public final class SimulatedCluster {
 
   private void publishSettings(SimulatedWorker worker) {
     if (settings.activeRelease() > 0) {
+      Release active = world.getRelease(settings.activeRelease());
       WorldView view =
-          new WorldView(settings, world.getRelease(settings.activeRelease()).manifest());
+          new WorldView(
+              settings,
+              active.manifest(),
+              active.canary(),
+              world.getRelease(active.getBaseNumber()).manifest());
       worker.process.schedule(
           random.nextLong(100 * Scheduler.MILLISECOND), () -> worker.forwarder.updateWorld(view));
     }

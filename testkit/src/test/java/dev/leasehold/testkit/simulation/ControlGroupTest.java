@@ -134,6 +134,29 @@ class ControlGroupTest {
   }
 
   @Test
+  void lowersStateVersionOnlyWithReversalDerivedFromActiveRelease() {
+    for (int number = 1; number <= 2; number++) {
+      awaitResult(client.applyChange(createAddition("orc", 2)));
+      awaitResult(client.applyChange(new ControlChange.ActivateRelease(number)));
+    }
+    Release scripts = ((ControlChange.AddRelease) createAddition("orc", 1)).release();
+    Release rollback =
+        new Release(
+            0,
+            scripts.sources(),
+            scripts.manifest(),
+            null,
+            Map.of("orc", new Release.Reversal(2, 1)));
+    awaitResult(client.applyChange(new ControlChange.AddRelease(rollback, 0, "")));
+
+    assertThatThrownBy(
+            () -> awaitResult(client.applyChange(new ControlChange.ActivateRelease(3, 1))))
+        .hasMessageContaining("release 2 was deployed meanwhile");
+    awaitResult(client.applyChange(new ControlChange.ActivateRelease(3, 2)));
+    assertThat(awaitResult(client.fetchRelease(3))).isEqualTo(rollback.withNumber(3));
+  }
+
+  @Test
   void keepsLastAdminKey() {
     awaitResult(client.applyChange(new ControlChange.AddTokenKey(TokenKey.generate(Role.PLAYER))));
     String adminKeyId = awaitResult(client.fetchConfiguration()).tokenKeys().getFirst().id();

@@ -2,6 +2,7 @@ package dev.leasehold.worker.executor;
 
 import dev.leasehold.protocol.control.CostEntry;
 import dev.leasehold.protocol.control.CostReport;
+import dev.leasehold.protocol.control.FunctionActivity;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -51,5 +52,22 @@ public final class CostReports {
             .filter(method -> method.cost.getRecentNanos(uptimeMillis) > 0)
             .map(method -> method.cost.createEntry(method.qualifiedName, uptimeMillis))
             .toList());
+  }
+
+  /** Lists the functions of an active release that ran recently. Runs on the executor's loop. */
+  static List<FunctionActivity> listActivity(
+      TurnClock clock, ReleaseCache releases, int releaseNumber) {
+    clock.refresh();
+    long uptimeMillis = clock.getUptimeMillis();
+    return releases.listActiveTypes().stream()
+        .filter(type -> type.releaseNumber == releaseNumber)
+        .flatMap(type -> type.listFunctions().stream())
+        .filter(method -> method.cost.getRecentNanos(uptimeMillis) > 0)
+        .map(
+            method ->
+                new FunctionActivity(
+                    method.cost.createEntry(method.qualifiedName, uptimeMillis),
+                    method.errors.createEntry(method.qualifiedName, uptimeMillis).turnsPerSecond()))
+        .toList();
   }
 }

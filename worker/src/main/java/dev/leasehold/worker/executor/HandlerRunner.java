@@ -471,6 +471,10 @@ final class HandlerRunner {
   /** Logs errors, and refusals that no caller would see. */
   private void reportFailure(HandlerContext handler, Failure failure) {
     if (failure.code() == ErrorCode.SCRIPT_ERROR) {
+      MethodBinding method = turn.getChargedMethod();
+      if (method != null) {
+        method.errors.addTurn(clock.getUptimeMillis(), 0);
+      }
       host.log(ScriptLogEntry.SCRIPT_ERROR, failure.message());
     } else if (handler.replyAddress() instanceof ReplyAddress.Tick) {
       host.log("warn", failure.message());

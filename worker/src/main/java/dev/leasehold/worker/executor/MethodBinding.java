@@ -8,6 +8,7 @@ final class MethodBinding {
   final String qualifiedName;
   final HandlerKind kind;
   final CostCounter cost = new CostCounter();
+  final CostCounter errors = new CostCounter();
   final OverrunBudget overruns;
 
   MethodBinding(String typeName, String name, HandlerKind kind) {

@@ -2,6 +2,7 @@ package dev.leasehold.worker.executor;
 
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.control.CostReport;
+import dev.leasehold.protocol.control.FunctionActivity;
 import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.protocol.shard.ShardRequest;
@@ -188,6 +189,11 @@ public final class ObjectExecutor implements AutoCloseable {
   public CompletableFuture<CostReport> readCosts(int limit) {
     return CompletableFuture.supplyAsync(
         () -> CostReports.createReport(clock, releases, registrations, limit), loop);
+  }
+
+  public CompletableFuture<List<FunctionActivity>> readActivity(int releaseNumber) {
+    return CompletableFuture.supplyAsync(
+        () -> CostReports.listActivity(clock, releases, releaseNumber), loop);
   }
 
   /** Stops at once, as a crash would. The leases end also if the executor's thread is stuck. */
