@@ -19,9 +19,7 @@ public sealed interface GatewayMessage extends Message {
      * Executes nothing: returns the saved reply or joins the running call, and is {@link
      * Verdict#NOT_FOUND} otherwise.
      */
-    LOOKUP,
-    /** As {@link #LOOKUP}, but otherwise saves the payload as the call's final reply. */
-    REFUSE
+    LOOKUP
   }
 
   /**

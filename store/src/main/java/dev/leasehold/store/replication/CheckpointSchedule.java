@@ -18,8 +18,8 @@ final class CheckpointSchedule {
    */
   enum PeerState {
     CURRENT(0),
-    UNREACHABLE(6),
-    CATCHING_UP(16);
+    UNREACHABLE(4),
+    CATCHING_UP(11);
 
     /** The log that is kept for the peer, in multiples of the usual growth. */
     private final int retentionFactor;

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class CheckpointScheduleTest {
   @ParameterizedTest
-  @CsvSource({"CURRENT, 1", "UNREACHABLE, 6", "CATCHING_UP, 16"})
+  @CsvSource({"CURRENT, 1", "UNREACHABLE, 4", "CATCHING_UP, 11"})
   void keepsBoundedLogForPeerThatIsBehind(PeerState peerState, int intervalCount) {
     CheckpointSchedule schedule = new CheckpointSchedule(1000, 0);
     for (int count = 1; count < intervalCount; count++) {

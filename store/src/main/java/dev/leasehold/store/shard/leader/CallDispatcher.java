@@ -128,10 +128,7 @@ final class CallDispatcher {
       deferRequest(request, attempt, now);
       return;
     }
-    if (request.mode() == CallMode.REFUSE) {
-      pendingCalls.refuseCall(pendingCalls.addCall(request, identity, attempt));
-      return;
-    }
+
     StoredObject object = state.objects.load(keyed.objectKey());
     ObjectQueue queue = term.queues.findQueue(object);
     int queueSize = queue == null ? 0 : queue.size;

@@ -127,7 +127,6 @@ final class EarlyDelivery {
       case Command.Acquire _,
           Command.AdvanceWatermark _,
           Command.Barrier _,
-          Command.RefuseCall _,
           Command.Register _,
           Command.TrimOutbox _ ->
           true;

@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.GatewayMessage.CallRequest;
 import dev.leasehold.protocol.shard.GatewayMessage.Verdict;
-import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.UnloggedOutput;
 import dev.leasehold.store.shard.leader.PendingCall.Attempt;
-import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.StoredCallKey;
 import dev.leasehold.store.shard.state.StoredObject;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -95,15 +93,6 @@ final class PendingCalls {
       queue.remove(call);
       placement.releaseQueue(queue);
     }
-  }
-
-  /** Saves the payload of {@code call} as its reply, unless an earlier attempt is applied first. */
-  void refuseCall(PendingCall call) {
-    CallRequest request = call.request;
-    term.proposer.propose(
-        new Command.RefuseCall(
-            new RuntimeRecord.UsedCallId(
-                request.objectId(), request.key(), request.digest(), request.payload())));
   }
 
   /** Starts the quorum round that an unlogged answer to {@code call} needs. */

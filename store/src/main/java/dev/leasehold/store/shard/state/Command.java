@@ -47,10 +47,6 @@ public sealed interface Command {
   @Tag(13)
   record Receive(int sourceShardId, List<ChannelMessage.Envelope> envelopes) implements Command {}
 
-  /** Uses up a call ID without a turn, so that no delayed attempt can contradict {@code reply}. */
-  @Tag(14)
-  record RefuseCall(RuntimeRecord.UsedCallId call) implements Command {}
-
   /**
    * Turn records. {@code isResent} means that an earlier link delivered their inputs. If the
    * settings have changed since such a batch's turns ran, its clients' calls are rejected, because

@@ -36,7 +36,7 @@ public final class CommandApplier {
       case Command.Receive receive -> receiveMessages(receive.sourceShardId(), prepared.messages);
       case Command.Version1Batch _, Command.Version1ResentBatch _ ->
           throw new IllegalStateException("A batch of format version 1 was not converted");
-      case Command.RefuseCall refusal -> imports.saveUsedCallId(refusal.call());
+
       case Command.Barrier _ -> {}
       case Command.Register register -> {
         long id = ++state.lastRegistrationId;

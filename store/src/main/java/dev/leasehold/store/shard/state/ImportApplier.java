@@ -99,7 +99,7 @@ final class ImportApplier {
     }
   }
 
-  void saveUsedCallId(RuntimeRecord.UsedCallId call) {
+  private void saveUsedCallId(RuntimeRecord.UsedCallId call) {
     StoredCallKey identity = new StoredCallKey(call.objectId(), call.key());
     if (state.calls.canConsume(identity)) {
       state.calls.startCall(identity, call.digest());

@@ -8,7 +8,6 @@ import dev.leasehold.protocol.shard.ChannelMessage;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.Quarantine;
-import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.protocol.shard.TurnRecord;
@@ -111,11 +110,8 @@ class CommandApplierTest {
   }
 
   @Test
-  void rejectsUsedAndRefusedCallIds() {
+  void rejectsUsedCallId() {
     assertRejected(orc, createCall("create"));
-    assertNoEffect(createRefusal("create"), 0);
-    shard.applyCommand(createRefusal("refused"));
-    assertRejected(shard.acquireLease(ORC), createCall("refused"));
   }
 
   @Test
@@ -284,11 +280,6 @@ class CommandApplierTest {
 
   private static TurnInput createMessageId(Lease sender, long batchNumber) {
     return new TurnInput.MessageId(sender.registrationId() + Frame.MAX_SHARD_COUNT, batchNumber, 0);
-  }
-
-  private static Command createRefusal(String callId) {
-    return new Command.RefuseCall(
-        new RuntimeRecord.UsedCallId(ORC, createCall(callId).key(), 7, DATA));
   }
 
   private static Command createImport(String objectId) {
