@@ -6,6 +6,7 @@ import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.store.shard.state.InboxMessage;
 import dev.leasehold.store.shard.state.MessageTable;
 import dev.leasehold.store.shard.state.StoredObject;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -23,6 +24,10 @@ final class DirectDeliveries implements InboxMessage.Attachment {
   private static final int MAX_CONTENT_BYTES = 4 << 10;
 
   private final LeaderTerm term;
+
+  /** In delivery order. Messages that were consumed since the last compaction are still listed. */
+  private final List<InboxMessage> deliveredMessages = new ArrayList<>();
+
   private long count;
 
   DirectDeliveries(LeaderTerm term) {
@@ -43,6 +48,7 @@ final class DirectDeliveries implements InboxMessage.Attachment {
       return false;
     }
     count++;
+    deliveredMessages.add(message);
     target.directMessageCount++;
     message.attachment = this;
     QueuedMessage.deliverMessage(message, session, target.getEpoch());
@@ -57,14 +63,21 @@ final class DirectDeliveries implements InboxMessage.Attachment {
     StoredObject target = forgetMessage(message);
     requireNonNull(term.queues.findSession(target))
         .releaseDelivery(MessageTable.MESSAGE_OVERHEAD_BYTES + message.contentLength);
+    if (deliveredMessages.size() > 2 * count) {
+      deliveredMessages.removeIf(delivered -> !contains(delivered));
+    }
   }
 
+  /** Takes constant time per converted message, whatever the size of the shard's backlog. */
   void moveToQueues() {
-    for (InboxMessage message : listMessages().reversed()) {
-      QueuedMessage queued = new QueuedMessage(message);
-      term.queues.getQueue(forgetMessage(message)).addDeliveredFirst(queued);
-      message.attachment = queued;
+    for (InboxMessage message : deliveredMessages.reversed()) {
+      if (contains(message)) {
+        QueuedMessage queued = new QueuedMessage(message);
+        term.queues.getQueue(forgetMessage(message)).addDeliveredFirst(queued);
+        message.attachment = queued;
+      }
     }
+    deliveredMessages.clear();
   }
 
   /** Lists the messages, oldest first. */
