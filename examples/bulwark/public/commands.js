@@ -1,10 +1,11 @@
 // The text commands. Each returns the text to show, or nothing if the room's event will report it.
-import { describeRoom, describeStatus, formatItems, getItemName } from "./text.js";
+import { describeRoom, describeStatus, formatItems, getItemKey, getItemName } from "./text.js";
 
 /** @typedef {import("./session.js").Session} Session */
-/** @typedef {{usage: string, run(session: Session, words: string[]): Promise<string | void>}} Command */
+/** @typedef {{usage: string, keepsAllWords?: boolean, run(session: Session, words: string[]): Promise<string | void>}} Command */
 
 const AUCTION_HOUSE = "auction/main";
+const STOP_WORDS = new Set(["a", "an", "at", "for", "gold", "my", "on", "the", "to"]);
 
 /** @param {string} [word] */
 function parseInteger(word = "") {
@@ -14,7 +15,7 @@ function parseInteger(word = "") {
 
 /** @param {string[]} items @param {string} [name] */
 function findItem(items, name = "") {
-  const item = items.find((candidate) => getItemName(candidate) === name.toLowerCase());
+  const item = items.find((candidate) => getItemName(candidate) === name);
   if (!item) throw new Error(`There is no ${name || "such item"}. You see: ${formatItems(items)}.`);
   return item;
 }
@@ -24,16 +25,35 @@ async function listStock(session) {
   return session.room.shop ? session.callObject(session.room.shop, "listStock") : [];
 }
 
-/** @param {Session} session @returns {Promise<{item: string, buyout: number, bid: number}[]>} */
-function searchOffers(session, name = "") {
-  return session.callObject(AUCTION_HOUSE, "search", { kind: name.toLowerCase() });
+/** @typedef {{offers: {item: string, buyout: number, bid: number}[], remainingCount: number}} OfferPage */
+
+/** @param {OfferPage} page @param {string} kind @param {number} pageNumber */
+function formatOffers({ offers, remainingCount }, kind, pageNumber) {
+  const lines = offers.map(({ item, buyout, bid }) => `${getItemKey(item)}: ${buyout} gold, highest bid ${bid}`);
+  const nextCommand = ["auction", kind, pageNumber + 1].filter(Boolean).join(" ");
+  return remainingCount > 0 ? [...lines, `and ${remainingCount} more. Try: ${nextCommand}`] : lines;
 }
 
-/** @param {Session} session @param {string} [name] */
-async function findOffer(session, name) {
-  const [offer] = name ? await searchOffers(session, name) : [];
-  if (!offer) throw new Error("That is not on offer. Try: auction, or shop");
-  return offer;
+/**
+ * Returns the only offer that matches `name`. If several do, the error lists them.
+ *
+ * @param {Session} session
+ * @param {string} name a kind such as "dagger", or a key such as "dagger-smith1"
+ * @param {{item: string, price: number}[]} stock the shop's offers to consider too
+ * @returns {Promise<{item: string, buyout?: number}>} `buyout` is absent from a shop's offer
+ */
+async function selectOffer(session, name, stock) {
+  if (!name) throw new Error("That needs an item. Try: auction, or shop");
+  const exactOffer = await session.callObject(AUCTION_HOUSE, "findOffer", { key: name });
+  if (exactOffer) return exactOffer;
+  /** @type {OfferPage} */
+  const page = await session.callObject(AUCTION_HOUSE, "search", { kind: name });
+  const wares = stock.filter(({ item }) => getItemName(item) === name || getItemKey(item) === name);
+  const matches = [...wares, ...page.offers];
+  if (matches.length === 0) throw new Error("That is not on offer. Try: auction, or shop");
+  if (matches.length === 1) return matches[0];
+  const lines = wares.map(({ item, price }) => `${getItemKey(item)}: ${price} gold in this shop`);
+  throw new Error(["Which one? Use its full name:", ...lines, ...formatOffers(page, name, 1)].join("\n"));
 }
 
 /** @param {Session} session */
@@ -48,7 +68,7 @@ function createDoorCommand(isOpen) {
   return {
     usage: "DIRECTION",
     async run(session, [direction = ""]) {
-      await session.callPlayer("setDoor", { direction: direction.toLowerCase(), isOpen });
+      await session.callPlayer("setDoor", { direction, isOpen });
       return `The door is ${isOpen ? "open" : "closed"}.`;
     },
   };
@@ -66,7 +86,7 @@ const COMMANDS = {
   go: {
     usage: "DIRECTION",
     async run(session, [direction = ""]) {
-      await session.callPlayer("go", { direction: direction.toLowerCase() });
+      await session.callPlayer("go", { direction });
       return describeRoom(session.room);
     },
   },
@@ -80,14 +100,29 @@ const COMMANDS = {
   close: createDoorCommand(false),
   say: {
     usage: "TEXT",
+    keepsAllWords: true,
     async run(session, words) {
       await session.callPlayer("say", { text: words.join(" ") });
+    },
+  },
+  whisper: {
+    usage: "PLAYER TEXT",
+    keepsAllWords: true,
+    async run(session, words) {
+      const [listener] = session.room.occupants
+        .filter(({ id }) => id.startsWith("player/"))
+        .map(({ id, name }) => ({ id, nameWords: name.toLowerCase().split(/\s+/) }))
+        .filter(({ nameWords }) => nameWords.every((word, index) => word === words[index]?.toLowerCase()))
+        .sort((first, second) => second.nameWords.length - first.nameWords.length);
+      if (!listener) throw new Error("You see no such player.");
+      const text = words.slice(listener.nameWords.length).join(" ");
+      await session.callPlayer("whisper", { listener: listener.id, text });
     },
   },
   attack: {
     usage: "[ORC]",
     async run(session, words) {
-      const name = words.join(" ").toLowerCase();
+      const name = words.join(" ");
       const orc = session.room.occupants.find(
         (occupant) => occupant.id.startsWith("orc/") && occupant.name.toLowerCase().includes(name),
       );
@@ -99,7 +134,9 @@ const COMMANDS = {
   take: {
     usage: "ITEM",
     async run(session, [name]) {
-      await session.callPlayer("take", { item: findItem(session.room.items, name) });
+      const { room, status } = session;
+      const item = room.omittedItemCount > 0 && (await session.callObject(status.room, "searchFloor", { kind: name }));
+      await session.callPlayer("take", { item: item || findItem(room.items, name) });
     },
   },
   drop: {
@@ -142,26 +179,25 @@ const COMMANDS = {
     },
   },
   auction: {
-    usage: "[ITEM]",
-    async run(session, [name]) {
-      const lines = (await searchOffers(session, name)).map(
-        ({ item, buyout, bid }) => `${getItemName(item)}: ${buyout} gold, highest bid ${bid}`,
-      );
+    usage: "[ITEM] [PAGE]",
+    async run(session, words) {
+      const pageNumber = /^\d/.test(words.at(-1) ?? "") ? parseInteger(words.pop()) : 1;
+      const [kind = ""] = words;
+      const page = await session.callObject(AUCTION_HOUSE, "search", { kind, pageNumber });
+      const lines = formatOffers(page, kind, pageNumber);
       return lines.join("\n") || "The auction house has no such offer.";
     },
   },
   buy: {
     usage: "ITEM",
     async run(session, [name = ""]) {
-      const stock = await listStock(session);
-      const ware = stock.find(({ item }) => getItemName(item) === name.toLowerCase());
-      if (ware) {
-        const { price } = await session.callPlayer("buy", { item: ware.item });
-        return `You buy the ${name} for ${price} gold.`;
+      const { item, buyout } = await selectOffer(session, name, await listStock(session));
+      if (buyout === undefined) {
+        const { price } = await session.callPlayer("buy", { item });
+        return `You buy the ${getItemName(item)} for ${price} gold.`;
       }
-      const { item, buyout } = await findOffer(session, name);
       const { price } = await session.callPlayer("buyOut", { item, maxPrice: buyout });
-      return `You buy the ${name} at auction for ${price} gold.`;
+      return `You buy the ${getItemName(item)} at auction for ${price} gold.`;
     },
   },
   sell: {
@@ -174,10 +210,10 @@ const COMMANDS = {
   },
   bid: {
     usage: "ITEM GOLD",
-    async run(session, [name, amount]) {
-      const { item } = await findOffer(session, name);
+    async run(session, [name = "", amount]) {
+      const { item } = await selectOffer(session, name, []);
       await session.callPlayer("bid", { item, amount: parseInteger(amount) });
-      return `Your bid of ${amount} gold on the ${name} is the highest.`;
+      return `Your bid of ${amount} gold on the ${getItemName(item)} is the highest.`;
     },
   },
   list: {
@@ -202,5 +238,7 @@ export async function runCommand(session, line) {
   const [verb, ...words] = line.trim().split(/\s+/);
   const name = verb.toLowerCase();
   if (!Object.hasOwn(COMMANDS, name)) throw new Error(`Unknown command "${verb}". Try: help`);
-  return COMMANDS[name].run(session, words);
+  const command = COMMANDS[name];
+  const keywords = words.map((word) => word.toLowerCase()).filter((word) => !STOP_WORDS.has(word));
+  return command.run(session, command.keepsAllWords ? words : keywords);
 }

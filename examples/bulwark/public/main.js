@@ -1,4 +1,5 @@
 // Connects the page to a session. Text from the server is only ever assigned to textContent.
+import { clearCurrentName, getCurrentName, openAccount } from "./accounts.js";
 import { runCommand } from "./commands.js";
 import { RoomView } from "./room-view.js";
 import { Session } from "./session.js";
@@ -6,7 +7,6 @@ import { describeError, describeEvent, describeRoom, describeStatus } from "./te
 
 /** @typedef {import("./session.js").Account} Account */
 
-const ACCOUNT_KEY = "bulwark-account";
 const MAX_LOG_LINE_COUNT = 300;
 
 /** @param {string} id */
@@ -24,9 +24,33 @@ function appendLog(text, style = "") {
   log.scrollTop = log.scrollHeight;
 }
 
-/** @param {unknown} error */
+/** @type {Session | undefined} Set from the start of a login until its failure. */
+let currentSession;
+let currentToken = "";
+let refusedToken = "";
+
+/** @param {any} error */
 function showError(error) {
-  appendLog(describeError(error), "error");
+  if (error.code === "unauthenticated") showLoginError(error);
+  else appendLog(describeError(error), "error");
+}
+
+/** @param {any} error */
+function showLoginError(error) {
+  if (error.code === "unauthenticated") refusedToken = currentToken;
+  currentSession?.close();
+  currentSession = undefined;
+  getElement("connection").textContent = "";
+  getElement("login-error").textContent = describeError(error);
+  showScreen("login");
+}
+
+/** @param {"login" | "game"} screen */
+function showScreen(screen) {
+  getElement("login").hidden = screen !== "login";
+  getElement("game").hidden = getElement("switch-character").hidden = screen !== "game";
+  getElement("login-fields").removeAttribute("disabled");
+  getElement(screen === "login" ? "name" : "command").focus();
 }
 
 let lastCommand = Promise.resolve();
@@ -56,9 +80,10 @@ function drawExits(session) {
   getElement("exits").replaceChildren(...buttons);
 }
 
+const view = new RoomView(getElement("room"), (line) => currentSession && submitCommand(currentSession, line));
+
 /** @param {Account} account */
 async function startGame(account) {
-  const view = new RoomView(getElement("room"), account.player, (line) => submitCommand(session, line));
   /** @param {string} id @returns {string} */
   const getName = (id) => session.room.occupants.find((occupant) => occupant.id === id)?.name ?? "Someone";
   /** @type {Session} */
@@ -67,9 +92,9 @@ async function startGame(account) {
       if (getElement("room-name").textContent !== session.room.name) drawExits(session);
       getElement("room-name").textContent = session.room.name;
       getElement("status").textContent = describeStatus(session.status);
-      view.drawRoom(session.room);
+      view.drawRoom(session.room, account.player);
     },
-    onRoomEvent(name, data) {
+    onEvent(name, data) {
       if (name === "moved") view.moveMarker(data);
       if (name === "hit") view.showHealth(data);
       if (data.id === account.player && (name === "entered" || name === "left")) return;
@@ -82,14 +107,13 @@ async function startGame(account) {
     onError: showError,
   });
 
-  await session.callPlayer("join", { name: account.name });
-  sessionStorage.setItem(ACCOUNT_KEY, JSON.stringify(account));
-  addEventListener("pagehide", () => session.callObject(account.player, "quit"));
-  getElement("login").hidden = true;
-  getElement("game").hidden = false;
+  currentSession = session;
+  currentToken = account.token;
+  getElement("log").replaceChildren();
+  await session.joinGame(account.name);
+  showScreen("game");
   appendLog(describeRoom(session.room));
   appendLog("Type help for the commands, or click on the map.", "echo");
-  handleInput("command", (line) => submitCommand(session, line));
 }
 
 /** @param {string} inputId @param {(text: string) => void} onSubmit */
@@ -97,25 +121,27 @@ function handleInput(inputId, onSubmit) {
   const input = /** @type {HTMLInputElement} */ (getElement(inputId));
   input.form?.addEventListener("submit", (event) => {
     event.preventDefault();
-    if (input.value.trim()) onSubmit(input.value);
+    const text = input.value.trim();
     input.value = "";
+    if (text) onSubmit(text);
   });
-  input.focus();
 }
 
-/** Gets a guest account. In production, the studio's login server issues the token. @param {string} name */
-async function logIn(name) {
-  const response = await fetch("/guest-token");
-  if (!response.ok) throw new Error(`Login failed with status ${response.status}.`);
-  await startGame({ ...(await response.json()), name });
+/** @param {string} name */
+function logIn(name) {
+  /** @type {HTMLInputElement} */ (getElement("name")).value = name;
+  getElement("login-fields").setAttribute("disabled", "");
+  getElement("login-error").textContent = "";
+  getElement("connection").textContent = "Connecting…";
+  openAccount(name, refusedToken).then(startGame).catch(showLoginError);
 }
 
-/** @param {unknown} error */
-function showLoginError(error) {
-  sessionStorage.removeItem(ACCOUNT_KEY);
-  getElement("login-error").textContent = describeError(error);
-}
-
-handleInput("name", (name) => logIn(name).catch(showLoginError));
-const savedAccount = sessionStorage.getItem(ACCOUNT_KEY);
-if (savedAccount) startGame(JSON.parse(savedAccount)).catch(showLoginError);
+handleInput("name", logIn);
+handleInput("command", (line) => currentSession && submitCommand(currentSession, line));
+// A click on these must not take the focus from the command field.
+for (const id of ["room", "exits"]) getElement(id).addEventListener("mousedown", (event) => event.preventDefault());
+getElement("switch-character").addEventListener("click", () => {
+  clearCurrentName();
+  location.reload();
+});
+if (getCurrentName()) logIn(getCurrentName());

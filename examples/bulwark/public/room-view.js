@@ -17,16 +17,13 @@ export class RoomView {
   /** @type {Map<string, HTMLElement>} */
   #markers = new Map();
   #element;
-  #playerId;
 
   /**
    * @param {HTMLElement} element
-   * @param {string} playerId
    * @param {(line: string) => void} onCommand gets the text command for a click
    */
-  constructor(element, playerId, onCommand) {
+  constructor(element, onCommand) {
     this.#element = element;
-    this.#playerId = playerId;
     element.addEventListener("click", ({ target, clientX, clientY }) => {
       const { left, top, width, height } = element.getBoundingClientRect();
       const x = Math.floor(((clientX - left) / width) * GRID_SIZE);
@@ -35,8 +32,8 @@ export class RoomView {
     });
   }
 
-  /** @param {import("./session.js").Room} room */
-  drawRoom({ occupants, items }) {
+  /** @param {import("./session.js").Room} room @param {string} playerId */
+  drawRoom({ occupants, items }, playerId) {
     const entries = [...items.map(placeItem), ...occupants];
     for (const [id, marker] of this.#markers) {
       if (!entries.some((entry) => entry.id === id)) {
@@ -45,7 +42,7 @@ export class RoomView {
       }
     }
     for (const entry of entries) {
-      if (!this.#markers.has(entry.id)) this.#addMarker(entry);
+      if (!this.#markers.has(entry.id)) this.#addMarker(entry, playerId);
       this.moveMarker(entry);
     }
   }
@@ -66,11 +63,11 @@ export class RoomView {
     meter.hidden = false;
   }
 
-  /** @param {{id: string, name: string}} entry */
-  #addMarker({ id, name }) {
+  /** @param {{id: string, name: string}} entry @param {string} playerId */
+  #addMarker({ id, name }, playerId) {
     const marker = document.createElement("div");
     if (id.startsWith("player/")) {
-      marker.className = id === this.#playerId ? "marker player self" : "marker player";
+      marker.className = id === playerId ? "marker player self" : "marker player";
     } else {
       const isOrc = id.startsWith("orc/");
       marker.className = isOrc ? "marker orc" : "marker item";

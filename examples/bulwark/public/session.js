@@ -1,6 +1,6 @@
 // One player's connection and the state that the page shows. The client library retries calls and
 // resumes subscriptions, so nothing here handles the failure of a worker.
-import { LeaseholdClient } from "/client/index.js";
+import { LeaseholdClient, LeaseholdError } from "/client/index.js";
 
 /** @typedef {{player: string, name: string, token: string, urls: string[]}} Account */
 /** @typedef {{room: string, health: number, gold: number, items: string[]}} Status */
@@ -11,27 +11,32 @@ import { LeaseholdClient } from "/client/index.js";
  * @property {string[]} exits
  * @property {string | null} shop
  * @property {{id: string, name: string, x: number, y: number}[]} occupants
+ * @property {number} omittedOccupantCount
  * @property {string[]} items
+ * @property {number} omittedItemCount
  */
 /**
  * @typedef {object} SessionListener
  * @property {() => void} onRefresh `status` and `room` have been read again
- * @property {(name: string, data: any) => void} onRoomEvent
+ * @property {(name: string, data: any) => void} onEvent an event of the room or of the player
  * @property {(status: {connected: boolean, url: string}) => void} onConnection
  * @property {(error: unknown) => void} onError
  */
+
+const EVENTS_WITHOUT_REFRESH = new Set(["moved", "said", "whispered"]);
 
 export class Session {
   /** @type {Status} */
   status = { room: "", health: 0, gold: 0, items: [] };
   /** @type {Room} */
-  room = { name: "", description: "", exits: [], shop: null, occupants: [], items: [] };
+  room = { name: "", description: "", exits: [], shop: null, occupants: [], omittedOccupantCount: 0, items: [], omittedItemCount: 0 };
 
   #player;
   #client;
   #listener;
   /** @type {import("/client/index.js").Subscription | undefined} */
   #subscription;
+  #subscribedRoom = "";
   #lastRefresh = Promise.resolve();
   /** @type {Promise<void> | undefined} */
   #queuedRefresh;
@@ -43,6 +48,17 @@ export class Session {
     this.#client = new LeaseholdClient({ urls, token, onStatus: listener.onConnection });
   }
 
+  /** Idempotent. @param {string} name */
+  async joinGame(name) {
+    await this.callObject(this.#player, "join", { name });
+    await this.#subscribeToEvents(this.#player, this.#listener.onError);
+    await this.refreshState();
+  }
+
+  close() {
+    this.#client.close();
+  }
+
   /** @param {string} id @param {string} method @param {object} [args] @returns {Promise<any>} */
   async callObject(id, method, args) {
     return (await this.#client.call(id, method, args)).result;
@@ -51,7 +67,8 @@ export class Session {
   /** Runs a method of the player's object, then refreshes. @param {string} method @param {object} args */
   async callPlayer(method, args) {
     const result = await this.callObject(this.#player, method, args);
-    await this.refreshState();
+    // The method has succeeded even if the refresh fails, which `onError` reports.
+    await this.refreshState().catch(() => {});
     return result;
   }
 
@@ -67,20 +84,42 @@ export class Session {
   async #readState() {
     this.#queuedRefresh = undefined;
     const status = await this.callObject(this.#player, "getStatus");
-    if (status.room !== this.status.room) {
-      // Subscribing before the room is read leaves no change unseen.
-      this.#subscription?.close();
-      this.#subscription = await this.#client.subscribe(status.room, {
-        onEvent: ({ name, data }) => {
-          this.#listener.onRoomEvent(name, data);
-          if (name !== "moved" && name !== "said") void this.refreshState();
-        },
-        onGap: () => void this.refreshState(),
-        onError: this.#listener.onError,
-      });
-    }
-    this.status = status;
+    // Subscribing before the room is read leaves no change unseen.
+    if (status.room !== this.#subscribedRoom) await this.#subscribeToRoom(status.room);
     this.room = await this.callObject(status.room, "describe");
+    this.status = status;
     this.#listener.onRefresh();
+  }
+
+  /**
+   * A room admits only its occupants. If it refuses, the player's next "arrived" event causes a retry.
+   *
+   * @param {string} room
+   */
+  async #subscribeToRoom(room) {
+    this.#subscription?.close();
+    this.#subscribedRoom = room;
+    try {
+      this.#subscription = await this.#subscribeToEvents(room, (error) => {
+        this.#subscribedRoom = "";
+        if (error.code === "forbidden") void this.refreshState();
+        else this.#listener.onError(error);
+      });
+    } catch (error) {
+      this.#subscribedRoom = "";
+      if (!(error instanceof LeaseholdError && error.code === "forbidden")) throw error;
+    }
+  }
+
+  /** @param {string} id @param {(error: LeaseholdError) => void} onError */
+  #subscribeToEvents(id, onError) {
+    return this.#client.subscribe(id, {
+      onEvent: ({ name, data }) => {
+        this.#listener.onEvent(name, data);
+        if (!EVENTS_WITHOUT_REFRESH.has(name)) void this.refreshState();
+      },
+      onGap: () => void this.refreshState(),
+      onError,
+    });
   }
 }

@@ -16,14 +16,39 @@ const REFUSAL_MESSAGES = {
   not_for_sale: () => "The shop does not deal in that.",
   not_here: () => "Your target has gone.",
   not_holder: () => "Somebody else was faster.",
+  not_joined: () => "You are still on your way in. Try again in a moment.",
   not_listed: () => "That is no longer on offer.",
   rejected: () => "It does not fit.",
   too_expensive: ({ price }) => `That costs ${price} gold.`,
 };
 
+/** @type {Record<string, string | undefined>} */
+const ERROR_MESSAGES = {
+  outcome_unknown: "The server did not confirm that. Check whether it happened before you repeat it.",
+  overloaded: "The server is busy. Try again in a moment.",
+  refused: "You cannot do that now.",
+  unauthenticated: "Your guest login has expired. Enter a name to start a new character.",
+  unavailable: "The server cannot be reached. Your character is safe; try again in a moment.",
+};
+
 /** @param {any} error */
 export function describeError(error) {
-  return REFUSAL_MESSAGES[error.reason]?.(error.details) ?? String(error.message);
+  if (typeof error.code !== "string") return String(error.message);
+  return (
+    REFUSAL_MESSAGES[error.reason]?.(error.details) ??
+    ERROR_MESSAGES[error.code] ??
+    "Something went wrong on the server. Try again later."
+  );
+}
+
+/** @param {string} item an ID such as "item/sword-1" @returns {string} "sword-1" */
+export function getItemKey(item) {
+  return item.slice(item.indexOf("/") + 1);
+}
+
+/** @param {number} omittedCount */
+function formatOmission(omittedCount) {
+  return omittedCount > 0 ? ` and ${omittedCount} more` : "";
 }
 
 /** @param {string} item an ID such as "item/sword-1" @returns {string} "sword" */
@@ -40,7 +65,8 @@ export function formatItems(items) {
 export function describeRoom(room) {
   return [
     `${room.name}. ${room.description}`,
-    `Here: ${room.occupants.map(({ name }) => name).join(", ")}. On the ground: ${formatItems(room.items)}.`,
+    `Here: ${room.occupants.map(({ name }) => name).join(", ")}${formatOmission(room.omittedOccupantCount)}.`,
+`On the ground: ${formatItems(room.items)}${formatOmission(room.omittedItemCount)}.`,
     `Exits: ${room.exits.join(", ")}.${room.shop ? " Try: shop" : ""}`,
   ].join("\n");
 }
@@ -51,7 +77,7 @@ export function describeStatus({ health, gold, items }) {
 }
 
 /**
- * @param {string} event the name of a room's event
+ * @param {string} event the name of an event of the room or the player
  * @param {any} data
  * @param {(id: string) => string} getName
  * @returns {[text: string, style?: string] | undefined} undefined if the event is only drawn
@@ -61,6 +87,16 @@ export function describeEvent(event, data, getName) {
   switch (event) {
     case "said":
       return [`${name} says: ${data.text}`, "chat"];
+    case "whispered":
+      return [`${name} whispers to ${data.listenerName}: ${data.text}`, "chat"];
+    case "sold":
+      return [`Your ${getItemName(data.item)} was sold for ${data.amount} gold.`, "notice"];
+    case "outbid":
+      return [`You were outbid on the ${getItemName(data.item)}, and have your ${data.amount} gold back.`, "notice"];
+    case "won":
+      return [`You won the auction of the ${getItemName(data.item)}.`, "notice"];
+    case "unsold":
+      return [`Nobody bought your ${getItemName(data.item)}, so you have it back.`, "notice"];
     case "entered":
       return [`${name} arrives.`];
     case "left":

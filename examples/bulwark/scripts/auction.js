@@ -1,12 +1,14 @@
 // The auction house holds every listed item and every highest bid in escrow. Each trade is one
 // exchange whose plan reads the listing, so a trade that loses a race starts over with current terms.
 import { defineObject, refuse, SortedMap } from "leasehold";
+import { requireInteger, requireText } from "./lib/arguments.js";
 import { ignoreRefusal } from "./lib/errors.js";
 import { createPayment, getKind } from "./lib/items.js";
 
 const LISTING_DURATION_MS = 48 * 60 * 60 * 1000;
 const EXPIRY_SCAN_SIZE = 100;
 const PAGE_SIZE = 10;
+const MAX_PAGE_NUMBER = 100;
 
 /** @typedef {{seller: string, buyout: number, bid: number, bidder: string | null, endTime: number}} Listing */
 
@@ -16,6 +18,8 @@ function createState() {
     listings: /** @type {SortedMap<Listing>} */ (new SortedMap()),
     /** Item IDs in order of kind and buyout price. */
     priceIndex: /** @type {SortedMap<string>} */ (new SortedMap()),
+    /** By kind. */
+    listingCounts: /** @type {SortedMap<number>} */ (new SortedMap()),
     expiryCursor: "",
     tradeCount: 0,
     age: 0,
@@ -34,8 +38,25 @@ function getListing(state, item) {
   return state.listings.get(item) ?? refuse("not_listed", { item });
 }
 
+/** @param {Pick<AuctionState, "listings">} state @param {string} item */
+function describeOffer(state, item) {
+  const { buyout, bid } = getListing(state, item);
+  return { item, buyout, bid };
+}
+
+/** @param {AuctionState} state @param {string} item @param {number} change */
+function updateListingCount({ listingCounts }, item, change) {
+  listingCounts.set(getKind(item), (listingCounts.get(getKind(item)) ?? 0) + change);
+}
+
+/** Returns the refund of the highest bid, if any. @param {string} house @param {string} item @param {Listing} listing @param {string} rival */
+function createRefunds(house, item, { bid, bidder }, rival) {
+  return bidder ? [createPayment(bid, house, bidder, bidder === rival ? null : { name: "outbid", item })] : [];
+}
+
 /** @param {AuctionState} state @param {string} item */
 function removeListing(state, item) {
+  updateListingCount(state, item, -1);
   state.priceIndex.delete(getIndexKey(item, getListing(state, item).buyout));
   state.listings.delete(item);
   state.tradeCount += 1;
@@ -53,8 +74,8 @@ async function closeListing(ctx, item) {
       const { seller, bid, bidder, endTime } = getListing(ctx.state, item);
       if (endTime > Date.now()) refuse("not_listed", { item }); // Bought and listed again.
       return {
-        moves: [{ item, from: ctx.id, to: bidder ?? seller }],
-        transfers: [createPayment(bid, ctx.id, seller)],
+        moves: [{ item, from: ctx.id, to: bidder ?? seller, data: { name: bidder ? "won" : "unsold" } }],
+        transfers: bidder ? [createPayment(bid, ctx.id, seller, { name: "sold", item })] : [],
         commit: () => removeListing(ctx.state, item),
       };
     });
@@ -67,6 +88,14 @@ export default defineObject({
   autoCreate: false,
 
   init: createState,
+
+  stateVersion: 2,
+  migrations: {
+    2(state) {
+      state.listingCounts = new SortedMap();
+      for (const item of state.listings.keys()) updateListingCount(state, item, 1);
+    },
+  },
 
   async tick(ctx) {
     const { state } = ctx;
@@ -89,6 +118,7 @@ export default defineObject({
           const endTime = Date.now() + LISTING_DURATION_MS;
           state.listings.set(item, { seller, buyout, bid: 0, bidder: null, endTime });
           state.priceIndex.set(getIndexKey(item, buyout), item);
+          updateListingCount(state, item, 1);
           state.tradeCount += 1;
         },
       }));
@@ -103,7 +133,7 @@ export default defineObject({
         const { bid, bidder, buyout } = listing;
         if (amount <= bid) refuse("bid_too_low", { bid });
         if (amount >= buyout) refuse("bid_above_buyout", { buyout });
-        const refunds = bidder ? [createPayment(bid, ctx.id, bidder)] : [];
+        const refunds = createRefunds(ctx.id, item, listing, caller);
         return {
           transfers: [createPayment(amount, caller, ctx.id), ...refunds],
           commit() {
@@ -122,11 +152,12 @@ export default defineObject({
       const buyer = String(ctx.caller);
       const budget = await ctx.call(buyer, "getBudget"); // player -> auction house -> player
       const { result } = await ctx.exchange(() => {
-        const { seller, buyout, bid, bidder } = getListing(ctx.state, item);
+        const listing = getListing(ctx.state, item);
+        const { seller, buyout, bid, bidder } = listing;
         const price = seller === buyer ? 0 : buyout; // A seller withdraws a listing for free.
         if (price > Math.min(budget, maxPrice)) refuse("too_expensive", { price });
-        const transfers = price > 0 ? [createPayment(price, buyer, seller)] : [];
-        if (bidder) transfers.push(createPayment(bid, ctx.id, bidder));
+        const transfers = price > 0 ? [createPayment(price, buyer, seller, { name: "sold", item })] : [];
+        transfers.push(...createRefunds(ctx.id, item, listing, buyer));
         return {
           moves: [{ item, from: ctx.id, to: buyer }],
           transfers,
@@ -142,19 +173,29 @@ export default defineObject({
 
   queries: {
     /**
-     * Lists the cheapest offers of one kind from `minPrice` up or, without `kind`, the first offers.
+     * Lists a page of the offers of one kind, cheapest first, or without `kind`, of all offers.
      *
      * @param ctx
-     * @param {{kind?: string, minPrice?: number}} args
+     * @param {{kind?: string, pageNumber?: number}} args
      */
-    search({ state }, { kind, minPrice = 0 }) {
-      const bounds = kind ? { from: `${kind}:${String(minPrice).padStart(9, "0")}`, to: `${kind};` } : {};
-      return state.priceIndex.range({ ...bounds, limit: PAGE_SIZE }).map(([, item]) => {
-        const { buyout, bid } = getListing(state, item);
-        return { item, buyout, bid };
-      });
+    search({ state }, args) {
+      const kind = args.kind ? requireText("kind", args.kind, 100) : "";
+      const limit = PAGE_SIZE * requireInteger("page", args.pageNumber ?? 1, 1, MAX_PAGE_NUMBER);
+      const entries = state.priceIndex.range({ ...(kind ? { from: `${kind}:`, to: `${kind};` } : {}), limit });
+      const totalCount = kind ? (state.listingCounts.get(kind) ?? 0) : state.listings.size;
+      return {
+        offers: entries.slice(limit - PAGE_SIZE).map(([, item]) => describeOffer(state, item)),
+        remainingCount: totalCount - entries.length,
+      };
+    },
+
+    /** @param ctx @param {{key: string}} args an item's ID without its type */
+    findOffer({ state }, args) {
+      const key = requireText("key", args.key, 100);
+      const item = [`item/${key}`, `bag/${key}`].find((id) => state.listings.has(id));
+      return item ? describeOffer(state, item) : null;
     },
   },
 
-  playerAccess: { search: "any" },
+  playerAccess: { search: "any", findOffer: "any" },
 });

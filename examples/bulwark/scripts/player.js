@@ -16,6 +16,8 @@ function createState() {
   return {
     name: "",
     room: START_ROOM,
+    /** Open tabs. The player is online while it has a name and a session. */
+    sessionCount: 0,
     isOnline: false,
     x: getRandomInteger(GRID_SIZE),
     y: getRandomInteger(GRID_SIZE),
@@ -50,8 +52,57 @@ async function moveItem(ctx, move, bag) {
   return { item: move.item };
 }
 
+/** @typedef {import("leasehold").Context<PlayerState>} PlayerContext */
+
+/** @param {PlayerContext} ctx */
+async function enterRoom(ctx) {
+  const { room, name, x, y, sessionCount } = ctx.state;
+  if (name === "" || sessionCount === 0) return;
+  ctx.state.isOnline = true;
+  ctx.startTicks();
+  await ctx.call(room, "enter", { name, x, y });
+  ctx.emit("arrived", { room });
+}
+
+/** @param {PlayerContext} ctx */
+async function beginSession(ctx) {
+  if (++ctx.state.sessionCount === 1) await enterRoom(ctx);
+}
+
+/** @param {PlayerContext} ctx */
+function endSession(ctx) {
+  if (--ctx.state.sessionCount > 0) return;
+  if (ctx.state.isOnline) ctx.send(ctx.state.room, "leave");
+  ctx.state.isOnline = false;
+  ctx.stopTicks();
+}
+
+/** @param {import("leasehold").Leg} leg */
+function describeLeg(leg) {
+  return "item" in leg ? { item: leg.item } : { amount: leg.amount };
+}
+
 export default defineObject({
   init: createState,
+
+  stateVersion: 2,
+  migrations: {
+    2(state) {
+      state.sessionCount = 0;
+    },
+  },
+
+  onConnect: beginSession,
+  onDisconnect: endSession,
+
+  onGiven(ctx, leg) {
+    ctx.emit("gave", describeLeg(leg));
+  },
+
+  onReceived(ctx, leg) {
+    const { name = "received", ...notice } = leg.data ?? {};
+    ctx.emit(name, { ...notice, ...describeLeg(leg) });
+  },
 
   tick({ state }) {
     state.age += 1;
@@ -66,17 +117,13 @@ export default defineObject({
       await ctx.call(START_ZONE, "populate");
       if (state.name === "") ctx.balances.mint("gold", STARTING_GOLD);
       state.name = name;
-      state.isOnline = true;
-      ctx.startTicks();
-      await ctx.call(state.room, "enter", { name, x: state.x, y: state.y });
+      await enterRoom(ctx);
       return { room: state.room };
     },
 
-    quit(ctx) {
-      ctx.send(getRoom(ctx), "leave");
-      ctx.state.isOnline = false;
-      ctx.stopTicks();
-    },
+    // For bots, whose service tokens have no sessions.
+    beginSession,
+    endSession,
 
     /** @param {{direction: string}} args */
     async go(ctx, args) {
@@ -88,7 +135,7 @@ export default defineObject({
       if (getRoom(ctx) !== origin) refuse("not_here", { id: ctx.id });
       state.room = room;
       ctx.send(origin, "leave");
-      await ctx.call(room, "enter", { name: state.name, x: state.x, y: state.y });
+      await enterRoom(ctx);
       return { room };
     },
 
@@ -112,6 +159,13 @@ export default defineObject({
 
     /** @param ctx @param {{text: string}} args */
     say: (ctx, { text }) => ctx.call(getRoom(ctx), "say", { text: requireText("text", text, 200) }),
+
+    /** @param ctx @param {{listener: string, text: string}} args */
+    whisper: (ctx, { listener, text }) =>
+      ctx.call(getRoom(ctx), "whisper", {
+        listener: requireId("listener", listener, "player"),
+        text: requireText("text", text, 200),
+      }),
 
     /** @param {{target?: string}} args without `target`, any orc in the room */
     async attack(ctx, args) {
@@ -201,14 +255,15 @@ export default defineObject({
   },
 
   playerAccess: {
+    events: "self",
     join: "self",
-    quit: "self",
     look: "self",
     getStatus: "self",
     go: "self",
     walk: "self",
     setDoor: "self",
     say: "self",
+    whisper: "self",
     attack: "self",
     take: "self",
     drop: "self",

@@ -2,6 +2,7 @@
 // The items on its floor are its inventory.
 import { defineObject, refuse, SortedMap } from "leasehold";
 import { getRandomInteger } from "./lib/grid.js";
+import { getKind } from "./lib/items.js";
 
 /** @typedef {{name: string, x: number, y: number}} Occupant */
 /** @typedef {{room: string, door?: string}} Exit */
@@ -56,8 +57,10 @@ export default defineObject({
     enter(ctx, { name, x, y }) {
       const { state } = ctx;
       const id = String(ctx.caller);
-      if (id.startsWith("player/") && !state.occupants.has(id)) state.playerCount += 1;
+      const isNew = !state.occupants.has(id);
       state.occupants.set(id, { name, x, y });
+      if (!isNew) return;
+      if (id.startsWith("player/")) state.playerCount += 1;
       publishEvent(ctx, "entered", { id, name, x, y });
     },
 
@@ -67,7 +70,9 @@ export default defineObject({
       if (!occupant) return;
       publishEvent(ctx, "left", { id, name: occupant.name });
       ctx.state.occupants.delete(id);
-      if (id.startsWith("player/")) ctx.state.playerCount -= 1;
+      if (!id.startsWith("player/")) return;
+      ctx.state.playerCount -= 1;
+      ctx.revokeSubscriptions(id);
     },
 
     /**
@@ -101,6 +106,13 @@ export default defineObject({
       return { messageNumber: state.messageCount };
     },
 
+    /** @param ctx @param {{listener: string, text: string}} args */
+    whisper(ctx, { listener, text }) {
+      const to = [String(ctx.caller), listener];
+      const [name, listenerName] = to.map((id) => (ctx.state.occupants.get(id) ?? refuse("not_here", { id })).name);
+      ctx.emit("whispered", { name, listenerName, text }, { to });
+    },
+
     /** @param {{attacker: string, damage: number, health: number, maxHealth: number}} hit */
     reportHit(ctx, hit) {
       ctx.state.noise += 2;
@@ -112,6 +124,10 @@ export default defineObject({
     describe(ctx) {
       const { name, description, exits, shop, occupants, playerCount, noise } = ctx.state;
       const visible = [...listOccupants(occupants, "orc"), ...listOccupants(occupants, "player")];
+      const callerId = String(ctx.caller);
+      const caller = occupants.get(callerId);
+      if (caller && !visible.some(([id]) => id === callerId)) visible.push([callerId, caller]);
+      const items = ctx.inventory.list({ limit: VIEW_LIMIT });
       return {
         id: ctx.id,
         name,
@@ -121,7 +137,9 @@ export default defineObject({
         playerCount,
         noise,
         occupants: visible.map(([id, { name, x, y }]) => ({ id, name, x, y })),
-        items: ctx.inventory.list({ limit: VIEW_LIMIT }),
+        omittedOccupantCount: occupants.size - visible.length,
+        items,
+        omittedItemCount: Math.max(0, ctx.inventory.size - VIEW_LIMIT),
       };
     },
 
@@ -147,6 +165,9 @@ export default defineObject({
 
     findItem: (ctx) => ctx.inventory.list({ limit: 1 })[0] ?? refuse("no_item"),
 
+    /** Also finds the items that `describe` omits. @param ctx @param {{kind: string}} args */
+    searchFloor: (ctx, { kind }) => ctx.inventory.list().find((item) => getKind(item) === kind) ?? null,
+
     findOrc(ctx) {
       const orcs = listOccupants(ctx.state.occupants, "orc");
       if (orcs.length === 0) refuse("no_target");
@@ -162,5 +183,7 @@ export default defineObject({
     if ("item" in leg) publishEvent(ctx, "dropped", { id: leg.from, item: leg.item });
   },
 
-  playerAccess: { describe: "any", events: "any" },
+  canSubscribe: (ctx, subject) => ctx.state.occupants.has(subject),
+
+  playerAccess: { describe: "any", searchFloor: "any", events: "any" },
 });

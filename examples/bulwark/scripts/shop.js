@@ -2,8 +2,6 @@
 import { defineObject, refuse } from "leasehold";
 import { createPayment, getKind } from "./lib/items.js";
 
-const PAGE_SIZE = 20;
-
 /** @param {Readonly<Record<string, number>>} catalog @param {string} item */
 function getPrice(catalog, item) {
   const price = catalog[getKind(item)];
@@ -75,8 +73,11 @@ export default defineObject({
   },
 
   queries: {
-    listStock: (ctx) =>
-      ctx.inventory.list({ limit: PAGE_SIZE }).map((item) => ({ item, price: getPrice(ctx.state.catalog, item) })),
+    /** Returns one item of each kind in stock, since the others have the same price. */
+    listStock(ctx) {
+      const itemsByKind = new Map(ctx.inventory.list().reverse().map((item) => [getKind(item), item]));
+      return [...itemsByKind.values()].sort().map((item) => ({ item, price: getPrice(ctx.state.catalog, item) }));
+    },
   },
 
   playerAccess: { listStock: "any" },

@@ -10,7 +10,8 @@ export function getKind(item) {
  * @param {number} amount
  * @param {string} from
  * @param {string} to
+ * @param {{name: string, item: string} | null} notice the event that tells a receiving player the cause
  */
-export function createPayment(amount, from, to) {
-  return { currency: "gold", amount, from, to };
+export function createPayment(amount, from, to, notice = null) {
+  return { currency: "gold", amount, from, to, data: notice };
 }

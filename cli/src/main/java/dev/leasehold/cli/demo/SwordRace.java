@@ -33,6 +33,7 @@ final class SwordRace {
   }
 
   void startBots() {
+    BOT_NAMES.forEach(name -> sendCommand(name, "beginSession", Map.of()));
     BOT_NAMES.forEach(name -> sendCommand(name, "join", Map.of("name", name)));
     BOT_NAMES.forEach(
         name ->
@@ -53,7 +54,7 @@ final class SwordRace {
       }
       Polling.sleepFor(ATTEMPT_INTERVAL);
     }
-    sendCommand(name, "quit", Map.of());
+    sendCommand(name, "endSession", Map.of());
   }
 
   private boolean takeSword(String name) {
