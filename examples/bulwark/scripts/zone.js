@@ -26,5 +26,8 @@ export default defineObject({
       }
       ctx.state.isPopulated = true;
     },
+
+    /** For game masters, in the console. @param ctx @param {{item: string, holder: string, description?: string}} args */
+    placeItem: (ctx, { item, holder, description = "" }) => ctx.create(item, { description }, { holder }),
   },
 });

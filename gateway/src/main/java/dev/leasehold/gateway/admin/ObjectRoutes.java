@@ -18,6 +18,7 @@ import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardRequest.ObjectFilter;
 import dev.leasehold.protocol.shard.ShardResponse.ObjectSummary;
+import dev.leasehold.protocol.release.TypeManifest;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,6 +51,7 @@ final class ObjectRoutes {
 
   void register(Routes routes) {
     routes.addAdmin("GET", "/v1/admin/objects", this::listObjects);
+    routes.addAdmin("GET", "/v1/admin/methods", this::listMethods);
     routes.addAdmin(
         "POST", "/v1/admin/objects/move", request -> moveObject(request.readJson(MoveBody.class)));
     routes.addAdmin(
@@ -100,6 +102,16 @@ final class ObjectRoutes {
       }
     }
     return RouteResponse.json(listing);
+  }
+
+  /** Lists what the active release declares for a type, which is nothing if it lacks the type. */
+  private RouteResponse listMethods(RouteRequest request) {
+    int release = cluster.getControl().getConfiguration().settings().activeRelease();
+    TypeManifest type =
+        release == 0 ? null : ClusterAccess.awaitResult(cluster.getControl().fetchRelease(release))
+            .manifest().findType(RequestChecks.readText(request, "type", ""));
+    return RouteResponse.json(
+        Map.of("methods", type == null ? List.of() : type.methods(), "queries", type == null ? List.of() : type.queries()));
   }
 
   private static @Nullable String findQuarantineReason(ObjectHeader header) {

@@ -1,5 +1,5 @@
 /** @import { Page } from "./page.js" */
-import { createElement, createPageLink, renderDescriptionList, renderTable, updateChildren } from "./dom.js";
+import { addSubmitListener, createElement, createPageLink, renderDescriptionList, renderTable, updateChildren } from "./dom.js";
 import { renderPlot } from "./plot.js";
 
 const PLOT_WINDOW_MS = 120_000;
@@ -11,17 +11,27 @@ let samples = [];
 /** @param {Page} page */
 export function showOverview(page) {
   page.pollJson("/v1/admin/status", 2000, (status) => renderStatus(page, status));
-  page.pollJson("/v1/admin/statistics", 1000, (latest) => {
-    samples = [...samples.filter((sample) => sample.timeMillis > latest.timeMillis - PLOT_WINDOW_MS), latest];
+  const renderPlots = () => {
+    samples = samples.filter((sample) => sample.timeMillis > Date.now() - PLOT_WINDOW_MS);
     renderPlot(page.findElement("#rate-plot"), samples, {
-      calls: (sample) => sample.ratesPerSecond.calls,
-      ticks: (sample) => sample.ratesPerSecond.ticks,
-      messages: (sample) => sample.ratesPerSecond.messages,
-      errors: (sample) => sample.ratesPerSecond.scriptErrors,
+      calls: (sample) => sample.ratesPerSecond?.calls,
+      ticks: (sample) => sample.ratesPerSecond?.ticks,
+      messages: (sample) => sample.ratesPerSecond?.messages,
+      errors: (sample) => sample.ratesPerSecond?.scriptErrors,
     });
     renderPlot(page.findElement("#latency-plot"), samples, createQuantileSeries("callLatency"));
     renderPlot(page.findElement("#lateness-plot"), samples, createQuantileSeries("tickLateness"));
-  });
+  };
+  /** @param {object} statistics Empty after a failed request, which interrupts the lines. */
+  const addSample = (statistics) => {
+    samples.push({ ...statistics, timeMillis: Date.now() });
+    renderPlots();
+  };
+  page.pollJson("/v1/admin/statistics", 1000, addSample, () => addSample({}));
+  // The plots also advance while a request gets no response.
+  const renderTimer = setInterval(renderPlots, 1000);
+  page.signal.addEventListener("abort", () => clearInterval(renderTimer));
+  addEventListener("resize", renderPlots, { signal: page.signal });
   page.pollJson("/v1/admin/top", 3000, ({ objects, methods }) => {
     /** @type {Record<string, (cost: any) => number>} */
     const costColumns = { "Turns/s": (cost) => cost.turnsPerSecond, "CPU ms/s": (cost) => cost.cpuMillisPerSecond };
@@ -44,23 +54,29 @@ export function showScripts(page) {
       Description: (release) => release.description,
     });
   });
-  page.pollJson("/v1/admin/logs?errors=true", 2000, ({ entries }) => {
-    renderTable(page.findElement("#script-errors"), entries.reverse(), {
-      Time: (entry) => new Date(entry.timeMillis).toLocaleString(),
-      Object: (entry) => createPageLink("object", entry.object),
-      Method: (entry) => entry.method,
-      Release: (entry) => entry.release,
-      Error: (entry) => createElement("pre", [entry.message], "failure"),
+  page.pollJson("/v1/admin/error-groups", 2000, ({ groups }) => {
+    renderTable(page.findElement("#script-errors"), groups, {
+      Count: (group) => group.count,
+      First: (group) => new Date(group.firstTimeMillis).toLocaleString(),
+      Latest: ({ latest }) => new Date(latest.timeMillis).toLocaleString(),
+      "Latest object": ({ latest }) => createPageLink("object", latest.objectId),
+      Method: ({ latest }) => latest.method,
+      Release: ({ latest }) => latest.release,
+      Error: ({ latest }) => createElement("pre", [latest.message], "failure"),
     });
   });
 }
 
 /**
  * @param {Page} page
- * @param {string} cursor
+ * @param {string} query A query string with the optional parameters `prefix` and `after`.
  */
-export function showObjects(page, cursor) {
-  page.pollJson(`/v1/admin/objects?limit=100&after=${encodeURIComponent(cursor)}`, 5000, ({ objects, next }) => {
+export function showObjects(page, query) {
+  const { prefix = "", after = "" } = Object.fromEntries(new URLSearchParams(query));
+  page.findElement("#filter input").setAttribute("value", prefix);
+  addSubmitListener(page.findElement("#filter"), (fields) => openObjectList(fields.prefix));
+  page.pollJson(`/v1/admin/objects?${new URLSearchParams({ limit: "100", prefix, after })}`, 5000, ({ objects, next }) => {
+    const nextQuery = String(new URLSearchParams({ prefix, after: next }));
     renderTable(page.findElement("#object-list"), objects, {
       Object: (object) => createPageLink("object", object.id),
       Worker: (object) => object.worker,
@@ -68,8 +84,13 @@ export function showObjects(page, cursor) {
       Release: (object) => object.release,
       Tick: (object) => object.tickNumber,
     });
-    updateChildren(page.findElement("#next-page"), next ? [createPageLink("objects", next, "Next page")] : []);
+    updateChildren(page.findElement("#next-page"), next ? [createPageLink("objects", nextQuery, "Next page")] : []);
   });
+}
+
+/** @param {string} prefix */
+export function openObjectList(prefix) {
+  location.hash = `#objects/${encodeURIComponent(String(new URLSearchParams({ prefix: prefix.trim() })))}`;
 }
 
 /** @param {string} histogram */

@@ -25,6 +25,15 @@ export function showObject(page, objectId) {
     renderObject(page, object),
   );
   showEvents(page, client, objectId);
+  page.pollJson(`/v1/admin/methods?type=${encodeURIComponent(objectId.split("/")[0])}`, 5000, ({ methods, queries }) => {
+    renderMethodButtons(page.findElement("#methods"), "Methods:", methods);
+    renderMethodButtons(page.findElement("#queries"), "Queries:", queries);
+  });
+  page.findElement("#method-buttons").addEventListener("click", ({ target }) => {
+    if (!(target instanceof HTMLButtonElement)) return;
+    /** @type {HTMLInputElement} */ (page.findElement("#call [name=method]")).value = target.textContent;
+    page.findElement("#call [name=args]").focus();
+  });
 
   addSubmitListener(page.findElement("#call"), async ({ method, args, caller }) => {
     const output = page.findElement("#call-result");
@@ -33,7 +42,7 @@ export function showObject(page, objectId) {
     output.replaceChildren();
     try {
       output.append(
-        formatJson(await client.call(objectId, method, JSON.parse(args || "{}"), { caller: caller || undefined })),
+        formatJson(await client.call(objectId, method.trim(), JSON.parse(args.trim() || "{}"), { caller: caller.trim() || undefined })),
       );
     } catch (error) {
       const refusal =
@@ -42,6 +51,16 @@ export function showObject(page, objectId) {
     }
     button.toggleAttribute("disabled", false);
   });
+}
+
+/**
+ * @param {Element} container
+ * @param {string} label
+ * @param {string[]} names
+ */
+function renderMethodButtons(container, label, names) {
+  const buttons = names.toSorted().map((name) => createElement("button", [name]));
+  updateChildren(container, names.length > 0 ? [createElement("span", [label], "muted"), ...buttons] : []);
 }
 
 /**

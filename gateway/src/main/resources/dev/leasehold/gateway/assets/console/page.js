@@ -33,8 +33,9 @@ export class Page {
    * @param {string} path
    * @param {number} intervalMs
    * @param {(body: any) => void} render
+   * @param {() => void} [onFailure]
    */
-  async pollJson(path, intervalMs, render) {
+  async pollJson(path, intervalMs, render, onFailure) {
     while (!this.signal.aborted) {
       let textLength = 0;
       try {
@@ -46,6 +47,7 @@ export class Page {
         }
       } catch (error) {
         this.setError(path, error);
+        if (!this.signal.aborted) onFailure?.();
       }
       // At most 100 kB a second, so that watching a large object does not load its worker.
       await new Promise((resolve) => setTimeout(resolve, Math.max(intervalMs, textLength / 100)));
