@@ -21,9 +21,9 @@ test("shows the cluster and an object, and keeps markup as text", async (context
     assert.equal(await page.locator("#error").textContent(), "");
   };
   const callMethod = async (method) => {
-    await page.getByLabel("Method").fill(method);
+    await page.locator("#methods").getByRole("button", { name: method, exact: true }).click();
     await page.getByLabel("Arguments").fill(JSON.stringify({ text: MARKUP }));
-    await page.getByRole("button", { name: "Call" }).click();
+    await page.getByRole("button", { name: "Call", exact: true }).click();
   };
   context.after(startLoad());
 
@@ -43,7 +43,16 @@ test("shows the cluster and an object, and keeps markup as text", async (context
   await checkPage("overview");
 
   await page.getByRole("link", { name: "Objects" }).click();
-  await page.locator("#object-list").getByRole("link", { name: "counter/console-0" }).click();
+  await waitForText("#object-list", "counter/console-1");
+  await page.getByLabel("ID prefix").fill(" counter/console-2 ");
+  await page.getByRole("button", { name: "Filter" }).click();
+  await waitForText("#object-list", /Tickcounter\/console-2/);
+  assert.deepEqual(await page.locator("#object-list a").allTextContents(), ["counter/console-2"]);
+  await page.locator("#object-list a").click();
+  await waitForText("#queries", "getCount");
+  await page.getByLabel("Object ID").fill(" counter/console-0 ");
+  await page.keyboard.press("Enter");
+  await waitForText("#object-id", "counter/console-0");
   await callMethod("write");
   await waitForText("#lease", /Ownerworker-\dEpoch[1-9]/);
   for (const selector of ["#call-result", "#state", "#inventory", "#events"]) await waitForText(selector, MARKUP);
@@ -57,6 +66,14 @@ test("shows the cluster and an object, and keeps markup as text", async (context
   await page.emulateMedia({ colorScheme: "dark" });
   await page.getByRole("link", { name: "Scripts" }).click();
   await waitForText("#releases", "active");
+  await waitForText("#script-errors", MARKUP);
+  const client = new LeaseholdClient({ urls, token });
+  context.after(() => client.close());
+  for (let index = 0; index < 120; index++) {
+    const call = client.call(`counter/console-${index % 6}`, "trade", { currency: index });
+    await assert.rejects(call, { code: "script_error" });
+  }
+  await waitForText("#script-errors td:first-child", /^120$/);
   await waitForText("#script-errors", MARKUP);
   await checkPage("scripts");
 

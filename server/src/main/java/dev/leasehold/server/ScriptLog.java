@@ -35,6 +35,7 @@ public final class ScriptLog implements Consumer<ScriptLogEntry> {
   private final Consumer<ScriptLogEntry> destination;
   private final Buffer consoleLines = new Buffer();
   private final Buffer errors = new Buffer();
+  private final ScriptErrorCounter errorCounter = new ScriptErrorCounter();
 
   /** Starts from the clock, so that numbers keep rising when the worker restarts. */
   private long lastSequence = System.currentTimeMillis() * 1000;
@@ -74,10 +75,17 @@ public final class ScriptLog implements Consumer<ScriptLogEntry> {
                 entry.callId(),
                 entry.release(),
                 entry.message().substring(0, MAX_MESSAGE_LENGTH) + " [truncated]");
+    if (bounded.level().equals(ScriptLogEntry.SCRIPT_ERROR)) {
+ errorCounter.countError(bounded);
+}
     if (retainEntry(bounded) <= MAX_FORWARDED_PER_SECOND) {
       destination.accept(bounded);
     }
   }
+
+  NodeResult.ErrorGroups listErrorGroups() {
+ return new NodeResult.ErrorGroups(errorCounter.listGroups());
+}
 
   NodeResult.Logs readEntries(NodeCommand.ReadLogs query) {
     List<NumberedEntry> entries;

@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import dev.leasehold.protocol.control.ScriptErrorGroup;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,7 @@ final class NodeRoutes {
   void register(Routes routes) {
     routes.addAdmin("GET", "/v1/admin/top", this::listCosts);
     routes.addAdmin("GET", "/v1/admin/logs", this::listLogs);
+    routes.addAdmin("GET", "/v1/admin/error-groups", _ -> listErrorGroups());
     routes.addAdmin("POST", "/v1/admin/nodes/{name}/drain", this::drainNode);
   }
 
@@ -134,6 +137,21 @@ final class NodeRoutes {
             lines.subList(Math.max(0, lines.size() - limit), lines.size()),
             "silentWorkers",
             answers.silentNodes()));
+  }
+
+  private RouteResponse listErrorGroups() {
+    ControlResponse.NodeResults answers =
+        cluster.runOnNodes(null, new NodeCommand.ListErrorGroups(), READ_TIMEOUT);
+    Map<ScriptErrorGroup.Key, ScriptErrorGroup> groups = new HashMap<>();
+    for (NodeResult result : answers.results().values()) {
+      if (result instanceof NodeResult.ErrorGroups(List<ScriptErrorGroup> workerGroups)) {
+        workerGroups.forEach(group -> groups.merge(group.computeKey(), group, ScriptErrorGroup::mergeWith));
+      }
+    }
+    // The order by first occurrence is stable while errors recur.
+    List<ScriptErrorGroup> newestFirst = groups.values().stream()
+        .sorted(Comparator.comparingLong(ScriptErrorGroup::firstTimeMillis).reversed()).toList();
+    return RouteResponse.json(Map.of("groups", newestFirst, "silentWorkers", answers.silentNodes()));
   }
 
   private RouteResponse drainNode(RouteRequest request) {

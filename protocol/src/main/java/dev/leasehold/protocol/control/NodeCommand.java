@@ -18,6 +18,10 @@ public sealed interface NodeCommand {
   @Tag(2)
   record ReadCosts(int limit) implements NodeCommand {}
 
+  /** Answered with {@link NodeResult.ErrorGroups}. */
+  @Tag(20)
+  record ListErrorGroups() implements NodeCommand {}
+
   /** Answered with the last {@code limit} matching entries, as {@link NodeResult.Logs}. */
   @Tag(3)
   record ReadLogs(

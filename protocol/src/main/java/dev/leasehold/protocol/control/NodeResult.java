@@ -15,6 +15,9 @@ public sealed interface NodeResult {
   @Tag(2)
   record Costs(CostReport report, List<MethodLatency> latencies) implements NodeResult {}
 
+  @Tag(20)
+  record ErrorGroups(List<ScriptErrorGroup> groups) implements NodeResult {}
+
   /** Sequence numbers rise on each worker, so a reader can skip the entries that it has seen. */
   record NumberedEntry(long sequence, ScriptLogEntry entry) {}
 

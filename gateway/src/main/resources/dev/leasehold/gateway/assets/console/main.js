@@ -1,5 +1,5 @@
 import { showCalls, showTrace } from "./call-pages.js";
-import { showObjects, showOverview, showScripts } from "./cluster-pages.js";
+import { openObjectList, showObjects, showOverview, showScripts } from "./cluster-pages.js";
 import { addSubmitListener, findElement } from "./dom.js";
 import { showObject } from "./object-page.js";
 import { Page } from "./page.js";
@@ -43,7 +43,9 @@ function showCurrentLocation() {
 }
 
 addSubmitListener(findElement(document, "#open-object"), ({ object }) => {
-  location.hash = `#object/${encodeURIComponent(object)}`;
+  const objectId = object.trim();
+  if (/^[^/]+\/[^/]+$/.test(objectId)) location.hash = `#object/${encodeURIComponent(objectId)}`;
+  else openObjectList(objectId);
 });
 findElement(document, "#sign-out").addEventListener("click", () => {
   sessionStorage.removeItem(TOKEN_KEY);
