@@ -29,7 +29,16 @@ export class Session {
   /** @type {Status} */
   status = { room: "", health: 0, gold: 0, items: [] };
   /** @type {Room} */
-  room = { name: "", description: "", exits: [], shop: null, occupants: [], omittedOccupantCount: 0, items: [], omittedItemCount: 0 };
+  room = {
+    name: "",
+    description: "",
+    exits: [],
+    shop: null,
+    occupants: [],
+    omittedOccupantCount: 0,
+    items: [],
+    omittedItemCount: 0,
+  };
 
   #player;
   #client;

@@ -66,7 +66,7 @@ export function describeRoom(room) {
   return [
     `${room.name}. ${room.description}`,
     `Here: ${room.occupants.map(({ name }) => name).join(", ")}${formatOmission(room.omittedOccupantCount)}.`,
-`On the ground: ${formatItems(room.items)}${formatOmission(room.omittedItemCount)}.`,
+    `On the ground: ${formatItems(room.items)}${formatOmission(room.omittedItemCount)}.`,
     `Exits: ${room.exits.join(", ")}.${room.shop ? " Try: shop" : ""}`,
   ].join("\n");
 }

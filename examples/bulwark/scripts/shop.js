@@ -75,7 +75,12 @@ export default defineObject({
   queries: {
     /** Returns one item of each kind in stock, since the others have the same price. */
     listStock(ctx) {
-      const itemsByKind = new Map(ctx.inventory.list().reverse().map((item) => [getKind(item), item]));
+      const itemsByKind = new Map(
+        ctx.inventory
+          .list()
+          .reverse()
+          .map((item) => [getKind(item), item]),
+      );
       return [...itemsByKind.values()].sort().map((item) => ({ item, price: getPrice(ctx.state.catalog, item) }));
     },
   },

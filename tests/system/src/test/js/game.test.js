@@ -126,6 +126,7 @@ test("several players share a world across a worker kill", async (context) => {
   await ann.runCommand("go north", "The door is closed");
   await ann.runCommand("open north", "The door is open");
   await ann.runCommand("go north", "Outer Yard");
+  await ann.runCommand("close south", /The door is open.*The door is closed/s);
   await ann.waitForText("#status", "100 gold · Carrying sword");
   await readUntil(/The sword has one holder: player\/guest-/);
   await readUntil(/Press Enter/);
@@ -174,7 +175,8 @@ async function checkChoiceOfOffers(seller, buyer) {
 }
 
 async function checkPlotGap(page) {
-  await page.waitForFunction('/M.+M/.test(document.querySelector("#rate-plot path").getAttribute("d"))');
+  // A second "move to" command follows a point.
+  await page.locator('#rate-plot path.series-0[d*="h0M"]').waitFor({ state: "attached" });
   const labelHeight = await page.evaluate('document.querySelector("#rate-plot text").getBoundingClientRect().height');
   assert.ok(labelHeight >= 12, `an axis label is ${labelHeight} px high`);
   await page.screenshot({ path: `${SCREENSHOT_DIRECTORY}/console-gap.png` });
@@ -202,7 +204,10 @@ async function checkCrowdedRoom(player, admin) {
   for (let index = 0; index < 12; index++) {
     await admin.call(`player/extra-${index}`, "beginSession");
     await admin.call(`player/extra-${index}`, "join", { name: `Extra ${index}` });
-    await admin.call("zone/millbrook", "placeItem", { item: `item/${index < 11 ? "stone" : "ruby"}-${index}`, holder: "room/square" });
+    await admin.call("zone/millbrook", "placeItem", {
+      item: `item/${index < 11 ? "stone" : "ruby"}-${index}`,
+      holder: "room/square",
+    });
   }
   await player.runCommand("look", /, Bob and 2 more\.\sOn the ground: (stone, ){9}stone and 2 more/);
   await player.runCommand("take ruby", "Bob picks up the ruby");

@@ -76,16 +76,16 @@ public final class ScriptLog implements Consumer<ScriptLogEntry> {
                 entry.release(),
                 entry.message().substring(0, MAX_MESSAGE_LENGTH) + " [truncated]");
     if (bounded.level().equals(ScriptLogEntry.SCRIPT_ERROR)) {
- errorCounter.countError(bounded);
-}
+      errorCounter.countError(bounded);
+    }
     if (retainEntry(bounded) <= MAX_FORWARDED_PER_SECOND) {
       destination.accept(bounded);
     }
   }
 
   NodeResult.ErrorGroups listErrorGroups() {
- return new NodeResult.ErrorGroups(errorCounter.listGroups());
-}
+    return new NodeResult.ErrorGroups(errorCounter.listGroups());
+  }
 
   NodeResult.Logs readEntries(NodeCommand.ReadLogs query) {
     List<NumberedEntry> entries;

@@ -202,7 +202,8 @@ public final class WorkerProcess implements NodeAgent, AutoCloseable {
           CompletableFuture.completedFuture(tracer.retainTraces(retain.calls()));
       case NodeCommand.ReadTrace(String callId) -> tracer.readTrace(callId);
       case NodeCommand.ListTraces(int limit) -> tracer.listTraces(limit);
-      case NodeCommand.ListErrorGroups _ -> CompletableFuture.completedFuture(scriptLog.listErrorGroups());
+      case NodeCommand.ListErrorGroups _ ->
+          CompletableFuture.completedFuture(scriptLog.listErrorGroups());
       case NodeCommand.ReadLogs query ->
           CompletableFuture.completedFuture(scriptLog.readEntries(query));
     };

@@ -12,12 +12,12 @@ import dev.leasehold.protocol.control.CostReport;
 import dev.leasehold.protocol.control.MethodLatency;
 import dev.leasehold.protocol.control.NodeCommand;
 import dev.leasehold.protocol.control.NodeResult;
+import dev.leasehold.protocol.control.ScriptErrorGroup;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import dev.leasehold.protocol.control.ScriptErrorGroup;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -145,13 +145,17 @@ final class NodeRoutes {
     Map<ScriptErrorGroup.Key, ScriptErrorGroup> groups = new HashMap<>();
     for (NodeResult result : answers.results().values()) {
       if (result instanceof NodeResult.ErrorGroups(List<ScriptErrorGroup> workerGroups)) {
-        workerGroups.forEach(group -> groups.merge(group.computeKey(), group, ScriptErrorGroup::mergeWith));
+        workerGroups.forEach(
+            group -> groups.merge(group.computeKey(), group, ScriptErrorGroup::mergeWith));
       }
     }
     // The order by first occurrence is stable while errors recur.
-    List<ScriptErrorGroup> newestFirst = groups.values().stream()
-        .sorted(Comparator.comparingLong(ScriptErrorGroup::firstTimeMillis).reversed()).toList();
-    return RouteResponse.json(Map.of("groups", newestFirst, "silentWorkers", answers.silentNodes()));
+    List<ScriptErrorGroup> newestFirst =
+        groups.values().stream()
+            .sorted(Comparator.comparingLong(ScriptErrorGroup::firstTimeMillis).reversed())
+            .toList();
+    return RouteResponse.json(
+        Map.of("groups", newestFirst, "silentWorkers", answers.silentNodes()));
   }
 
   private RouteResponse drainNode(RouteRequest request) {

@@ -11,6 +11,7 @@ import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
@@ -18,7 +19,6 @@ import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardRequest.ObjectFilter;
 import dev.leasehold.protocol.shard.ShardResponse.ObjectSummary;
-import dev.leasehold.protocol.release.TypeManifest;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -108,10 +108,17 @@ final class ObjectRoutes {
   private RouteResponse listMethods(RouteRequest request) {
     int release = cluster.getControl().getConfiguration().settings().activeRelease();
     TypeManifest type =
-        release == 0 ? null : ClusterAccess.awaitResult(cluster.getControl().fetchRelease(release))
-            .manifest().findType(RequestChecks.readText(request, "type", ""));
+        release == 0
+            ? null
+            : ClusterAccess.awaitResult(cluster.getControl().fetchRelease(release))
+                .manifest()
+                .findType(RequestChecks.readText(request, "type", ""));
     return RouteResponse.json(
-        Map.of("methods", type == null ? List.of() : type.methods(), "queries", type == null ? List.of() : type.queries()));
+        Map.of(
+            "methods",
+            type == null ? List.of() : type.methods(),
+            "queries",
+            type == null ? List.of() : type.queries()));
   }
 
   private static @Nullable String findQuarantineReason(ObjectHeader header) {

@@ -1,5 +1,12 @@
 /** @import { Page } from "./page.js" */
-import { addSubmitListener, createElement, createPageLink, renderDescriptionList, renderTable, updateChildren } from "./dom.js";
+import {
+  addSubmitListener,
+  createElement,
+  createPageLink,
+  renderDescriptionList,
+  renderTable,
+  updateChildren,
+} from "./dom.js";
 import { renderPlot } from "./plot.js";
 
 const PLOT_WINDOW_MS = 120_000;
@@ -75,17 +82,21 @@ export function showObjects(page, query) {
   const { prefix = "", after = "" } = Object.fromEntries(new URLSearchParams(query));
   page.findElement("#filter input").setAttribute("value", prefix);
   addSubmitListener(page.findElement("#filter"), (fields) => openObjectList(fields.prefix));
-  page.pollJson(`/v1/admin/objects?${new URLSearchParams({ limit: "100", prefix, after })}`, 5000, ({ objects, next }) => {
-    const nextQuery = String(new URLSearchParams({ prefix, after: next }));
-    renderTable(page.findElement("#object-list"), objects, {
-      Object: (object) => createPageLink("object", object.id),
-      Worker: (object) => object.worker,
-      Epoch: (object) => object.epoch,
-      Release: (object) => object.release,
-      Tick: (object) => object.tickNumber,
-    });
-    updateChildren(page.findElement("#next-page"), next ? [createPageLink("objects", nextQuery, "Next page")] : []);
-  });
+  page.pollJson(
+    `/v1/admin/objects?${new URLSearchParams({ limit: "100", prefix, after })}`,
+    5000,
+    ({ objects, next }) => {
+      const nextQuery = String(new URLSearchParams({ prefix, after: next }));
+      renderTable(page.findElement("#object-list"), objects, {
+        Object: (object) => createPageLink("object", object.id),
+        Worker: (object) => object.worker,
+        Epoch: (object) => object.epoch,
+        Release: (object) => object.release,
+        Tick: (object) => object.tickNumber,
+      });
+      updateChildren(page.findElement("#next-page"), next ? [createPageLink("objects", nextQuery, "Next page")] : []);
+    },
+  );
 }
 
 /** @param {string} prefix */

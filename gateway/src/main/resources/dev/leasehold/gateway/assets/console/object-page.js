@@ -25,10 +25,14 @@ export function showObject(page, objectId) {
     renderObject(page, object),
   );
   showEvents(page, client, objectId);
-  page.pollJson(`/v1/admin/methods?type=${encodeURIComponent(objectId.split("/")[0])}`, 5000, ({ methods, queries }) => {
-    renderMethodButtons(page.findElement("#methods"), "Methods:", methods);
-    renderMethodButtons(page.findElement("#queries"), "Queries:", queries);
-  });
+  page.pollJson(
+    `/v1/admin/methods?type=${encodeURIComponent(objectId.split("/")[0])}`,
+    5000,
+    ({ methods, queries }) => {
+      renderMethodButtons(page.findElement("#methods"), "Methods:", methods);
+      renderMethodButtons(page.findElement("#queries"), "Queries:", queries);
+    },
+  );
   page.findElement("#method-buttons").addEventListener("click", ({ target }) => {
     if (!(target instanceof HTMLButtonElement)) return;
     /** @type {HTMLInputElement} */ (page.findElement("#call [name=method]")).value = target.textContent;
@@ -42,7 +46,11 @@ export function showObject(page, objectId) {
     output.replaceChildren();
     try {
       output.append(
-        formatJson(await client.call(objectId, method.trim(), JSON.parse(args.trim() || "{}"), { caller: caller.trim() || undefined })),
+        formatJson(
+          await client.call(objectId, method.trim(), JSON.parse(args.trim() || "{}"), {
+            caller: caller.trim() || undefined,
+          }),
+        ),
       );
     } catch (error) {
       const refusal =

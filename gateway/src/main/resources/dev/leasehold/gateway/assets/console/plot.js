@@ -24,8 +24,7 @@ export function renderPlot(container, samples, series) {
     Math.max(1, ...getters.flatMap((getValue) => samples.map((sample) => getValue(sample) ?? 0))),
   );
   /** @param {number} timeMillis */
-  const computeX = (timeMillis) =>
-    right - ((nowMs - timeMillis) / windowMs) * (right - AREA.left);
+  const computeX = (timeMillis) => right - ((nowMs - timeMillis) / windowMs) * (right - AREA.left);
   /** @param {number} value */
   const computeY = (value) => AREA.bottom - (value / axisMaximum) * (AREA.bottom - AREA.top);
 
@@ -45,7 +44,8 @@ export function renderPlot(container, samples, series) {
     const values = samples.map(getValue);
     /** @param {number} index */
     const startsLine = (index) =>
-      values[index - 1] === undefined || samples[index].timeMillis - samples[index - 1].timeMillis > MAX_SAMPLE_INTERVAL_MS;
+      values[index - 1] === undefined ||
+      samples[index].timeMillis - samples[index - 1].timeMillis > MAX_SAMPLE_INTERVAL_MS;
     const commands = values.map((value, index) =>
       value === undefined
         ? ""
