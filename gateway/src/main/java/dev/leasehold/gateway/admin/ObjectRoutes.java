@@ -51,7 +51,7 @@ final class ObjectRoutes {
 
   void register(Routes routes) {
     routes.addAdmin("GET", "/v1/admin/objects", this::listObjects);
-    routes.addAdmin("GET", "/v1/admin/methods", this::listMethods);
+    routes.addAdmin("GET", "/v1/admin/type-methods", this::listMethods);
     routes.addAdmin(
         "POST", "/v1/admin/objects/move", request -> moveObject(request.readJson(MoveBody.class)));
     routes.addAdmin(

@@ -26,7 +26,7 @@ export function showObject(page, objectId) {
   );
   showEvents(page, client, objectId);
   page.pollJson(
-    `/v1/admin/methods?type=${encodeURIComponent(objectId.split("/")[0])}`,
+    `/v1/admin/type-methods?type=${encodeURIComponent(objectId.split("/")[0])}`,
     5000,
     ({ methods, queries }) => {
       renderMethodButtons(page.findElement("#methods"), "Methods:", methods);
