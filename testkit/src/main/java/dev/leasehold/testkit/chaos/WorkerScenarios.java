@@ -16,6 +16,10 @@ import java.util.Map;
 
 /** Scenarios in which a worker is killed or paused. */
 final class WorkerScenarios {
+  /** Half the shortest lease. A failover cannot be faster, since a lease is renewed every quarter. */
+  private static final long MIN_INTERRUPTION_MILLIS = 200;
+
+
   private WorkerScenarios() {}
 
   static void killWorker(ScenarioRun run) throws Exception {
@@ -192,7 +196,7 @@ final class WorkerScenarios {
           && first != null
           && last != null
           && first.timeMillis() < killMillis
-          && last.timeMillis() > killMillis + 500) {
+          && last.timeMillis() > killMillis + MIN_INTERRUPTION_MILLIS) {
         handlerCount++;
       }
     }
