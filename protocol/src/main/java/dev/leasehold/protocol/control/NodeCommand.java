@@ -45,6 +45,6 @@ public sealed interface NodeCommand {
   record ListTraces(int limit) implements NodeCommand {}
 
   /** Answered with {@link NodeResult.ReleaseStatistics}. */
-  @Tag(20)
+  @Tag(21)
   record ReadReleaseStatistics(int release) implements NodeCommand {}
 }

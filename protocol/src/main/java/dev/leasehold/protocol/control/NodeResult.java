@@ -33,7 +33,7 @@ public sealed interface NodeResult {
   record TracedCalls(List<TracedCall> calls) implements NodeResult {}
 
   /** One worker's recent work on a canary or on its base release. */
-  @Tag(20)
+  @Tag(21)
   record ReleaseStatistics(List<FunctionActivity> functions, List<MethodLatency> latencies)
       implements NodeResult {}
 }

@@ -2,15 +2,21 @@ package dev.leasehold.script.graal;
 
 import com.oracle.truffle.api.frame.VirtualFrame;
 import com.oracle.truffle.api.instrumentation.Tag;
+import com.oracle.truffle.api.nodes.Node;
+import com.oracle.truffle.api.nodes.NodeUtil;
 import com.oracle.truffle.api.source.SourceSection;
 import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.nodes.JavaScriptNode;
 import com.oracle.truffle.js.nodes.NodeFactory;
+import com.oracle.truffle.js.nodes.access.JSConstantNode;
 import com.oracle.truffle.js.nodes.access.JSReadFrameSlotNode;
 import com.oracle.truffle.js.nodes.access.JSTargetableNode;
 import com.oracle.truffle.js.nodes.access.JSWriteFrameSlotNode;
+import com.oracle.truffle.js.nodes.access.OptionalChainNode;
 import com.oracle.truffle.js.nodes.access.WriteElementNode;
 import com.oracle.truffle.js.nodes.access.WritePropertyNode;
+import com.oracle.truffle.js.nodes.control.EmptyNode;
+import com.oracle.truffle.js.nodes.control.SuspendNode;
 import com.oracle.truffle.js.nodes.function.BlockScopeNode;
 import com.oracle.truffle.js.nodes.function.FunctionBodyNode;
 import com.oracle.truffle.js.runtime.JSContext;
@@ -19,6 +25,7 @@ import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.ScriptOrModule;
 import com.oracle.truffle.js.runtime.objects.Undefined;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,7 +149,8 @@ class ScriptNodeFactory extends NodeFactory {
 
   @Override
   public JavaScriptNode createFunctionCall(
-      JSContext context, JavaScriptNode function, JavaScriptNode[] arguments) {
+      JSContext context, JavaScriptNode callee, JavaScriptNode[] arguments) {
+    JavaScriptNode function = restoreReceiver(callee);
     return SuspendingMethodCall.isNeededFor(function, arguments)
         ? new SuspendingMethodCall(
             (JSTargetableNode) function,
@@ -152,7 +160,72 @@ class ScriptNodeFactory extends NodeFactory {
 
   @Override
   public JavaScriptNode createOptionalChain(JavaScriptNode chain) {
-    return chain instanceof PropertyNodes.Deletion ? chain : super.createOptionalChain(chain);
+    return chain instanceof PropertyNodes.Deletion
+        ? chain
+        : super.createOptionalChain(boxSuspendingAccess(chain));
+  }
+
+  @Override
+  public JavaScriptNode createOptionalChainShortCircuit(JavaScriptNode value) {
+    return super.createOptionalChainShortCircuit(boxSuspendingAccess(value));
+  }
+
+  /** GraalJS would ask integer arithmetic for a double, which gives wrong results. */
+  @Override
+  public JavaScriptNode createArrayLiteral(JSContext context, JavaScriptNode[] elements) {
+    return super.createArrayLiteral(
+        context,
+        Stream.of(elements)
+            .map(
+                element ->
+                    element instanceof JSConstantNode || element instanceof EmptyNode
+                        ? element
+                        : new BoxedValue(element))
+            .toArray(JavaScriptNode[]::new));
+  }
+
+  /**
+   * GraalJS saves the operands of a suspending access only if its parent accepts any node in its
+   * place. The nodes of an optional chain do not, so the operands would be evaluated twice.
+   */
+  private static JavaScriptNode boxSuspendingAccess(JavaScriptNode node) {
+    return node instanceof JSTargetableNode
+            && NodeUtil.findFirstNodeInstance(node, SuspendNode.class) != null
+        ? new BoxedValue(node)
+        : node;
+  }
+
+  /** Reverses {@link #boxSuspendingAccess}, because a call needs the target of its access. */
+  private JavaScriptNode restoreReceiver(JavaScriptNode callee) {
+    for (Node child : callee.getChildren()) {
+      if (child instanceof BoxedValue boxed) {
+        if (callee instanceof OptionalChainNode) {
+          return super.createOptionalChain(boxed.value);
+        } else if (callee instanceof OptionalChainNode.ShortCircuitNode) {
+          return super.createOptionalChainShortCircuit(boxed.value);
+        }
+      }
+    }
+    return callee instanceof BoxedValue boxed ? boxed.value : callee;
+  }
+
+  /** Hides a node's class and its methods for primitive results. */
+  private static final class BoxedValue extends JavaScriptNode {
+    @Child private JavaScriptNode value;
+
+    BoxedValue(JavaScriptNode value) {
+      this.value = value;
+    }
+
+    @Override
+    public Object execute(VirtualFrame frame) {
+      return value.execute(frame);
+    }
+
+    @Override
+    protected JavaScriptNode copyUninitialized(Set<Class<? extends Tag>> materializedTags) {
+      return new BoxedValue(cloneUninitialized(value, materializedTags));
+    }
   }
 
   /** The body of a function or generator, which counts toward {@link Realm#MAX_CALL_DEPTH}. */

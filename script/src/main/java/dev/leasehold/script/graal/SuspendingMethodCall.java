@@ -42,7 +42,9 @@ final class SuspendingMethodCall extends JavaScriptNode implements ResumableNode
         function instanceof OptionalChainNode.ShortCircuitTargetableNode optional
             ? optional.getExpressionNode()
             : function;
-    return (access instanceof PropertyNode || access instanceof ReadElementNode)
+    return (access instanceof PropertyNode
+            || access instanceof ReadElementNode
+            || access instanceof OptionalChainNode.OptionalTargetableNode)
         && Stream.concat(Stream.of(function), Stream.of(arguments))
             .anyMatch(
                 operand -> NodeUtil.findFirstNodeInstance(operand, SuspendNode.class) != null);

@@ -35,7 +35,10 @@ class ValueEncoder {
 
   final ByteWriter output = new ByteWriter(48);
 
-  /** Numbers the shared key tables that were written, from 1. */
+  /** The decoder numbers every key list of a shareable size, also that of a private table. */
+  private int keyTableCount;
+
+  /** The numbers, from 1, of the shared key tables that were written. */
   private @Nullable Map<KeyTable, Integer> keyTableNumbers;
 
   final void writeInt(int value) {
@@ -101,11 +104,14 @@ class ValueEncoder {
       if (keyTableNumbers == null) {
         keyTableNumbers = new HashMap<>();
       }
-      Integer number = keyTableNumbers.putIfAbsent(keys, keyTableNumbers.size() + 1);
+      Integer number = keyTableNumbers.putIfAbsent(keys, keyTableCount + 1);
       if (number != null) {
         writeHeaderFields(tag, nodeId, number);
         return;
       }
+    }
+    if (object.size() <= KeyTable.MAX_SHARED_KEYS) {
+      keyTableCount++;
     }
     writeHeaderFields(tag, nodeId, 0);
     output.writeInt(object.size());

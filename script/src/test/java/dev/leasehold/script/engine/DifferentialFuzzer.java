@@ -88,7 +88,7 @@ public final class DifferentialFuzzer implements AutoCloseable {
       thread.join();
     }
     System.out.printf(
-        "%s of %d programs ran, %s were skipped, and %d differ. Of their methods, %s fail in Node.js too, and %s were not compiled.%n",
+        "%s of %d programs ran, %s were compared with Node.js only in part, and %d differ. Of their methods, %s fail in Node.js too, and %s were not compiled.%n",
         totals.programCount,
         programCount,
         totals.skippedCount,
@@ -155,9 +155,15 @@ public final class DifferentialFuzzer implements AutoCloseable {
       String actual =
           replies.stream().map(DifferentialFuzzer::formatReply).collect(Collectors.joining(" "));
       int index = Arrays.mismatch(expected.toCharArray(), actual.toCharArray());
-      if (index >= 0 && replies.stream().anyMatch(DifferentialFuzzer::concernsRemovedContainer)) {
+      int comparableLength =
+          replies.stream()
+              .takeWhile(reply -> !concernsRemovedContainer(reply))
+              .mapToInt(reply -> formatReply(reply).length() + 1)
+              .sum();
+      if (index >= comparableLength && variant.getKey().equals("compiled")) {
+        // From this reply on, the other variants are compared with this one instead of Node.js.
         totals.skippedCount.incrementAndGet();
-        return;
+        expected = actual;
       } else if (index >= 0) {
         String difference =
             "seed %d, %s:%n  expected %s%n  actual   %s"

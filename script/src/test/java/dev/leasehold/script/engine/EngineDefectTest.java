@@ -176,4 +176,60 @@ class EngineDefectTest {
                 + statement
                 + " } } });"));
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", INTERPRETED})
+  void keepsIntegerResultsWhereDoubleIsExpected(String prefix) {
+    String source =
+        "function compute(n, half) {"
+            + prefix
+            + """
+              let local = half;
+              local = n % 7;
+              const object = { value: half };
+              object.value = n - 1;
+              const list = [half];
+              list[0] = n * 3;
+              const typed = new Float64Array(1);
+              typed[0] = n % 7;
+              const pairs = [[half, n % 7], [half, 2147483647 - n], [half, n * 3], [half, n / 2], [half, -n], [half, n + 1]];
+              return [half, ...pairs.map((pair) => pair[1]), local, object.value, list[0], typed[0]];
+            }
+            const run = () => [...new Set([1, 2, 3].map(() => compute(10, 0.5).join()))];
+            """;
+    assertThat(createObject(source).call("run"))
+        .isEqualTo("['0.5,3,2147483637,30,5,-10,11,3,9,30,3']");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "next()[await 'a']",
+        "next()[await 'a']?.b",
+        "(next()[await 'a'])?.b?.(1)",
+        "next()[await 'a'].b?.(1)",
+        "next()?.[await 'a']",
+        "next()?.a[await 'b'](1)",
+        "next()?.a[await 'b']?.(1)",
+        "(next()?.a[await 'b'])(1)",
+        "next()?.[await 'a'][await 'b']",
+        "delete next()?.[await 'a'].b",
+        "next().missing?.[await 'a'].b(1)",
+        "next()?.a?.b?.(await 1)",
+        "next().a.b?.(await 1)",
+        "next().a[await 'b']?.(1)",
+        "next()[await 'a']?.b(1)",
+        "(await next())?.a.b?.(1)",
+        "(await next()).a.b?.(await 1)",
+        "next()[await 'missing']?.b?.(1)"
+      })
+  void evaluatesEachLinkOfSuspendingChainOnce(String expression) {
+    String source =
+        "async function run() { let count = 0; const next = () => (count++, { a: { b() { return this.b.name; } } });"
+            + INTERPRETED
+            + "const value = "
+            + expression
+            + "; return count; }";
+    assertThat(createObject(source).call("run")).isEqualTo("1");
+  }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.Invocation;
 import dev.leasehold.script.LoadedRelease;
+import dev.leasehold.script.ScriptEngine;
 import dev.leasehold.script.ScriptInstance;
 import dev.leasehold.script.StepResult;
 import java.util.concurrent.CompletableFuture;
@@ -116,5 +117,37 @@ class SemanticsTest {
     assertThat(reply.attachment()).containsExactly(42);
     assertThat(instance.hasDelta()).isFalse();
     assertThat(instance.listUnloggedQueries()).isEmpty();
+  }
+
+  @Test
+  void reloadsKeysOfObjectsAfterRemovedContainerGainedKey() {
+    String source =
+        """
+        export default defineObject({ methods: {
+          async change(ctx) {
+            const bag = ctx.state.bag = { a: 1 };
+            delete ctx.state.bag;
+            bag.list = [{ x: 1 }, { x: 2 }];
+            ctx.state.other = bag;
+          },
+          async changeLater(ctx) {
+            const bag = ctx.state.other;
+            delete ctx.state.other;
+            await ctx.call("peer/1", "echo", {});
+            bag.more = [{ y: 1 }, { y: 2 }];
+            await ctx.call("peer/1", "echo", {});
+            ctx.state.other = bag;
+          },
+          getBag: (ctx) => ctx.state.other,
+        } });
+        """;
+    try (ScriptEngine engine = new GraalEngine(null, true)) {
+      TestObject object =
+          new TestObject(TestObject.compile(engine, source), ReloadMode.FROM_DELTAS);
+      object.call("change");
+      object.call("changeLater");
+      assertThat(object.call("getBag").replace('"', '\''))
+          .isEqualTo("{'a':1,'list':[{'x':1},{'x':2}],'more':[{'y':1},{'y':2}]}");
+    }
   }
 }

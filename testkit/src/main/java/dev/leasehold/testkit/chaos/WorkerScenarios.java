@@ -16,9 +16,10 @@ import java.util.Map;
 
 /** Scenarios in which a worker is killed or paused. */
 final class WorkerScenarios {
-  /** Half the shortest lease. A failover cannot be faster, since a lease is renewed every quarter. */
+  /**
+   * Half the shortest lease. A failover cannot be faster, since a lease is renewed every quarter.
+   */
   private static final long MIN_INTERRUPTION_MILLIS = 200;
-
 
   private WorkerScenarios() {}
 

@@ -64,7 +64,8 @@ final class FramePacer extends LeaderTerm.BufferedOutput {
       if (itemCount > 0) {
         delays.add(delayNanos);
         long debtNanos = Math.max(nextFrameNanos - now, -BURST_NANOS);
-        long frameNanos = Math.clamp(ROUND_NANOS / (waiting.size() + 1), MIN_FRAME_NANOS, MAX_FRAME_NANOS);
+        long frameNanos =
+            Math.clamp(ROUND_NANOS / (waiting.size() + 1), MIN_FRAME_NANOS, MAX_FRAME_NANOS);
         nextFrameNanos = now + debtNanos + frameNanos - itemCount * frameNanos / ITEMS_PER_FRAME;
       }
     }
