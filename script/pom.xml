@@ -46,12 +46,8 @@
               <systemPropertyVariables>
                 <leasehold.script.compiler>false</leasehold.script.compiler>
               </systemPropertyVariables>
-              <!-- These test the compiler itself, or select the mode on their own. -->
-              <excludes>
-                <exclude>**/DifferentialTest</exclude>
-                <exclude>**/LanguageTest</exclude>
-                <exclude>**/Memory*Test</exclude>
-              </excludes>
+              <!-- Not excludes, which -Dtest overrides. -->
+              <excludedGroups>compiler</excludedGroups>
             </configuration>
           </execution>
         </executions>

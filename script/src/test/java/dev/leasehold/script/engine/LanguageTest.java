@@ -9,9 +9,11 @@ import dev.leasehold.script.LoadedRelease;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Compiled code keeps the language's semantics. */
+@Tag("compiler")
 class LanguageTest {
   @Test
   void runsAsyncCodeAndDestructuringLikeUnmodifiedEngine() throws IOException {

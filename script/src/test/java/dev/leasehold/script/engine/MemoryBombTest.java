@@ -12,10 +12,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs in a JVM of its own, whose heap is small enough to fill quickly. */
+@Tag("compiler")
 class MemoryBombTest {
   private static final String SOURCE =
       """

@@ -17,9 +17,11 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Neither hot swaps nor the data of finished handlers accumulate in memory. */
+@Tag("compiler")
 class MemoryLeakTest {
   private static final String SOURCE =
       """

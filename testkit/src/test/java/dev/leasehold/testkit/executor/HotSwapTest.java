@@ -61,9 +61,9 @@ class HotSwapTest extends ExecutorTestBase {
     JsonNode document = inspect("actor/a");
     assertThat(document.get("tickNumber").asLong()).isGreaterThanOrEqualTo(tickNumber + 2);
     assertThat(document.get("stateVersion").asInt()).isEqualTo(2);
-    cluster.runFor(Duration.ofSeconds(4));
+    cluster.runFor(Duration.ofSeconds(6));
     assertThat(inspect("actor/a").get("tickNumber").asLong())
-        .isGreaterThanOrEqualTo(tickNumber + 4);
+        .isGreaterThanOrEqualTo(document.get("tickNumber").asLong() + 3);
   }
 
   @Test
