@@ -12,7 +12,7 @@ a model that wrote none of the product read the versions in `pom.xml`: the sourc
 | Library | Assumption | What the source does | Effect | Fix and test |
 |---|---|---|---|---|
 | SOFAJRaft | No append is acknowledged after a write error | `checkAndResolveConflict` removes entries that are already in memory. `StableClosureEventHandler.onEvent` answers the empty request with OK, without reading `hasError` | A follower whose write stalled and then failed acknowledged the resent entry, so a commit could rest on one disk. Reproduced | `RaftEndpoint` answers with an error once the log has failed. `RecoveredVoterTest` |
-| | Waiting for the log always ends | After a failed write, `AppendBatcher.flush` returns null, `onEvent` throws, and `getLastLogId(true)` waits forever | An election at that moment takes one of the shared timer threads, of which there is one per core. With all taken, no group of the node campaigns. Derived, not reproduced | `ElectionTimerFactory` runs timeouts on a growing pool. The thread still leaks. `ElectionTimerFactoryTest` |
+| | Waiting for the log always ends | After a failed write, `AppendBatcher.flush` returns null, `onEvent` throws, and `getLastLogId(true)` waits forever | An election at that moment takes one of the shared timer threads, of which there is one per core. With all taken, no group of the node campaigns. Derived, not reproduced | Timeouts run on a growing pool. The thread still leaks. `NodeResourcesTest` |
 | | Verifying the working database verifies the snapshot that peers copy | `LocalSnapshotCopier` copies every file unchecked, and the working database shares only the table files that are still live | The leader resent a damaged snapshot until its next one, and the peer moved each copy to `corrupt/`. Reproduced: no recovery in 30 s | `ReplicaFiles.verifySnapshot`. `DiskFaultTest` |
 | | A copied file was written completely | `CopySession.onFinished` ignores an error from the last flush and sync | A short file is published | None needed: every received snapshot is verified before use. A failed sync alone would show at a later start |
 | | A term is stored before it is used | `stepDown` only logs a failed write | | None needed: `VoteStorage` stops the replica, and the recovery gate takes the term from the peers |

@@ -18,3 +18,20 @@ reading, by a reviewer who wrote none of them.
 
 `ReleaseChecker` still exempts every object that an unanswered chain, fan-out or trade has visited, even if the handler
 there has ended. Refused handlers log no end, so the history cannot tell. `HotSwapTest` covers that order exactly.
+
+## Second review
+
+Another reviewer read the remaining changes, and the edits above.
+
+| Change | Verdict | Action |
+|---|---|---|
+| A handler counts as interrupted 200 ms after the kill, not 500. With 400 ms leases, `auction-kill` failed twice on 8 cores because none waited that long | Weaker: a slow chain could pass uninterrupted | The operation must also have an entry that a new owner wrote on a victim's object |
+| `HotSwapTest`'s restored assertion | Weaker: ticks before the migration counted | It counts from the migration |
+| `ElectionTimerFactoryTest` deleted | No successor | `NodeResourcesTest` blocks the pool on which elections now run. It does not check that `Elections` uses that pool |
+| `ReplicaPlacementTest` lost its leader distribution | Weaker | `LeaderPolicyTest.spreadsLeadersOverNodes`, with the same bounds |
+| `StoreNodeTest` no longer expects the control group's leader on its own node | Weaker, as intended: the control group is not moved for balance | None |
+| `ForwarderTest`, fuzz targets, the clients' retry tests, `RecoveredVoterTest`, `RecoveryGateTest`, `CheckpointScheduleTest`, `OperatorClusterTest`, `CommandApplierTest`, other scenarios | As strict | None |
+
+In `game.test.js`, another player now observes the event after the kill; a third reader found that as strict. The actions in this table
+have had no review. Nor have the changes to `ArchitectureTest`, `StoredFormatClusterTest`, `WorldVerifierTest`, `FaultInjector`,
+`ControlGroupTest` and the exchange tests.

@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.Reachability;
 import dev.leasehold.store.peer.ReplicaStatus;
+import dev.leasehold.store.peer.StoreMember;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaderPolicyTest {
   private static NodeStatus createNode(
@@ -64,5 +69,54 @@ class LeaderPolicyTest {
 
     assertThat(new LeaderPolicy(0, List.of(leader, peer)).chooseTransfer(leader, List.of(peer)))
         .isEqualTo(expectedReason == null ? null : new LeaderPolicy.Transfer("a", expectedReason));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 6, 12})
+  void spreadsLeadersOverNodes(int nodeCount) {
+    List<Integer> groupIds = IntStream.range(0, 24).boxed().toList();
+    List<String> names = IntStream.range(0, nodeCount).mapToObj(index -> "n" + index).toList();
+    ReplicaPlacement placement =
+        new ReplicaPlacement(
+            groupIds,
+            names.stream().map(name -> new StoreMember(name, "", null, false, 1, 3)).toList());
+    List<String> leaders = new ArrayList<>();
+    groupIds.forEach(id -> leaders.add(Collections.min(placement.getReplicaNames(id))));
+    Function<String, NodeStatus> getStatus =
+        name ->
+            new NodeStatus(
+                "test",
+                24,
+                name,
+                "",
+                true,
+                false,
+                true,
+                0,
+                new Reachability(1, 1, 2, 24),
+                List.of(),
+                groupIds.stream()
+                    .filter(id -> placement.getReplicaNames(id).contains(name))
+                    .map(
+                        id ->
+                            new ReplicaStatus(
+                                id, 1, leaders.get(id).equals(name), 0, false, 1, List.of()))
+                    .toList());
+
+    for (int round = 0; round < 24; round++) {
+      for (int id : groupIds) {
+        List<NodeStatus> nodes = placement.getReplicaNames(id).stream().map(getStatus).toList();
+        LeaderPolicy.Transfer transfer =
+            new LeaderPolicy(id, nodes).chooseTransfer(getStatus.apply(leaders.get(id)), nodes);
+        if (transfer != null) {
+          leaders.set(id, transfer.successorName());
+        }
+      }
+    }
+
+    for (String name : names) {
+      assertThat(Collections.frequency(leaders, name))
+          .isBetween(24 / nodeCount - 1, 24 / nodeCount + 2);
+    }
   }
 }

@@ -103,10 +103,11 @@ final class WorkerScenarios {
     CheckedLoad load = run.startLoad(run.createMixedOptions(/* usesShortTimeouts= */ true));
     load.startChains(12, 24);
     load.waitForSuccesses(80);
-    run.killNode(run.findWorkerWithMostObjects(run.listCounterIds()).worker());
+    Ownership target = run.findWorkerWithMostObjects(run.listCounterIds());
+    run.killNode(target.worker());
     long killMillis = System.currentTimeMillis();
     run.writeAllCounters();
-    requireInterruptedHandlers(run, run.finishAndCheck(), "chain", "/exit0", killMillis);
+    requireInterruptedHandlers(run, run.finishAndCheck(), target, "chain", "/exit0", killMillis);
   }
 
   static void killAuctionWorker(ScenarioRun run) throws Exception {
@@ -137,7 +138,7 @@ final class WorkerScenarios {
     load.waitForSuccesses(run.fullSize ? 10_000 : 100);
     History history = run.finishAndCheck();
     requireHigherEpochs(history, target);
-    requireInterruptedHandlers(run, history, "purchase", "/end", killMillis);
+    requireInterruptedHandlers(run, history, target, "purchase", "/end", killMillis);
   }
 
   /**
@@ -186,7 +187,12 @@ final class WorkerScenarios {
 
   /** Requires that some handlers began before the kill and ended only after the failover. */
   private static void requireInterruptedHandlers(
-      ScenarioRun run, History history, String method, String endSuffix, long killMillis) {
+      ScenarioRun run,
+      History history,
+      Ownership target,
+      String method,
+      String endSuffix,
+      long killMillis) {
     int handlerCount = 0;
     for (Call call : history.getCalls()) {
       Operation operation = call.operation();
@@ -197,7 +203,14 @@ final class WorkerScenarios {
           && first != null
           && last != null
           && first.timeMillis() < killMillis
-          && last.timeMillis() > killMillis + MIN_INTERRUPTION_MILLIS) {
+          && last.timeMillis() > killMillis + MIN_INTERRUPTION_MILLIS
+          // Only a new owner can have written such an entry.
+          && target.epochs().keySet().stream()
+              .flatMap(object -> history.getLog(object).getEntries().stream())
+              .anyMatch(
+                  entry ->
+                      entry.timeMillis() > killMillis
+                          && entry.token().startsWith(operation.token() + "/"))) {
         handlerCount++;
       }
     }

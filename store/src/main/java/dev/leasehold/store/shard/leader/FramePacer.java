@@ -12,15 +12,10 @@ import java.util.ArrayDeque;
  * links wait longer and frames grow. See journal/frame-pacing.md.
  */
 final class FramePacer extends LeaderTerm.BufferedOutput {
-  /** The waiting links share this period, at 8,000 to 30,000 empty frames a second. */
-  private static final long ROUND_NANOS = 6_000_000;
+  /** The budget is 8,000 frames a second, plus one for about every 16 items. */
+  private static final long FRAME_NANOS = 125_000;
 
-  private static final long MIN_FRAME_NANOS = 33_000;
-  private static final long MAX_FRAME_NANOS = 125_000;
-
-  /** This many items add one frame to the budget. */
-  private static final int ITEMS_PER_FRAME = 16;
-
+  private static final long ITEM_NANOS = 8_000;
   private static final long MIN_TIMER_NANOS = 250_000;
   private static final long BURST_NANOS = 2_000_000;
 
@@ -64,9 +59,7 @@ final class FramePacer extends LeaderTerm.BufferedOutput {
       if (itemCount > 0) {
         delays.add(delayNanos);
         long debtNanos = Math.max(nextFrameNanos - now, -BURST_NANOS);
-        long frameNanos =
-            Math.clamp(ROUND_NANOS / (waiting.size() + 1), MIN_FRAME_NANOS, MAX_FRAME_NANOS);
-        nextFrameNanos = now + debtNanos + frameNanos - itemCount * frameNanos / ITEMS_PER_FRAME;
+        nextFrameNanos = now + debtNanos + FRAME_NANOS - itemCount * ITEM_NANOS;
       }
     }
     if (!waiting.isEmpty() && !isTimerSet) {
