@@ -20,3 +20,5 @@ One process uses few cores, probably because module parsing and class definition
 
 ## After the fixes
 
+275,088 programs ran without a difference: 100,032 each from seeds 1,000,000 and 2,000,000, and 75,024 of the range from 3,000,000,
+which no fix had seen. 493 of them were compared with Node.js only in part.

@@ -20,3 +20,10 @@ The first two were rejected by reasoning, not measured again. The budget is 8,00
 The guess that the budget bounds both directions was wrong for many workers. Ticks and clients' calls start frames that answer nothing,
 so 400 executors and 200 gateways sent the leader 36,000 frames a second. One connection per worker process would merge those; it is
 not built.
+
+## A wider budget did not help
+
+At scale 0.5 on 201 workers, latency also grew without bound, and I blamed the wait for a frame. Letting the budget rise to 30,000 frames
+a second when many links wait did not hold that load either. The leader sent only 9,700 frames a second, because its sequencer's queue
+was 46 ms long, with 57,000 frames a second arriving. That run's leader had 12% steal time, so the comparison is disturbed. The change
+was reverted for lack of a measured gain.
