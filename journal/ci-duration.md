@@ -28,3 +28,5 @@ objects, which `deploy` now refuses, because it removes their types.
 election during the load. The median `append` already took 0.4 to 1.2 s before the deployment began, and the first trades to
 reach their 10 s timeout were sent before it too. Latency fell to 0.1 s within 26 s. That suggests cold JVMs on saturated cores,
 not the migration; no profile confirms it. In `GuaranteesClusterTest`, with the cache, the scenario passed.
+
+A whole run of d6408e9 in a clean clone took 23 min 13 s on 2 cores, with dependencies already cached.

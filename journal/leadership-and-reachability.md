@@ -47,6 +47,9 @@ With the same seed, all objects then answered 3.5 s after that deployment, and a
 
 ## Not covered
 
+- `chaos --seed 606` failed its liveness check, the only one of seeds 600 to 631. Five links had failed, and one worker reached only a
+  store node that led a shard. The worker kept its objects, but could not load a new release, apparently because that node did not
+  reach the control group's leader. It is not fixed.
 - A leader compares only the nodes that it reaches. If workers reach only C, and the leader A reaches only B, nothing moves.
 - JRaft refuses a transfer while a new voter is catching up.
 - The gateway of a worker in the cut-off third answers `unavailable` for that shard. Its clients need another gateway.

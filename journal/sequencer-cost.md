@@ -48,3 +48,25 @@ Recovery is measured from outside, until no stalled command is open.
 Recovery is slow because the sequencer has little spare capacity with which to catch up. The first restarted replica caught up in
 about 55 s. The second was not ready after 143 s, the load collapsed, and the run ended without its final check. Its logs were not kept, so
 the cause is unproven; the 25 GB disk, shared by three replicas, may have been full.
+
+## Faults at half load
+
+Seed 131, scale 0.5, TLS, 10 workers, on the code that followed d6408e9. Steal was at most 0.3 cores, but the host was slow: scale 0.4 took 17.6 cores
+there (workers 11.7, against [6.2 to 6.7](compiler-and-jit-options.md) on another host and an earlier commit), and an idle chain 11 ms. An executor's
+profile was flat, with 0.4% in tracing, so the host is the likelier cause. The final check found no violation.
+
+| Fault | Recovery | Until writes succeed | p99 of other commands |
+|---|---|---|---|
+| Worker killed, 20,539 objects | 2.12 s | 1.89 s | 532 ms |
+| Worker silent | 5.47 s | 4.34 s | 922 ms |
+| Leader killed | 5.83 s | 1.47 s | |
+| Leader silent | 4.22 s | 1.78 s | |
+| Leader and a worker killed | 4.72 s | 4.29 s | 1,499 ms |
+| Restart of everything | 81 s; ticking after 68 s | 30 s | |
+
+All three restarted replicas caught up, with 13 GB of disk still free, so run m's failure did not recur. In the restart, the shard had a leader only
+12 s after its nodes had started; the remaining time was not analysed. 0.1.0 reported 17 to 27 s at twice the load, measured from
+inside, so this is probably a regression.
+
+Bursts no longer collapse the cluster: 58,850 offered commands/s gave 46,643 useful ones, and 76,192 gave 40,622. The generator could not
+offer ten times the load.

@@ -87,3 +87,8 @@ seeds now do more work. A gain over the earlier 50 s is therefore not shown.
 It had stopped waiting 11 s, and exempted orcs that died in the last 11 s. That is weaker: the exempt orcs were checked for
 neither their respawn nor their room, the last phase of a run is a fault, and in the run of CI every death is that recent. It
 now waits until 11 s after the last death that a reply showed, and exempts nothing.
+
+## Large runs
+
+Of 10,048 seeds from 20,000, none violated a promise or an invariant. Seed 27,242 failed the coverage check, because none of its 53 crafts
+succeeded; the cause was not investigated. After the last fix, 1,600 seeds from 40,000 passed.
