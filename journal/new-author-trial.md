@@ -90,3 +90,11 @@ From reading `scripts.md`, `guarantees.md`, `api.md`, `backup.md`, `storage.md` 
 | `backup.md:120-121` | "leaves that work out" | `--omit-open-work` |
 | `storage.md:57-58` | "No acknowledged write is lost, provided that the other two have their current disks" | Replacing a lost node while another has restarted |
 | `storage.md:69-70` | "items can be duplicated or lost" | `--accept-data-loss` |
+
+## Afterwards
+
+The game ran on a cluster of three stores and two workers. The hero's worker was killed during the craft's `sleep`, and the release with
+the migration was deployed. The call returned its sword, a second craft ran the new code, and `audit` passed.
+
+`api.md`, `guarantees.md` and the README now state the `catch` rule and the 60 s limit for missed ticks. The behavior behind the caveats
+above is unchanged. An export that omits quarantines and disabled methods is the clearest one to fix.
