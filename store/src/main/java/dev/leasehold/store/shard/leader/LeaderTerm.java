@@ -5,7 +5,6 @@ import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.PreparedCommand;
 import dev.leasehold.store.shard.state.ShardState;
-import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.DurationSum;
 import dev.leasehold.transport.EventLoop;
 import java.util.ArrayList;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +31,6 @@ final class LeaderTerm {
   final DirectDeliveries directDeliveries = new DirectDeliveries(this);
   final ObjectQueues queues = new ObjectQueues();
   private final List<BufferedOutput> pendingOutputs = new ArrayList<>();
-  private @Nullable ClusterRouter router;
   private boolean isStopped;
 
   /** From the decoding of a frame on a socket thread until the sequencer takes it. */
@@ -72,18 +69,6 @@ final class LeaderTerm {
 
   void stop() {
     isStopped = true;
-    if (router != null) {
-      router.close();
-    }
-  }
-
-  /** Returns a router for requests to other groups, which connects at its first use. */
-  ClusterRouter getRouter() {
-    if (router == null) {
-      router = context.routerFactory().get();
-      router.start();
-    }
-    return router;
   }
 
   void requestFlush(BufferedOutput output) {

@@ -12,6 +12,7 @@ import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.Registration;
 import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.store.shard.state.StoredObject;
+import dev.leasehold.transport.ClusterRouter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,7 @@ final class RequestHandler {
   private final CallDispatcher calls;
   private final CutService cuts;
   private final Backpressure backpressure;
+  private final ClusterRouter router;
 
   RequestHandler(
       LeaderTerm term,
@@ -38,7 +40,9 @@ final class RequestHandler {
       WorkerSessions sessions,
       CallDispatcher calls,
       CutService cuts,
-      Backpressure backpressure) {
+      Backpressure backpressure,
+      ClusterRouter router) {
+    this.router = router;
     this.backpressure = backpressure;
     this.calls = calls;
     this.term = term;
@@ -106,7 +110,7 @@ final class RequestHandler {
   }
 
   private void forwardControlRequest(byte[] body, Consumer<ShardResponse> callback) {
-    term.getRouter()
+    router
         .sendRequest(Frame.CONTROL_GROUP_ID, body, FORWARDING_TIMEOUT)
         .<ShardResponse>thenApply(ShardResponse.ForwardedControlResponse::new)
         .exceptionally(error -> new ShardResponse.Failure(ErrorCode.UNAVAILABLE, error.toString()))

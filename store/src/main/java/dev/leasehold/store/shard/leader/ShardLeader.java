@@ -74,10 +74,10 @@ public final class ShardLeader implements Leader, ShardObserver {
     batches = new BatchSequencer(term, receiver);
     events = new EventPublisher(state);
     cuts = new CutService(term, receiver);
-    requests = new RequestHandler(term, placement, sessions, calls, cuts, backpressure);
+    router = context.routerFactory().get();
+    requests = new RequestHandler(term, placement, sessions, calls, cuts, backpressure, router);
     metrics = new LeaderMetrics(term, placement, calls);
     new Rebalancer(term, placement, selector).start();
-    router = context.routerFactory().get();
     router.start(_ -> sender);
     term.scheduleRepeating(OUTAGE_REPORT_INTERVAL_MILLIS, this::reportChannelOutage);
 
