@@ -32,6 +32,18 @@ Another reviewer read the remaining changes, and the edits above.
 | `StoreNodeTest` no longer expects the control group's leader on its own node | Weaker, as intended: the control group is not moved for balance | None |
 | `ForwarderTest`, fuzz targets, the clients' retry tests, `RecoveredVoterTest`, `RecoveryGateTest`, `CheckpointScheduleTest`, `OperatorClusterTest`, `CommandApplierTest`, other scenarios | As strict | None |
 
-In `game.test.js`, another player now observes the event after the kill; a third reader found that as strict. The actions in this table
-have had no review. Nor have the changes to `ArchitectureTest`, `StoredFormatClusterTest`, `WorldVerifierTest`, `FaultInjector`,
+In `game.test.js`, another player now observes the event after the kill; a third reader found that as strict. Nobody has reviewed
+the changes to `ArchitectureTest`, `StoredFormatClusterTest`, `WorldVerifierTest`, `FaultInjector`,
 `ControlGroupTest` and the exchange tests.
+
+## Third review
+
+Lowering the shared limit to 200 ms was wrong for `crossing-chains`, which had never failed; it has 500 ms again. A further reviewer then
+checked the actions above.
+
+| Change | Verdict | Action |
+|---|---|---|
+| `auction-kill`: 200 ms, and an entry by the new owner | The old check was wrong, since a correct failover now ends within 500 ms. As strict in purpose, with a lower number | None |
+| `HotSwapTest` | Its deadline had grown from 4 s to 6 s | The assertion at 4 s is back, and the new one follows it |
+| `LeaderPolicyTest` | As strict | None |
+| `NodeResourcesTest` | Weaker than `ElectionTimerFactoryTest` | Open: it should block through `Elections` |

@@ -19,7 +19,9 @@ final class WorkerScenarios {
   /**
    * Half the shortest lease. A failover cannot be faster, since a lease is renewed every quarter.
    */
-  private static final long MIN_INTERRUPTION_MILLIS = 200;
+  private static final long MIN_PURCHASE_INTERRUPTION_MILLIS = 200;
+
+  private static final long MIN_CHAIN_INTERRUPTION_MILLIS = 500;
 
   private WorkerScenarios() {}
 
@@ -107,7 +109,14 @@ final class WorkerScenarios {
     run.killNode(target.worker());
     long killMillis = System.currentTimeMillis();
     run.writeAllCounters();
-    requireInterruptedHandlers(run, run.finishAndCheck(), target, "chain", "/exit0", killMillis);
+    requireInterruptedHandlers(
+        run,
+        run.finishAndCheck(),
+        target,
+        "chain",
+        "/exit0",
+        killMillis,
+        MIN_CHAIN_INTERRUPTION_MILLIS);
   }
 
   static void killAuctionWorker(ScenarioRun run) throws Exception {
@@ -138,7 +147,8 @@ final class WorkerScenarios {
     load.waitForSuccesses(run.fullSize ? 10_000 : 100);
     History history = run.finishAndCheck();
     requireHigherEpochs(history, target);
-    requireInterruptedHandlers(run, history, target, "purchase", "/end", killMillis);
+    requireInterruptedHandlers(
+        run, history, target, "purchase", "/end", killMillis, MIN_PURCHASE_INTERRUPTION_MILLIS);
   }
 
   /**
@@ -192,7 +202,8 @@ final class WorkerScenarios {
       Ownership target,
       String method,
       String endSuffix,
-      long killMillis) {
+      long killMillis,
+      long minInterruptionMillis) {
     int handlerCount = 0;
     for (Call call : history.getCalls()) {
       Operation operation = call.operation();
@@ -203,14 +214,14 @@ final class WorkerScenarios {
           && first != null
           && last != null
           && first.timeMillis() < killMillis
-          && last.timeMillis() > killMillis + MIN_INTERRUPTION_MILLIS
+          && last.timeMillis() > killMillis + minInterruptionMillis
           // Only a new owner can have written such an entry.
           && target.epochs().keySet().stream()
               .flatMap(object -> history.getLog(object).getEntries().stream())
               .anyMatch(
                   entry ->
                       entry.timeMillis() > killMillis
-                          && entry.token().startsWith(operation.token() + "/"))) {
+                          && entry.getRootToken().equals(operation.token()))) {
         handlerCount++;
       }
     }

@@ -61,7 +61,10 @@ class HotSwapTest extends ExecutorTestBase {
     JsonNode document = inspect("actor/a");
     assertThat(document.get("tickNumber").asLong()).isGreaterThanOrEqualTo(tickNumber + 2);
     assertThat(document.get("stateVersion").asInt()).isEqualTo(2);
-    cluster.runFor(Duration.ofSeconds(6));
+    cluster.runFor(Duration.ofSeconds(4));
+    assertThat(inspect("actor/a").get("tickNumber").asLong())
+        .isGreaterThanOrEqualTo(tickNumber + 4);
+    cluster.runFor(Duration.ofSeconds(2));
     assertThat(inspect("actor/a").get("tickNumber").asLong())
         .isGreaterThanOrEqualTo(document.get("tickNumber").asLong() + 3);
   }
