@@ -5,6 +5,7 @@ import dev.leasehold.object.bulk.ImportBatch;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
+import java.util.List;
 
 /**
  * One binary admin route, with the types of its request and response. Every one is safe to repeat.
@@ -18,6 +19,13 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
   /** Asks for what follows the key or UTF-8 object ID {@code after}. An empty page is the last. */
   public record PageRequest(long cutId, int groupId, byte[] after) {}
 
+  /** {@code names} have the form {@code type.method}. A runtime file stores this record. */
+  public record DisabledMethods(List<String> names) {}
+
+  public static final DataRoute<ShardResponse.Done, DisabledMethods> READ_DISABLED_METHODS =
+      defineRoute("read-disabled-methods", ShardResponse.Done.class, DisabledMethods.class);
+  public static final DataRoute<DisabledMethods, ShardResponse.Done> IMPORT_DISABLED_METHODS =
+      defineRoute("import-disabled-methods", DisabledMethods.class, ShardResponse.Done.class);
   public static final DataRoute<ImportBatch, CheckedBatch> CHECK_LINES =
       defineRoute("check-lines", ImportBatch.class, CheckedBatch.class);
   public static final DataRoute<ImportBatch, ShardResponse.Imported> IMPORT_LINES =

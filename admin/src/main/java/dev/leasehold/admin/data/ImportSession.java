@@ -68,6 +68,7 @@ public final class ImportSession implements AutoCloseable {
         // No object can run or be created yet, so none does so without its records.
         progressListener.accept("Importing " + runtimeFile.getPath());
         runtimeFile.readRecords(page -> client.sendRequest(DataRoute.IMPORT_RUNTIME_RECORDS, page));
+        disableMethods(runtimeFile.getDisabledMethods(), progressListener);
       }
       setPhase(ImportPhase.WRITING);
       return importer.writeObjects();
@@ -75,6 +76,14 @@ public final class ImportSession implements AutoCloseable {
       progressListener.accept(
           "The import is incomplete, and calls to its remaining objects wait. Run it again, or run 'leasehold import --cancel'.");
       throw error;
+    }
+  }
+
+  private void disableMethods(List<String> names, Consumer<String> progressListener)
+      throws IOException, InterruptedException {
+    if (!names.isEmpty()) {
+      client.sendRequest(DataRoute.IMPORT_DISABLED_METHODS, new DataRoute.DisabledMethods(names));
+      progressListener.accept("Disabled, as in the exported world: " + String.join(", ", names));
     }
   }
 

@@ -16,6 +16,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -25,25 +26,34 @@ import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The file beside an export that holds its {@link RuntimeRecord}s and each {@link ObjectHistory}.
- * They are not lines of the export, because its readers expect an object in every line.
+ * The file beside an export that holds its {@link RuntimeRecord}s, each {@link ObjectHistory} and
+ * the disabled methods. They are not lines of the export, because its readers expect an object in
+ * every line.
  *
  * <p>It is one gzip stream, whose trailer detects damage: a header line, the SHA-256 of the
- * export's lines, a section of records and one of histories. A section has pages that each follow
- * their 4-byte length, and ends with a length of 0. Format 1 has only the header and the records.
+ * export's lines, and one section each of records, histories and disabled methods. A section has
+ * pages that each follow their 4-byte length, and ends with a length of 0. Format 1 has only the
+ * header and the records, and format 2 lacks the disabled methods.
  */
 public final class RuntimeFile {
   private static final byte[] FORMAT_1_HEADER =
       "leasehold runtime records, format 1\n".getBytes(UTF_8);
-  private static final byte[] HEADER = "leasehold runtime records, format 2\n".getBytes(UTF_8);
+  private static final byte[] FORMAT_2_HEADER =
+      "leasehold runtime records, format 2\n".getBytes(UTF_8);
+  private static final byte[] HEADER = "leasehold runtime records, format 3\n".getBytes(UTF_8);
   private static final int DIGEST_BYTES = 32;
   private static final int BUFFER_BYTES = 1 << 16;
   private static final int MAX_PAGE_BYTES = 64 << 20;
   private static final Codec<ShardRequest.ImportRuntimeRecords> PAGE_CODEC =
       DataRoute.IMPORT_RUNTIME_RECORDS.requestCodec();
+  private static final Codec<DataRoute.DisabledMethods> METHODS_CODEC =
+      DataRoute.IMPORT_DISABLED_METHODS.requestCodec();
 
   private final Path path;
-  private final byte @Nullable [] linesDigest;
+  private final Summary summary;
+
+  /** The parts that stay in memory. {@code linesDigest} is null for format 1. */
+  private record Summary(byte @Nullable [] linesDigest, List<String> disabledMethods) {}
 
   record HistoryPage(Map<String, ObjectHistory> historiesById) {
     static final Codec<HistoryPage> CODEC = Codec.of(HistoryPage.class);
@@ -56,7 +66,7 @@ public final class RuntimeFile {
   /** Reads the whole file once, and throws unless it is complete and undamaged. */
   public RuntimeFile(Path path) throws IOException, InterruptedException {
     this.path = path;
-    this.linesDigest = readContent(path, _ -> {}, _ -> {});
+    this.summary = readContent(path, _ -> {}, _ -> {});
   }
 
   public static Path getDefaultPath(Path exportFile) {
@@ -93,7 +103,13 @@ public final class RuntimeFile {
       writePage(data, spool.readValue(page));
     }
     data.writeInt(0);
+    writePage(data, METHODS_CODEC.encode(cut.readDisabledMethods()));
+    data.writeInt(0);
     compressed.finish();
+  }
+
+  List<String> getDisabledMethods() {
+    return summary.disabledMethods();
   }
 
   Path getPath() {
@@ -105,7 +121,7 @@ public final class RuntimeFile {
    * cannot tell.
    */
   boolean differsFrom(List<ImportSource> sources) throws IOException {
-    if (linesDigest == null) {
+    if (summary.linesDigest() == null) {
       return false;
     }
     MessageDigest digest = BackupManifest.createDigest();
@@ -117,7 +133,7 @@ public final class RuntimeFile {
         }
       }
     }
-    return !Arrays.equals(digest.digest(), linesDigest);
+    return !Arrays.equals(digest.digest(), summary.linesDigest());
   }
 
   void readRecords(PageHandler<ShardRequest.ImportRuntimeRecords> handler)
@@ -129,8 +145,7 @@ public final class RuntimeFile {
     readContent(path, _ -> {}, handler);
   }
 
-  /** Returns the digest of the export's lines, or null for format 1. */
-  private static byte @Nullable [] readContent(
+  private static Summary readContent(
       Path file,
       PageHandler<ShardRequest.ImportRuntimeRecords> recordHandler,
       PageHandler<HistoryPage> historyHandler)
@@ -139,10 +154,14 @@ public final class RuntimeFile {
         DataInputStream data = new DataInputStream(new GZIPInputStream(input, BUFFER_BYTES))) {
       byte[] header = data.readNBytes(HEADER.length);
       byte[] digest = null;
-      if (Arrays.equals(header, HEADER)) {
+      List<String> disabledMethods = new ArrayList<>();
+      if (Arrays.equals(header, HEADER) || Arrays.equals(header, FORMAT_2_HEADER)) {
         digest = data.readNBytes(DIGEST_BYTES);
         readSection(data, PAGE_CODEC, recordHandler);
         readSection(data, HistoryPage.CODEC, historyHandler);
+        if (Arrays.equals(header, HEADER)) {
+          readSection(data, METHODS_CODEC, page -> disabledMethods.addAll(page.names()));
+        }
       } else if (Arrays.equals(header, FORMAT_1_HEADER)) {
         readSection(data, PAGE_CODEC, recordHandler);
       } else {
@@ -152,7 +171,7 @@ public final class RuntimeFile {
       if (data.read() >= 0) {
         throw new DecodingException("data follows the last page");
       }
-      return digest;
+      return new Summary(digest, disabledMethods);
     } catch (EOFException | ZipException | DecodingException error) {
       throw new IOException(
           file + " is damaged, or is not the runtime file of an export: " + error, error);

@@ -105,6 +105,11 @@ final class WorldCut implements AutoCloseable {
         DataRoute.READ_RUNTIME_RECORDS, new DataRoute.PageRequest(cut.id(), shardId, afterKey));
   }
 
+  /** Returns the current setting, which may be later than the cut. */
+  DataRoute.DisabledMethods readDisabledMethods() throws IOException, InterruptedException {
+    return client.sendRequest(DataRoute.READ_DISABLED_METHODS, new ShardResponse.Done());
+  }
+
   /** Runs {@code task} for all shards in parallel. */
   void runOnAllShards(ShardTask task) throws IOException, InterruptedException {
     try (TaskGroup tasks = new TaskGroup(getShardCount())) {

@@ -38,7 +38,7 @@ public final class QuarantineCommand {
 
   @Command(
       name = "add",
-      description = "Quarantine an object until it is released or a new release is deployed.")
+      description = "Quarantine an object until 'quarantine release'. Deployments do not end it.")
   static final class Add extends AdminCommand {
     @Parameters(paramLabel = "ID", description = "Object ID, as type/key.")
     private String objectId = "";

@@ -32,7 +32,7 @@ public final class ExportCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "FILE",
       description =
-          "The file to create. It appears only when it is complete. Call IDs, destroyed IDs, dead letters, event numbers, versions and move histories go to FILE.runtime.")
+          "The file to create. It appears only when it is complete. Call IDs, destroyed IDs, dead letters, quarantines, disabled methods, event numbers, versions and move histories go to FILE.runtime.")
   private Path file = Path.of("");
 
   @Option(

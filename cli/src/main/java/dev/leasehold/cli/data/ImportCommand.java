@@ -47,7 +47,7 @@ public final class ImportCommand implements Callable<Integer> {
       names = "--runtime-file",
       paramLabel = "PATH",
       description =
-          "The call IDs, destroyed IDs, dead letters, event numbers, versions and move histories of an export. Default: FILE.runtime, if it exists.")
+          "The call IDs, destroyed IDs, dead letters, quarantines, disabled methods, event numbers, versions and move histories of an export. Default: FILE.runtime, if it exists.")
   private @Nullable Path runtimeFile;
 
   @Option(

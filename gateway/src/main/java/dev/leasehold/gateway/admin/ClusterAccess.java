@@ -56,7 +56,7 @@ public final class ClusterAccess {
         .toList();
   }
 
-  WorldSettings fetchSettings() {
+  public WorldSettings fetchSettings() {
     return awaitResult(control.fetchConfiguration()).settings();
   }
 
@@ -68,7 +68,7 @@ public final class ClusterAccess {
     return awaitResult(control.sendRequest(request, responseType, ControlClient.DEFAULT_TIMEOUT));
   }
 
-  ControlResponse applyChange(ControlChange change) {
+  public ControlResponse applyChange(ControlChange change) {
     return awaitResult(control.applyChange(change), ErrorCode.OUTCOME_UNKNOWN);
   }
 

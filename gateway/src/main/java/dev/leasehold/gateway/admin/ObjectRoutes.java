@@ -200,10 +200,7 @@ final class ObjectRoutes {
 
   private RouteResponse addQuarantine(QuarantineBody body) {
     return setQuarantine(
-        body.id(),
-        new Quarantine(
-            cluster.fetchSettings().activeRelease(),
-            RequestChecks.requireField(body.reason(), "reason")));
+        body.id(), Quarantine.createManual(RequestChecks.requireField(body.reason(), "reason")));
   }
 
   private RouteResponse setQuarantine(@Nullable String id, @Nullable Quarantine quarantine) {

@@ -1,17 +1,21 @@
 package dev.leasehold.protocol.shard;
 
+import dev.leasehold.protocol.codec.Added;
+
 /**
- * The object runs no script until an operator, or a release above {@code release}, lifts the
- * quarantine.
+ * The object runs no script until an operator lifts the quarantine. Unless it {@code isManual}, a
+ * release above {@code release} also lifts it.
  *
  * @param handlerId the suspended handler that caused it, or 0. The next owner fails that handler,
  *     which would otherwise resume on its defective release
  * @param isInferred the cause was not observed, but concluded from lease expiries; see {@link
  *     ShardRequest.ReportSurvivedProbe}
+ * @param isManual an operator has set it
  */
-public record Quarantine(int release, String reason, long handlerId, boolean isInferred) {
+public record Quarantine(
+    int release, String reason, long handlerId, boolean isInferred, @Added boolean isManual) {
   public Quarantine(int release, String reason, long handlerId) {
-    this(release, reason, handlerId, false);
+    this(release, reason, handlerId, /* isInferred= */ false, /* isManual= */ false);
   }
 
   public Quarantine(int release, String reason) {
@@ -19,6 +23,29 @@ public record Quarantine(int release, String reason, long handlerId, boolean isI
   }
 
   public static Quarantine inferFromWorkerDeaths(int release) {
-    return new Quarantine(release, "Its worker died 5 times in a row while running it", 0, true);
+    return new Quarantine(
+        release,
+        "Its worker died 5 times in a row while running it",
+        0,
+        /* isInferred= */ true,
+        /* isManual= */ false);
+  }
+
+  public static Quarantine createManual(String reason) {
+    return new Quarantine(0, reason, 0, /* isInferred= */ false, /* isManual= */ true);
+  }
+
+  public boolean isLiftedBy(int activeRelease) {
+    return !isManual && release < activeRelease;
+  }
+
+  /** A worker's late report must not turn a manual quarantine into one that a release lifts. */
+  public boolean canBeReplacedBy(Quarantine other) {
+    return !isManual || other.isManual;
+  }
+
+  /** Release numbers and handler IDs of an export mean nothing in the cluster that imports it. */
+  public Quarantine convertForImport(int activeRelease) {
+    return new Quarantine(activeRelease, reason, 0, isInferred, isManual);
   }
 }

@@ -24,4 +24,7 @@ public sealed interface RuntimeRecord {
   /** Follows the object's other records, which apply only while its ID is unused. */
   @Tag(3)
   record DestroyedId(String objectId) implements RuntimeRecord {}
+
+  @Tag(4)
+  record QuarantinedId(String objectId, Quarantine quarantine) implements RuntimeRecord {}
 }

@@ -25,6 +25,10 @@ public final class DataRoutes {
   public static void register(Routes routes, ClusterAccess cluster, ObjectCaller caller) {
     new ImportRoutes(cluster).register(routes);
     new CutRoutes(cluster).register(routes);
+    addBinaryRoute(
+        routes,
+        DataRoute.READ_DISABLED_METHODS,
+        _ -> new DataRoute.DisabledMethods(cluster.fetchSettings().disabledMethods()));
     routes.addAdmin(
         "GET",
         "/v1/admin/history",

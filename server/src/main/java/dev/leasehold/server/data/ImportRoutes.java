@@ -8,6 +8,7 @@ import dev.leasehold.object.bulk.CheckedBatch;
 import dev.leasehold.object.bulk.ImportBatch;
 import dev.leasehold.object.bulk.ObjectLineParser;
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.ShardRequest;
@@ -22,10 +23,12 @@ final class ImportRoutes {
   /** Short, so that a shard without a leader does not delay the next renewal on the others. */
   private static final Duration PHASE_TIMEOUT = Duration.ofSeconds(4);
 
+  private final ClusterAccess cluster;
   private final ControlClient control;
   private final ShardRequests shards;
 
   ImportRoutes(ClusterAccess cluster) {
+    this.cluster = cluster;
     this.control = cluster.getControl();
     this.shards = new ShardRequests(cluster);
   }
@@ -35,6 +38,7 @@ final class ImportRoutes {
         routes, DataRoute.CHECK_LINES, batch -> CheckedBatch.checkLines(batch, fetchManifest()));
     DataRoutes.addBinaryRoute(routes, DataRoute.FIND_OBJECTS, this::findObjects);
     DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_LINES, this::importLines);
+    DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_DISABLED_METHODS, this::disableMethods);
     DataRoutes.addBinaryRoute(
         routes,
         DataRoute.IMPORT_RUNTIME_RECORDS,
@@ -59,6 +63,14 @@ final class ImportRoutes {
           shards.sendToAllShards(request, PHASE_TIMEOUT);
           return new ShardResponse.Done();
         });
+  }
+
+  /** Also accepts methods that the active release lacks, because a later one may have them. */
+  private ShardResponse.Done disableMethods(DataRoute.DisabledMethods methods) {
+    methods
+        .names()
+        .forEach(name -> cluster.applyChange(new ControlChange.SetMethodDisabled(name, true)));
+    return new ShardResponse.Done();
   }
 
   private ShardResponse.ObjectPage findObjects(ShardRequest.FindObjects request) {

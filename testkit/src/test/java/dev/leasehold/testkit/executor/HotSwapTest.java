@@ -121,6 +121,24 @@ class HotSwapTest extends ExecutorTestBase {
   }
 
   @Test
+  void manualQuarantineOutlastsReleasesAndReportsOfWorkers() {
+    int shardId = ObjectIds.getShardId("actor/a", SHARD_COUNT);
+    call("actor/a", "append", "{'entry':'old'}");
+    cluster.sendRequest(
+        shardId,
+        new ShardRequest.SetQuarantine("actor/a", Quarantine.createManual("under review")));
+    cluster.sendRequest(
+        shardId, new ShardRequest.SetQuarantine("actor/a", Quarantine.inferFromWorkerDeaths(1)));
+    cluster.sendRequest(shardId, new ShardRequest.ReportSurvivedProbe("actor/a"));
+    cluster.waitFor(cluster.deployNextRelease());
+
+    assertThat(awaitFailure(submitCall("actor/a", "append", "{'entry':'refused'}")).message())
+        .contains("until an operator lifts the quarantine: under review");
+    cluster.sendRequest(shardId, new ShardRequest.SetQuarantine("actor/a", null));
+    assertThat(getEntries("actor/a")).containsExactly("old", "migrated-2");
+  }
+
+  @Test
   void failureBeforeTheHandlerStartsLeavesTheCallIdUnused() {
     Supplier<CompletableFuture<ObjectReply>> order =
         () ->

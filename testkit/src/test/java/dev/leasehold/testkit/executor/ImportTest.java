@@ -9,6 +9,7 @@ import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
@@ -166,6 +167,24 @@ class ImportTest extends ExecutorTestBase {
     assertThat(listDeadLetters())
         .extracting(DeadLetterContent::method)
         .containsExactly("local", "exported");
+  }
+
+  @Test
+  void importedQuarantineOfTheRuntimeLastsUntilTheNextRelease() {
+    cluster.waitFor(cluster.deployNextRelease());
+    setReserved(true);
+    cluster.sendRequest(
+        LATE_SHARD_ID,
+        new ShardRequest.ImportRuntimeRecords(
+            List.of(
+                new RuntimeRecord.QuarantinedId(LATE_ID, new Quarantine(1, "exported reason")))));
+    importLateObject();
+
+    assertThat(awaitFailure(submitCall(LATE_ID, "append", "{'entry':'refused'}")).message())
+        .contains("exported reason");
+    cluster.waitFor(cluster.deployNextRelease());
+    cluster.waitFor(cluster.deployNextRelease());
+    assertThat(getEntries(LATE_ID)).startsWith("imported").doesNotContain("refused");
   }
 
   @Test

@@ -293,6 +293,8 @@ final class DataClusterTest {
     Path second = directory.resolve("second.jsonl");
     client.call("vault/gone", "destroy", Map.of(), null);
     client.call("vault/speaker", "announce", Map.of(), "announcement-1");
+    runCommand("quarantine", "add", "vault/peer-0", "--reason", "under review").requireSuccess();
+    runCommand("method", "disable", "vault.trade").requireSuccess();
     runCommand("export", first).requireSuccess();
     JsonNode history = runCommand("history", "vault/item-0").requireJson();
     JsonNode version = client.inspect("vault/trader-0").path("version");
@@ -326,6 +328,9 @@ final class DataClusterTest {
     assertThat(Files.readAllLines(second))
         .isEqualTo(Files.readAllLines(first))
         .containsAll(Files.readAllLines(SAMPLE_FILE));
+    assertThat(runCommand("call", "vault/peer-0", "stop").requireFailure())
+        .contains("until an operator lifts the quarantine: under review");
+    assertThat(runCommand("call", "vault/trader-1", "trade").requireFailure()).contains("disabled");
     assertThat(runCommand("call", "vault/gone", "stop").requireFailure()).contains("not_found");
     client.call("vault/speaker", "announce", Map.of(), "announcement-1");
     assertThat(readEventPosition()).isEqualTo(1);

@@ -162,7 +162,9 @@ final class ActivationDriver implements Scheduler.Tasks {
       activation.blockScripts(
           Failure.createScriptError(
               activation.objectId
-                  + " is quarantined until a new release is deployed or an operator lifts the quarantine: "
+                  + " is quarantined until "
+                  + (activation.quarantine.isManual() ? "" : "a new release is deployed or ")
+                  + "an operator lifts the quarantine: "
                   + activation.quarantine.reason()));
     } else if (type != null) {
       convertState(activation, type, reversingNumber, isFirstBinding);

@@ -26,6 +26,7 @@ final class QueueBridge {
   private final RandomGenerator random;
   private final TurnClock clock;
   private final Turn turn;
+  private final ReleaseCache releases;
   private final ExchangeBridge exchanges;
   private final BiConsumer<List<String>, ObjectMessage> sender;
 
@@ -33,11 +34,13 @@ final class QueueBridge {
       RandomGenerator random,
       TurnClock clock,
       Turn turn,
+      ReleaseCache releases,
       ExchangeBridge exchanges,
       BiConsumer<List<String>, ObjectMessage> sender) {
     this.random = random;
     this.clock = clock;
     this.turn = turn;
+    this.releases = releases;
     this.exchanges = exchanges;
     this.sender = sender;
   }
@@ -51,8 +54,7 @@ final class QueueBridge {
   }
 
   boolean publishesLedger() {
-    TypeBinding type = turn.getActivation().getType();
-    return type != null && type.scripts.publishesLedger();
+    return releases.publishesLedger();
   }
 
   void publishEntry(String topic, String dataJson) {

@@ -106,6 +106,12 @@ final class ReleaseCache {
     return entry == null ? null : entry.scripts().getRelease();
   }
 
+  /** Returns the world's setting, which also applies to objects that run an earlier release. */
+  boolean publishesLedger() {
+    Map.Entry<Integer, Entry> active = entries.floorEntry(activeNumber);
+    return active != null && active.getValue().scripts().publishesLedger();
+  }
+
   /** Lists the types of the active release, and of its base if it is a canary. */
   List<TypeBinding> listActiveTypes() {
     return Stream.of(activeNumber, getBaseNumber())

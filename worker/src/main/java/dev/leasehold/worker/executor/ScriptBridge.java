@@ -64,7 +64,7 @@ final class ScriptBridge implements ScriptHost {
     this.memory = memory;
     this.turn = turn;
     this.exchanges = exchanges;
-    queues = new QueueBridge(context.random(), clock, turn, exchanges, this::sendOneWay);
+    queues = new QueueBridge(context.random(), clock, turn, releases, exchanges, this::sendOneWay);
   }
 
   QueueBridge getQueues() {

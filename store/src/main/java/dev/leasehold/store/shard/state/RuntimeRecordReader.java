@@ -74,6 +74,9 @@ public final class RuntimeRecordReader {
     if (header.eventCount() > 0) {
       records.add(new RuntimeRecord.EventCount(header.objectId(), header.eventCount()));
     }
+    if (header.quarantine() != null) {
+      records.add(new RuntimeRecord.QuarantinedId(header.objectId(), header.quarantine()));
+    }
     if ((header.flags() & ObjectFlags.DESTROYED) != 0) {
       records.add(new RuntimeRecord.DestroyedId(header.objectId()));
     }
