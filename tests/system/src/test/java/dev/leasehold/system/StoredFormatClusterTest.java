@@ -16,12 +16,18 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Opens data that released versions wrote. {@code generate.sh} and {@code generate.js} show the
@@ -29,15 +35,58 @@ import org.junit.jupiter.api.io.TempDir;
  */
 final class StoredFormatClusterTest {
   private static final Path RESOURCES = Path.of("src/test/resources");
-  private static final Path WORLD = RESOURCES.resolve("stored-format/0.1.0");
-  private static final Path ARCHIVE = WORLD.resolve("fixtures.zip");
 
-  /** In the data directory, one phase is in the checkpoints and one only in the Raft logs. */
-  private static final List<String> PHASES = List.of("checkpoint", "tail");
+  /** The 0.1.0 archive's world, which later ones extend. */
+  private static final Path WORLD = Release.V0_1_0.getDirectory();
 
   private static final int GATE_COUNT = 24;
 
   @TempDir Path directory;
+
+  /** In a data directory, one phase is in the checkpoints and one only in the Raft logs. */
+  enum Release {
+    V0_1_0("0.1.0", 6, "checkpoint", "tail"),
+    V0_2_0("0.2.0", 3, "snapshot", "log");
+
+    final String version;
+    final int shardCount;
+    final String checkpointPhase;
+    final String logPhase;
+
+    Release(String version, int shardCount, String checkpointPhase, String logPhase) {
+      this.version = version;
+      this.shardCount = shardCount;
+      this.checkpointPhase = checkpointPhase;
+      this.logPhase = logPhase;
+    }
+
+    Path getDirectory() {
+      return RESOURCES.resolve("stored-format").resolve(version);
+    }
+
+    Path getArchive() {
+      return getDirectory().resolve("fixtures.zip");
+    }
+
+    List<String> getPhases() {
+      return List.of(checkpointPhase, logPhase);
+    }
+
+    /** Returns this release and the earlier ones, whose kinds of data its archive also has. */
+    Set<Release> getIncludedReleases() {
+      return EnumSet.range(V0_1_0, this);
+    }
+
+    List<JsonNode> readSuspendedCalls(String phase) throws IOException {
+      List<JsonNode> calls = new ArrayList<>();
+      for (Release included : getIncludedReleases()) {
+        String json = Files.readString(included.getDirectory().resolve("suspended-calls.json"));
+        new ObjectMapper().readTree(json.replace("PHASE", phase)).forEach(calls::add);
+      }
+      calls.removeIf(call -> !call.path("onlyRelease").asText(version).equals(version));
+      return calls;
+    }
+  }
 
   @Test
   void opensFormatVersion1AndFinishesItsTrade() throws Exception {
@@ -65,23 +114,29 @@ final class StoredFormatClusterTest {
     }
   }
 
-  @Test
-  void opensDataDirectoryAndFinishesItsWork() throws Exception {
-    LocalCluster.create(directory, new ClusterSize(1, 1, 6), 0);
-    extractDataDirectory(ARCHIVE);
+  @ParameterizedTest
+  @EnumSource
+  void opensDataDirectoryAndFinishesItsWork(Release release) throws Exception {
+    LocalCluster.create(directory, new ClusterSize(1, 1, release.shardCount), 0);
+    extractDataDirectory(release.getArchive());
     try (LocalCluster cluster = LocalCluster.open(directory)) {
       cluster.completeBootstrap();
       cluster.startMissingNodes();
       cluster.waitUntilReady();
-      finishOpenWork(cluster);
+      finishOpenWork(cluster, release);
     }
   }
 
-  @Test
-  void restoresBackupAndFinishesItsWork() throws Exception {
+  @ParameterizedTest
+  @EnumSource
+  void restoresBackupAndFinishesItsWork(Release release) throws Exception {
     Path restored = directory.resolve("restored");
     CommandResult.execute(
-            "restore", extractPath(ARCHIVE, "backup"), "--data-dir", restored, "--keep-keys")
+            "restore",
+            extractPath(release.getArchive(), "backup"),
+            "--data-dir",
+            restored,
+            "--keep-keys")
         .requireSuccess();
     CommandResult startup =
         CommandResult.execute(
@@ -93,33 +148,43 @@ final class StoredFormatClusterTest {
       assertThat(keyId)
           .isNotEmpty()
           .isSubstringOf(Files.readString(directory.resolve("backup/control.data"), ISO_8859_1));
-      finishOpenWork(cluster);
+      finishOpenWork(cluster, release);
     }
   }
 
   @Test
-  void importsExportOfSixShardsIntoOne() throws Exception {
-    Path export = extractPath(ARCHIVE, "export.jsonl");
-    extractPath(ARCHIVE, "export.jsonl.runtime");
+  void importsExportsOfSeveralShardsIntoOne() throws Exception {
     try (LocalCluster cluster =
         LocalCluster.start(directory.resolve("imported"), new ClusterSize(1, 1, 1), WORLD)) {
-      runCommand(cluster, "import", export).requireSuccess();
+      AdminClient client = cluster.createAdminClient();
+      List<String> phases = new ArrayList<>();
+      for (Release release : Release.values()) {
+        Path export = extractPath(release.getArchive(), "export.jsonl");
+        Path runtimeFile = extractPath(release.getArchive(), "export.jsonl.runtime");
+        runCommand(cluster, "import", export).requireSuccess();
+        Files.delete(export);
+        Files.delete(runtimeFile);
 
-      assertThat(cluster.createAdminClient().inspect("account/checkpoint-holder").path("inventory"))
-          .map(JsonNode::asText)
-          .containsExactly("account/checkpoint-sword", "account/checkpoint-shield");
-      verifySettledState(cluster, List.of("checkpoint"));
+        String prefix = "account/" + release.checkpointPhase;
+        assertThat(client.inspect(prefix + "-holder").path("inventory"))
+            .map(JsonNode::asText)
+            .containsExactly(prefix + "-sword", prefix + "-shield");
+        phases.add(release.checkpointPhase);
+      }
+      verifySettledState(cluster, phases);
+      verifyFeedEntries(client, Release.V0_2_0.checkpointPhase);
     }
   }
 
-  private void finishOpenWork(LocalCluster cluster) throws Exception {
+  private void finishOpenWork(LocalCluster cluster, Release release) throws Exception {
     AdminClient client = cluster.createAdminClient();
     assertThat(runCommand(cluster, "audit").requireJson().path("openExchangeCount").asInt())
-        .isGreaterThanOrEqualTo(PHASES.size());
+        .isGreaterThanOrEqualTo(release.getPhases().size());
     JsonNode quarantined = runCommand(cluster, "quarantine", "list").requireJson();
-    assertThat(quarantined.findValuesAsText("id")).hasSameSizeAs(PHASES);
+    assertThat(quarantined.findValuesAsText("id")).hasSameSizeAs(release.getPhases());
 
-    runCommand(cluster, "import", extractPath(ARCHIVE, "gates.jsonl")).requireSuccess();
+    runCommand(cluster, "import", extractPath(release.getArchive(), "gates.jsonl"))
+        .requireSuccess();
     runCommand(cluster, "import", "--cancel").requireSuccess();
     for (String objectId : quarantined.findValuesAsText("id")) {
       runCommand(cluster, "quarantine", "release", objectId).requireSuccess();
@@ -131,22 +196,61 @@ final class StoredFormatClusterTest {
     // There are gates on every shard, so the messages cover both kinds of channel.
     for (int index = 0; index < GATE_COUNT; index++) {
       JsonNode received = client.inspect("gate/" + index).at("/state/received");
-      for (String phase : PHASES) {
+      for (String phase : release.getPhases()) {
         assertThat(received)
             .map(JsonNode::asText)
             .filteredOn(text -> text.startsWith(phase))
             .containsExactly(phase + "-1", phase + "-2", phase + "-3");
       }
     }
-    for (String phase : PHASES) {
+    for (String phase : release.getPhases()) {
+      verifyCallOutcomes(client, release.readSuspendedCalls(phase));
       verifyFinishedHandlers(client, phase);
     }
-    verifySettledState(cluster, PHASES);
+    verifySettledState(cluster, release.getPhases());
+    if (release.getIncludedReleases().contains(Release.V0_2_0)) {
+      for (String phase : release.getPhases()) {
+        verifyFeedEntries(client, phase);
+      }
+      client.call("customer/new", "mint", Map.of(), null);
+      assertThat(
+              consumeFeed(client, "ledger", data -> data.path("currency").asText().equals("gems")))
+          .filteredOn(data -> data.path("kind").asText().equals("mint"))
+          .map(data -> data.path("amount").asInt())
+          .containsExactly(100, 100, 7);
+    }
   }
 
-  private static void verifyFinishedHandlers(AdminClient client, String phase) throws Exception {
-    String calls = Files.readString(WORLD.resolve("suspended-calls.json")).replace("PHASE", phase);
-    for (JsonNode call : new ObjectMapper().readTree(calls)) {
+  private static void verifyFeedEntries(AdminClient client, String topic) throws Exception {
+    assertThat(consumeFeed(client, topic, data -> data.path("number").asInt() == 4))
+        .map(data -> data.path("number").asInt())
+        .containsExactly(1, 2, 3, 4);
+  }
+
+  /** Returns the {@code data} of the entries of {@code topic}, up to one that {@code isLast}. */
+  private static List<JsonNode> consumeFeed(
+      AdminClient client, String topic, Predicate<JsonNode> isLast) throws Exception {
+    String queue = "leasehold-feed/" + topic;
+    List<JsonNode> entries = new ArrayList<>();
+    while (entries.stream().noneMatch(isLast)) {
+      JsonNode range =
+          client
+              .call(queue, "claim", Map.of("group", "test", "limit", 1), null)
+              .at("/result/ranges/0");
+      assertThat(range.isObject())
+          .as("%s has more than %d entries", queue, entries.size())
+          .isTrue();
+      for (JsonNode text : client.call(queue, "read", range, null).path("result")) {
+        entries.add(new ObjectMapper().readTree(text.asText()).path("data"));
+      }
+      client.call(queue, "acknowledge", Map.of("group", "test", "from", range.path("from")), null);
+    }
+    return entries;
+  }
+
+  private static void verifyCallOutcomes(AdminClient client, List<JsonNode> calls)
+      throws Exception {
+    for (JsonNode call : calls) {
       String objectId = call.path("object").asText();
       String method = call.path("method").asText();
       assertCallFails(client, objectId, "increment", method, "call_id_conflict");
@@ -156,10 +260,17 @@ final class StoredFormatClusterTest {
       } else {
         assertThatThrownBy(retry::call).hasMessageContaining(call.path("reason").asText());
       }
+      if (call.has("state")) {
+        assertThat(client.inspect(objectId).path("state"))
+            .as(objectId)
+            .isEqualTo(call.path("state"));
+      }
     }
+  }
+
+  private static void verifyFinishedHandlers(AdminClient client, String phase) throws Exception {
     String prefix = "account/" + phase;
     assertThat(client.inspect(prefix + "-store").at("/state/purse/gold").asInt()).isEqualTo(70);
-    assertThat(client.inspect(prefix + "-frozen").at("/state/purses/0/gold").asInt()).isEqualTo(40);
     for (String suffix : List.of("-cleanup", "-rethrow")) {
       assertThat(client.inspect(prefix + suffix).path("state"))
           .as(prefix + suffix)

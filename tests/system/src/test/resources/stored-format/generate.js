@@ -1,15 +1,25 @@
-// Wrote fixtures.zip with Leasehold 0.1.0: `LEASEHOLD=PATH_OF_THAT_LAUNCHER node generate.js`.
-// It documents the archive's content. Never replace the archive; add a directory for a later release.
+// Wrote RELEASE/fixtures.zip with each release: `LEASEHOLD=PATH_OF_ITS_LAUNCHER node generate.js RELEASE`.
+// It documents the archives' content. Never replace an archive; add a directory for a later release.
+// A release's world and suspended calls are those of its directory and of all earlier ones.
 /* global Buffer, fetch, process */
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 
-const world = import.meta.dirname;
+// The phases' names differ between releases, so that one cluster can import all exports.
+const releases = [
+  { name: "0.1.0", shardCount: 6, checkpointPhase: "checkpoint", logPhase: "tail" },
+  { name: "0.2.0", shardCount: 3, checkpointPhase: "snapshot", logPhase: "log" },
+];
+const formatVersion = releases.findIndex(({ name }) => name === process.argv[2]) + 1;
+assert(formatVersion > 0, "usage: node generate.js RELEASE");
+const { name: releaseName, shardCount, checkpointPhase, logPhase } = releases[formatVersion - 1];
+const sources = releases.slice(0, formatVersion).map(({ name }) => join(import.meta.dirname, name));
 const output = mkdtempSync(join(tmpdir(), "stored-format-"));
+const world = join(output, "world");
 const gates = Array.from({ length: 24 }, (_, index) => `gate/${index}`);
 const groups = join(output, "store-1/groups");
 let url = "";
@@ -35,13 +45,23 @@ async function callObject(object, method, args = {}, expectedStatuses = [200]) {
     "Idempotency-Key": method,
     "Leasehold-Timeout-Ms": expectedStatuses.includes(200) ? "10000" : "2000",
   });
-  assert(expectedStatuses.includes(response.status), `${object}.${method}: ${await response.text()}`);
+  const body = await response.text();
+  assert(expectedStatuses.includes(response.status), `${object}.${method}: ${body}`);
+  return JSON.parse(body).result;
+}
+
+/** @param {string} service @param {object} result */
+async function answerRequest(service, result) {
+  const queue = `leasehold-service/${service}`;
+  const [range] = (await callObject(queue, "claim", { group: "default", limit: 1 })).ranges;
+  const { id, object } = JSON.parse((await callObject(queue, "read", range))[0]);
+  await callObject(queue, "respond", { group: "default", from: range.from, id, object, result });
 }
 
 /** Sends the request with which an import reserves IDs. @param {string[]} ids @param {boolean} isReserved */
 async function reserveIds(ids, isReserved) {
   const body = Buffer.from([ids.length, ...ids.flatMap((id) => [id.length, ...Buffer.from(id)]), Number(isReserved)]);
-  assert((await sendRequest("/v1/admin/data/1/reserve-ids", body)).ok);
+  assert((await sendRequest(`/v1/admin/data/${formatVersion}/reserve-ids`, body)).ok);
 }
 
 /** @param {string} phase */
@@ -54,6 +74,7 @@ async function writeSettledState(phase) {
   await callObject(`${prefix}-letters`, "setTimer", { method: "incrementIfPositive", delayMs: 0 });
   await callObject(`${prefix}-timer`, "repeatTimer");
   await callObject(`clock/${phase}`, "start");
+  if (formatVersion >= 2) await callObject(`customer/${phase}`, "publish", { topic: phase });
 }
 
 /** @param {string} phase */
@@ -61,11 +82,17 @@ async function writeOpenWork(phase) {
   const prefix = `account/${phase}`;
   await reserveIds([...gates, `gate/${phase}`, `${prefix}-created`], true);
   await callObject(`${prefix}-sender`, "broadcast", { gates, phase });
-  /** @type {{object: string, method: string, args: object}[]} */
-  const calls = JSON.parse(readFileSync(join(world, "suspended-calls.json"), "utf8").replaceAll("PHASE", phase));
+  /** @type {{object: string, method: string, args: object, statuses?: number[], onlyRelease?: string}[]} */
+  const calls = sources.flatMap((source) =>
+    JSON.parse(readFileSync(join(source, "suspended-calls.json"), "utf8").replaceAll("PHASE", phase)),
+  );
   calls.push({ object: `${prefix}-counter`, method: "readGate", args: {} });
-  await Promise.all(calls.map((call) => callObject(call.object, call.method, call.args, [503, 504])));
-  if (phase === "checkpoint") runCommand("deploy", world);
+  const supportedCalls = calls.filter(({ onlyRelease = releaseName }) => onlyRelease === releaseName);
+  await Promise.all(
+    supportedCalls.map((call) => callObject(call.object, call.method, call.args, call.statuses ?? [503, 504])),
+  );
+  if (formatVersion >= 2) await answerRequest(phase, { gems: 3 });
+  if (phase === checkpointPhase) runCommand("deploy", world);
   // The gate's response then waits for its receiver.
   runCommand("quarantine", "add", `${prefix}-quarantined`);
   await reserveIds([`gate/${phase}`], false);
@@ -81,19 +108,20 @@ function listSnapshots() {
 }
 
 try {
+  for (const source of sources) cpSync(source, world, { recursive: true });
   process.env.LEASEHOLD_CHECKPOINT_LOG_BYTES = "1";
-  startCluster("--world", world, "--workers=1", "--stores=1", "--shards=6", "--port=0");
-  await writeSettledState("checkpoint");
+  startCluster("--world", world, "--workers=1", "--stores=1", `--shards=${shardCount}`, "--port=0");
+  await writeSettledState(checkpointPhase);
   runCommand("export", join(output, "export.jsonl"));
-  await writeOpenWork("checkpoint");
+  await writeOpenWork(checkpointPhase);
   await sleep(2000);
   runCommand("cluster", "down");
 
   const snapshots = listSnapshots();
   delete process.env.LEASEHOLD_CHECKPOINT_LOG_BYTES;
   startCluster();
-  await writeSettledState("tail");
-  await writeOpenWork("tail");
+  await writeSettledState(logPhase);
+  await writeOpenWork(logPhase);
   runCommand("backup", join(output, "backup"));
   console.log(snapshots, runCommand("handlers", "list"), await (await sendRequest("/v1/admin/idle")).text());
   runCommand("cluster", "down");
@@ -105,7 +133,8 @@ try {
   }
   writeFileSync(join(output, "gates.jsonl"), gates.map((id) => `{"id":"${id}","state":{"received":[]}}\n`).join(""));
   const paths = ["cluster.json", "store-1/groups", "backup", "export.jsonl", "export.jsonl.runtime", "gates.jsonl"];
-  execFileSync("jar", ["--create", "--no-manifest", "--file", join(world, "fixtures.zip"), ...paths], { cwd: output });
+  const archive = join(import.meta.dirname, releaseName, "fixtures.zip");
+  execFileSync("jar", ["--create", "--no-manifest", "--file", archive, ...paths], { cwd: output });
 } finally {
   runCommand("cluster", "down");
   rmSync(output, { recursive: true });
