@@ -7,11 +7,14 @@ import java.util.concurrent.atomic.AtomicInteger;
  * Thread-safe.
  */
 public final class FormatVersions {
-  /** The version that a cluster uses until it activates a later one. */
-  public static final int BASE_VERSION = 2;
+  /**
+   * The version that a cluster uses until it activates a later one. Earlier data is read, but peers
+   * that lack this version are refused.
+   */
+  public static final int BASE_VERSION = 3;
 
   /** The highest version that this program can read and write. */
-  public static final int LATEST_VERSION = 2;
+  public static final int LATEST_VERSION = 3;
 
   private final AtomicInteger activeVersion = new AtomicInteger(BASE_VERSION);
   private final int latestVersion;

@@ -26,7 +26,9 @@ import java.util.stream.IntStream;
  */
 public record BackupManifest(
     int formatVersion, String time, int shardCount, Map<String, FileSummary> files) {
+  /** A backup holds raw storage entries, so it has the version of the stored formats. */
   static final int FORMAT_VERSION = FormatVersions.LATEST_VERSION;
+
   static final String FILE_NAME = "manifest.json";
 
   private static final ObjectMapper JSON =

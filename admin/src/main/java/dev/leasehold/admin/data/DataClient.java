@@ -26,7 +26,8 @@ public final class DataClient {
    * The last segment is the version of the binary bodies, so a mismatch is answered with {@code
    * not_found}.
    */
-  public static final String PATH_PREFIX = "/v1/admin/data/" + FormatVersions.LATEST_VERSION + "/";
+  public static final String PATH_PREFIX =
+      "/v1/admin/data/%s/".formatted(FormatVersions.LATEST_VERSION);
 
   private static final int ID_BATCH_SIZE = 2_000;
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(90);
