@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -78,7 +79,7 @@ public final class DeployCommand extends AdminCommand {
               .formatted(deployment.get("checkedObjectCount")));
     }
     if (!deployment.hasNonNull("release")) {
-      return text + "The scripts are valid. Nothing was deployed.";
+      return text + "The scripts are valid. Nothing was deployed." + describeWarnings(deployment);
     }
     text.append("Release %s is active".formatted(deployment.get("release")));
     text.append(
@@ -86,12 +87,19 @@ public final class DeployCommand extends AdminCommand {
             ? " on %s%% of the objects. Compare it with 'leasehold releases', then promote or roll back."
                 .formatted(deployment.get("canaryPercent"))
             : ".");
-    deployment
+    if (deployment.hasNonNull("restoredRelease")) {
+      text.append(
+          " It has the scripts of release %s.".formatted(deployment.get("restoredRelease")));
+    }
+    return text + describeWarnings(deployment) + describeWaitingMigrations(deployment);
+  }
+
+  private static String describeWarnings(JsonNode deployment) {
+    return deployment
         .path("warnings")
-        .forEach(
-            warning ->
-                text.append("%n%s".formatted(Table.escapeControlCharacters(warning.asText()))));
-    return text + describeWaitingMigrations(deployment);
+        .valueStream()
+        .map(warning -> "%n%s".formatted(Table.escapeControlCharacters(warning.asText())))
+        .collect(Collectors.joining());
   }
 
   /** Returns further lines for a response with {@code waitingMigrations}, if it lists any. */

@@ -8,7 +8,8 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "releases",
-    description = "List the releases and waiting migrations, and compare a canary with its base.")
+    description =
+        "List the releases, waiting migrations and handlers of rolled-back releases, and compare a canary with its base.")
 public final class ReleasesCommand extends AdminCommand {
   @Override
   void execute(AdminClient client) throws IOException, InterruptedException {
@@ -17,7 +18,8 @@ public final class ReleasesCommand extends AdminCommand {
         history,
         Table.format(history.path("releases"), "number", "status", "createdAt", "description")
             + describeComparison(history.path("comparison"))
-            + DeployCommand.describeWaitingMigrations(history));
+            + DeployCommand.describeWaitingMigrations(history)
+            + RollbackCommand.describeHandlers(history));
   }
 
   private static String describeComparison(JsonNode rows) {

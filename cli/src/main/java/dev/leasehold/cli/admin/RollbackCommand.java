@@ -3,6 +3,7 @@ package dev.leasehold.cli.admin;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.cli.Table;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -18,7 +19,8 @@ public final class RollbackCommand extends AdminCommand {
   @Parameters(
       arity = "0..1",
       paramLabel = "RELEASE",
-      description = "Release number. Default: the latest earlier one that was no canary.")
+      description =
+          "Release number. Default: the latest earlier one that was neither a canary nor rolled back.")
   private @Nullable Integer target;
 
   @Option(
@@ -34,6 +36,31 @@ public final class RollbackCommand extends AdminCommand {
             client,
             "/v1/admin/rollback",
             JsonNodeFactory.instance.objectNode().put("to", target).put("force", isForced));
-    output.print(deployment, DeployCommand.describeDeployment(deployment));
+    output.print(
+        deployment, DeployCommand.describeDeployment(deployment) + describeHandlers(deployment));
+  }
+
+  /** Returns further lines for a response with {@code rolledBackHandlers}, if it lists any. */
+  static String describeHandlers(JsonNode response) {
+    if (!response.hasNonNull("rolledBackHandlers")) {
+      return "%nThe cluster did not report whether handlers still run a rolled-back release."
+          .formatted();
+    }
+    JsonNode report = response.get("rolledBackHandlers");
+    StringBuilder text = new StringBuilder();
+    if (report.path("count").asInt() > 0) {
+      text.append(
+          "%nHandlers that still run a rolled-back release: %s. Stop them with 'leasehold handlers cancel'.%n%s"
+              .formatted(
+                  report.get("count"),
+                  Table.format(
+                      report.path("handlers"), "object", "handlerId", "method", "release")));
+    }
+    if (report.path("unansweredObjectCount").asInt() > 0) {
+      text.append(
+          "%nObjects that did not report their handlers: %s. See 'leasehold handlers list'."
+              .formatted(report.get("unansweredObjectCount")));
+    }
+    return text.toString();
   }
 }

@@ -9,7 +9,7 @@ public final class AdminRoutes {
   public static void register(
       Routes routes, ClusterAccess cluster, Deployer deployer, ObjectCaller caller) {
     new StatusRoutes(cluster).register(routes);
-    new ReleaseRoutes(cluster, deployer).register(routes);
+    new ReleaseRoutes(cluster, deployer, caller).register(routes);
     new SettingsRoutes(cluster).register(routes);
     new NodeRoutes(cluster).register(routes);
     new TraceRoutes(cluster).register(routes);

@@ -7,15 +7,17 @@ import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.control.ControlResponse;
 import dev.leasehold.protocol.control.NodeCommand;
 import dev.leasehold.protocol.control.NodeResult;
-import dev.leasehold.protocol.control.ReleaseSummary;
 import dev.leasehold.protocol.release.Release;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,25 +30,29 @@ public final class Deployer {
   private static final Duration PRELOAD_TIMEOUT = Duration.ofSeconds(5);
 
   /** Most handlers end within milliseconds, so only those that outlast 1 s are reported. */
-  private static final List<Duration> MIGRATION_POLL_DELAYS =
+  private static final List<Duration> HANDLER_POLL_DELAYS =
       List.of(Duration.ofMillis(100), Duration.ofMillis(300), Duration.ofMillis(600));
 
   /**
    * The outcome of a deployment, with the paths that differ from the previous release.
    *
    * @param release the number now active; null after a dry run
+   * @param restoredRelease the target of a rollback; otherwise null
    * @param checkedObjectCount the number of copies on which migrations ran
    * @param waitingMigrations null after a dry run, or if a shard did not answer
+   * @param rolledBackHandlers null unless this is a rollback and the cluster has answered
    */
   public record Deployment(
       @Nullable Integer release,
       int previousRelease,
+      @Nullable Integer restoredRelease,
       @Nullable Integer canaryPercent,
       List<String> added,
       List<String> changed,
       List<String> removed,
       long checkedObjectCount,
       @Nullable WaitingMigrations waitingMigrations,
+      @Nullable RolledBackHandlers rolledBackHandlers,
       List<String> warnings) {}
 
   private final ClusterAccess cluster;
@@ -71,41 +77,66 @@ public final class Deployer {
   public Deployment deploySources(
       SortedMap<String, String> sources, String description, DeploymentOptions options) {
     Release scripts = compiler.compileRelease(sources);
-    return deployRelease(RunningReleases.fetchFromCluster(cluster), scripts, description, options);
+    return deployRelease(
+        RunningReleases.fetchFromCluster(cluster),
+        scripts,
+        description,
+        /* restoredNumber= */ 0,
+        options);
   }
 
   /**
-   * Deploys the scripts of {@code targetNumber}, or if null of the latest earlier release that all
-   * objects ran.
+   * Deploys the scripts of {@code targetNumber}, or if null of {@link
+   * ReleaseHistory#selectRollbackTarget}.
    */
   Deployment rollBack(@Nullable Integer targetNumber, DeploymentOptions options) {
-    int number = targetNumber == null ? findPreviousRelease() : targetNumber;
+    // Read first, so that a deployment after the selection of the target prevents the activation.
+    RunningReleases running = RunningReleases.fetchFromCluster(cluster);
+    int number =
+        targetNumber == null
+            ? ReleaseHistory.fetchFromCluster(cluster).selectRollbackTarget()
+            : targetNumber;
     return deployRelease(
-        RunningReleases.fetchFromCluster(cluster),
-        cluster.fetchRelease(number),
+        running,
+        running.keepWorldSettings(cluster.fetchRelease(number)),
         "rollback to release " + number,
+        number,
         options);
   }
 
   /** Deploys the scripts of the active canary to all objects. */
   Deployment promoteCanary(DeploymentOptions options) {
     RunningReleases running = RunningReleases.fetchFromCluster(cluster);
-    Release active = running.active();
-    if (active.canary() == null) {
-      throw new ApiException(ErrorCode.REFUSED, "there is no canary to promote");
-    }
-    return deployRelease(running, active, "promotion of release " + active.number(), options);
+    return deployRelease(
+        running,
+        running.getCanaryScripts(),
+        "promotion of release " + running.active().number(),
+        /* restoredNumber= */ 0,
+        options);
   }
 
   private Deployment deployRelease(
-      RunningReleases running, Release scripts, String description, DeploymentOptions options) {
+      RunningReleases running,
+      Release scripts,
+      String description,
+      int restoredNumber,
+      DeploymentOptions options) {
     Release release = running.createSuccessor(scripts, options.canaryPercent());
     ReleaseCheck check = new ReleaseCheck(cluster, copies, caller, running, release);
     long checkedObjectCount = check.requireCompatibility(options.checks());
     int previousNumber = running.active().number();
     Integer number = null;
     WaitingMigrations waiting = null;
-    List<String> warnings = List.of();
+    RolledBackHandlers rolledBack = null;
+    List<String> warnings = new ArrayList<>();
+    List<String> changedSettings = running.listChangedSettings(scripts);
+    if (previousNumber > 0 && !changedSettings.isEmpty()) {
+      warnings.add(
+          "World settings that change%s: %s."
+              .formatted(
+                  release.canary() == null ? "" : " only with 'promote'",
+                  String.join(", ", changedSettings)));
+    }
     if (options.isDryRun()) {
       cluster.queryControl(new ControlRequest.CheckRelease(release), ControlResponse.Done.class);
     } else {
@@ -113,18 +144,21 @@ public final class Deployer {
           ((ControlResponse.ReleaseAdded)
                   cluster.applyChange(
                       new ControlChange.AddRelease(
-                          release, System.currentTimeMillis(), description)))
+                          release, System.currentTimeMillis(), description, restoredNumber)))
               .number();
       preloadRelease(number);
       cluster.applyChange(new ControlChange.ActivateRelease(number, previousNumber));
       waiting = awaitMigrations(number);
-      warnings = check.completeReversals();
+      warnings.addAll(check.completeReversals());
+      rolledBack = restoredNumber == 0 ? null : awaitRolledBackHandlers();
     }
+    check.describeHandlerRisk(number).ifPresent(warnings::add);
     Map<String, String> previous = running.active().sources();
     Map<String, String> next = release.sources();
     return new Deployment(
         number,
         previousNumber,
+        restoredNumber == 0 ? null : restoredNumber,
         options.canaryPercent(),
         selectPaths(next, path -> !previous.containsKey(path)),
         selectPaths(
@@ -134,6 +168,7 @@ public final class Deployer {
         selectPaths(previous, path -> !next.containsKey(path)),
         checkedObjectCount,
         waiting,
+        rolledBack,
         warnings);
   }
 
@@ -153,27 +188,32 @@ public final class Deployer {
   }
 
   private @Nullable WaitingMigrations awaitMigrations(int number) {
-    WaitingMigrations waiting = WaitingMigrations.fetchFromShards(cluster, number);
-    for (Duration delay : MIGRATION_POLL_DELAYS) {
-      if (waiting != null && waiting.count() > 0) {
-        LockSupport.parkNanos(delay.toNanos());
-        waiting = WaitingMigrations.fetchFromShards(cluster, number);
-      }
-    }
-    return waiting;
+    return pollUntilEmpty(
+        () -> WaitingMigrations.fetchFromShards(cluster, number), WaitingMigrations::count);
   }
 
-  private int findPreviousRelease() {
-    ControlResponse.Releases history =
-        cluster.queryControl(new ControlRequest.ListReleases(), ControlResponse.Releases.class);
-    return history.releases().stream()
-        .filter(release -> release.wasActivated() && release.canaryPercent() == 0)
-        .mapToInt(ReleaseSummary::number)
-        .filter(number -> number < history.activeRelease())
-        .max()
-        .orElseThrow(
-            () ->
-                new ApiException(ErrorCode.REFUSED, "there is no earlier release to roll back to"));
+  private @Nullable RolledBackHandlers awaitRolledBackHandlers() {
+    try {
+      ReleaseHistory history = ReleaseHistory.fetchFromCluster(cluster);
+      SuspendedHandlers handlers = new SuspendedHandlers(cluster, caller);
+      return pollUntilEmpty(
+          () -> RolledBackHandlers.fetchFromObjects(handlers, history), RolledBackHandlers::count);
+    } catch (ApiException _) {
+      // The rollback has succeeded. An error would make the operator roll back once more.
+      return null;
+    }
+  }
+
+  private static <T> @Nullable T pollUntilEmpty(
+      Supplier<@Nullable T> fetchReport, ToIntFunction<T> getCount) {
+    T report = fetchReport.get();
+    for (Duration delay : HANDLER_POLL_DELAYS) {
+      if (report != null && getCount.applyAsInt(report) > 0) {
+        LockSupport.parkNanos(delay.toNanos());
+        report = fetchReport.get();
+      }
+    }
+    return report;
   }
 
   private static List<String> selectPaths(Map<String, String> sources, Predicate<String> filter) {

@@ -9,7 +9,6 @@ import dev.leasehold.gateway.http.RouteRequest;
 import dev.leasehold.gateway.http.RouteResponse;
 import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
@@ -20,10 +19,8 @@ import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardRequest.ObjectFilter;
 import dev.leasehold.protocol.shard.ShardResponse.ObjectSummary;
 import java.io.IOException;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Lists, moves, edits and quarantines objects, and lists and cancels their suspended handlers. */
@@ -130,26 +127,14 @@ final class ObjectRoutes {
         : "its migration failed; 'inspect' shows the error. Deploy a corrected release, or edit its state";
   }
 
-  private RouteResponse listHandlers(RouteRequest request) throws IOException {
+  private RouteResponse listHandlers(RouteRequest request) {
     ObjectNode listing = JSON.createObjectNode();
     ArrayNode rows = listing.putArray("handlers");
-    Map<String, CompletableFuture<ObjectReply.Success>> replies = new LinkedHashMap<>();
-    for (ObjectSummary object : readPage(request, ObjectFilter.OPEN_WORK, 1000, listing)) {
-      String objectId = object.header().objectId();
-      replies.put(
-          objectId,
-          caller.callObject(objectId, new ObjectRequest.ListHandlers(), CallMode.READ, null));
-    }
-    for (var reply : replies.entrySet()) {
-      try {
-        for (JsonNode handler :
-            JSON.readTree(ClusterAccess.awaitResult(reply.getValue()).result())) {
-          rows.addObject().put("object", reply.getKey()).setAll((ObjectNode) handler);
-        }
-      } catch (ApiException error) {
-        rows.addObject().put("object", reply.getKey()).put("error", error.getMessage());
-      }
-    }
+    new SuspendedHandlers(cluster, caller)
+        .fetchRows(
+            readPage(request, ObjectFilter.OPEN_WORK, 1000, listing).stream()
+                .map(object -> object.header().objectId()))
+        .forEach(rows::add);
     return RouteResponse.json(listing);
   }
 

@@ -2,6 +2,7 @@ package dev.leasehold.gateway.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 /** Finds the stored objects that one deployment would break. */
 final class ReleaseCheck {
   private static final int MAX_CONCURRENT_ACTIVATIONS = 128;
+  private static final int MAX_EXAMPLE_COUNT = 5;
+
+  private record HandlerCode(int release, String typeName) {}
 
   private final ClusterAccess cluster;
   private final ObjectCopies copies;
@@ -39,6 +44,9 @@ final class ReleaseCheck {
   private final StoredObjects objects;
   private final RunningReleases running;
   private final Release next;
+  private final RemovedMethods removed;
+  private final SuspendedHandlers handlers;
+  private final Map<HandlerCode, Optional<RemovedMethods.Method>> namedMethods = new HashMap<>();
   private final Map<Integer, ReleaseManifest> manifests = new HashMap<>();
   private final AtomicLong checkedObjectCount = new AtomicLong();
 
@@ -54,6 +62,8 @@ final class ReleaseCheck {
     this.running = running;
     this.next = next;
     objects = new StoredObjects(cluster);
+    handlers = new SuspendedHandlers(cluster, caller);
+    removed = RemovedMethods.compareTypes(running.listTypes(), next.manifest());
   }
 
   /**
@@ -68,6 +78,13 @@ final class ReleaseCheck {
     boolean checksAll = checks == DeploymentOptions.Checks.ALL;
     Set<String> problems = new LinkedHashSet<>();
     if (checks != DeploymentOptions.Checks.MIGRATIONS) {
+      // Handlers come first, because one that ends meanwhile can leave a timer.
+      if (!removed.methods().isEmpty()) {
+        findHandlerConflict(handlers.fetchWorldRows())
+            .ifPresent(
+                conflict ->
+                    problems.add(conflict + ". Keep the method until such handlers have ended"));
+      }
       running.listTypes().forEach(type -> checkRemovals(type).ifPresent(problems::add));
     }
     for (TypeManifest type : next.manifest().types()) {
@@ -117,6 +134,68 @@ final class ReleaseCheck {
               }
             });
     return warnings;
+  }
+
+  /**
+   * Returns a warning if a handler of an earlier release could still use a removed method. Any of
+   * them could, because a script can compute the name.
+   *
+   * @param activatedNumber null after a dry run
+   */
+  Optional<String> describeHandlerRisk(@Nullable Integer activatedNumber) {
+    if (removed.methods().isEmpty()) {
+      return Optional.empty();
+    }
+    String prefix =
+        "This release removes "
+            + removed.methods().stream().map(String::valueOf).collect(Collectors.joining(", "));
+    try {
+      List<ObjectNode> rows =
+          handlers
+              .fetchWorldRows()
+              .filter(
+                  row -> activatedNumber == null || row.path("release").asInt() < activatedNumber)
+              .toList();
+      if (rows.isEmpty()) {
+        return Optional.empty();
+      }
+      String examples =
+          rows.stream()
+              .map(row -> row.path("object").asText())
+              .distinct()
+              .limit(MAX_EXAMPLE_COUNT)
+              .collect(Collectors.joining(", "));
+      return Optional.of(
+          "%s, which handlers of earlier releases may still use: %s. See 'leasehold handlers list'."
+              .formatted(
+                  prefix,
+                  findHandlerConflict(rows.stream())
+                      .orElse("objects such as " + examples + " have open work")));
+    } catch (ApiException error) {
+      return Optional.of(
+          prefix + ", and the suspended handlers could not be checked: " + error.getMessage());
+    }
+  }
+
+  private Optional<String> findHandlerConflict(Stream<ObjectNode> rows) {
+    return rows.filter(row -> !row.has("error"))
+        .flatMap(row -> checkHandler(row).stream())
+        .findFirst();
+  }
+
+  private Optional<String> checkHandler(ObjectNode row) {
+    String objectId = row.path("object").asText();
+    HandlerCode code = new HandlerCode(row.path("release").asInt(), ObjectIds.getType(objectId));
+    return namedMethods
+        .computeIfAbsent(
+            code,
+            _ ->
+                removed.findNamedMethod(
+                    cluster.fetchRelease(code.release()).sources(), code.typeName()))
+        .map(
+            method ->
+                "the suspended handler %s of %s runs code of release %d that names the removed method %s"
+                    .formatted(row.path("method").asText(), objectId, code.release(), method));
   }
 
   private Optional<String> checkRemovals(TypeManifest current) {

@@ -5,8 +5,6 @@ import dev.leasehold.gateway.admin.DeploymentOptions.Checks;
 import dev.leasehold.gateway.http.RouteResponse;
 import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.protocol.control.ControlRequest;
-import dev.leasehold.protocol.control.ControlResponse;
 import dev.leasehold.protocol.control.ReleaseSummary;
 import dev.leasehold.protocol.release.Canary;
 import java.time.Instant;
@@ -39,18 +37,24 @@ final class ReleaseRoutes {
       int activeRelease,
       List<ReleaseRow> releases,
       List<ComparisonRow> comparison,
-      @Nullable WaitingMigrations waitingMigrations) {}
+      @Nullable WaitingMigrations waitingMigrations,
+      @Nullable RolledBackHandlers rolledBackHandlers) {}
 
   private final ClusterAccess cluster;
   private final Deployer deployer;
+  private final SuspendedHandlers handlers;
 
-  ReleaseRoutes(ClusterAccess cluster, Deployer deployer) {
+  ReleaseRoutes(ClusterAccess cluster, Deployer deployer, ObjectCaller caller) {
     this.cluster = cluster;
     this.deployer = deployer;
+    this.handlers = new SuspendedHandlers(cluster, caller);
   }
 
   void register(Routes routes) {
-    routes.addAdmin("GET", "/v1/admin/releases", _ -> listReleases());
+    routes.addAdmin(
+        "GET",
+        "/v1/admin/releases",
+        request -> listReleases(!"false".equals(request.getQueryParameter("handlers"))));
     routes.addAdmin(
         "POST", "/v1/admin/releases", request -> deployFiles(request.readJson(DeployBody.class)));
     routes.addAdmin(
@@ -101,43 +105,47 @@ final class ReleaseRoutes {
                 selectChecks(body.force(), body.checkAll()), body.canaryPercent(), body.dryRun())));
   }
 
-  private RouteResponse listReleases() {
-    ControlResponse.Releases history =
-        cluster.queryControl(new ControlRequest.ListReleases(), ControlResponse.Releases.class);
+  /** {@code listsHandlers} costs a request to each object with open work. */
+  private RouteResponse listReleases(boolean listsHandlers) {
+    ReleaseHistory history = ReleaseHistory.fetchFromCluster(cluster);
     Canary canary =
-        history.activeRelease() == 0
+        history.getActiveNumber() == 0
             ? null
-            : cluster.fetchRelease(history.activeRelease()).canary();
+            : cluster.fetchRelease(history.getActiveNumber()).canary();
     List<ReleaseRow> rows = new ArrayList<>();
-    for (ReleaseSummary release : history.releases()) {
-      boolean isActive = release.number() == history.activeRelease();
+    for (ReleaseSummary release : history.listReleases()) {
+      boolean isActive = release.number() == history.getActiveNumber();
       rows.add(
           new ReleaseRow(
               release.number(),
               isActive,
-              describeStatus(release, isActive, canary),
+              describeStatus(release, history, canary),
               Instant.ofEpochMilli(release.createdAtMillis()).toString(),
               release.description()));
     }
     return RouteResponse.json(
         new ReleaseListing(
-            history.activeRelease(),
+            history.getActiveNumber(),
             rows,
             canary == null
                 ? List.of()
                 : ComparisonRow.fetchFromWorkers(
-                    cluster, canary.baseRelease(), history.activeRelease()),
-            WaitingMigrations.fetchFromShards(cluster, history.activeRelease())));
+                    cluster, canary.baseRelease(), history.getActiveNumber()),
+            WaitingMigrations.fetchFromShards(cluster, history.getActiveNumber()),
+            listsHandlers ? RolledBackHandlers.fetchFromObjects(handlers, history) : null));
   }
 
   private static String describeStatus(
-      ReleaseSummary release, boolean isActive, @Nullable Canary canary) {
-    if (isActive) {
+      ReleaseSummary release, ReleaseHistory history, @Nullable Canary canary) {
+    if (release.number() == history.getActiveNumber()) {
       return canary == null ? "active" : "canary " + canary.percent() + "%";
     }
     if (canary != null && release.number() == canary.baseRelease()) {
       return "active " + (100 - canary.percent()) + "%";
     }
-    return release.wasActivated() ? "superseded" : "not activated";
+    if (!release.wasActivated()) {
+      return "not activated";
+    }
+    return history.isRolledBack(release.number()) ? "rolled back" : "superseded";
   }
 }

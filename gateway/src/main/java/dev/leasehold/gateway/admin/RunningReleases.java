@@ -39,7 +39,7 @@ record RunningReleases(Release active, Release base) {
 
   /**
    * Returns the unnumbered release that replaces these with {@code scripts}, on all objects if
-   * {@code canaryPercent} is null.
+   * {@code canaryPercent} is null. A canary keeps the current world settings.
    */
   Release createSuccessor(Release scripts, @Nullable Integer canaryPercent) {
     Map<String, Release.Reversal> reversals = new TreeMap<>(active.reversals());
@@ -61,10 +61,39 @@ record RunningReleases(Release active, Release base) {
     }
     return new Release(
         0,
-        scripts.sources(),
+        (canaryPercent == null ? scripts : keepWorldSettings(scripts)).sources(),
         scripts.manifest(),
         canaryPercent == null ? null : createCanary(scripts, canaryPercent),
         reversals);
+  }
+
+  /** Returns {@code scripts} with the current world settings instead of its own. */
+  Release keepWorldSettings(Release scripts) {
+    return replaceSettings(
+        scripts,
+        SettingsFile.readFrom(scripts.sources())
+            .withWorldSettingsOf(SettingsFile.readFrom(base.sources())));
+  }
+
+  /** Returns the scripts of the active canary with the settings that were deployed with them. */
+  Release getCanaryScripts() {
+    Canary canary = active.canary();
+    if (canary == null) {
+      throw new ApiException(ErrorCode.REFUSED, "there is no canary to promote");
+    }
+    return canary.deferredSettings() == null
+        ? active
+        : replaceSettings(active, new SettingsFile(canary.deferredSettings()));
+  }
+
+  /** Lists the world settings in which {@code scripts} differ from the current ones. */
+  List<String> listChangedSettings(Release scripts) {
+    return SettingsFile.readFrom(scripts.sources())
+        .listDifferentWorldSettings(SettingsFile.readFrom(base.sources()));
+  }
+
+  private static Release replaceSettings(Release scripts, SettingsFile settings) {
+    return new Release(0, settings.applyTo(scripts.sources()), scripts.manifest());
   }
 
   private Canary createCanary(Release scripts, int percent) {
@@ -89,6 +118,9 @@ record RunningReleases(Release active, Release base) {
         scripts.manifest().types().stream()
             .map(TypeManifest::name)
             .filter(name -> base.manifest().findType(name) == null)
-            .toList());
+            .toList(),
+        listChangedSettings(scripts).isEmpty()
+            ? null
+            : SettingsFile.readFrom(scripts.sources()).text());
   }
 }

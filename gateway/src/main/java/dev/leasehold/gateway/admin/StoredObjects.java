@@ -1,6 +1,7 @@
 package dev.leasehold.gateway.admin;
 
 import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.ShardRequest;
@@ -52,6 +53,7 @@ final class StoredObjects {
         .takeWhile(image -> byteCount.getAndAdd(image.countLogBytes()) < MAX_SAMPLE_BYTES);
   }
 
+  /** Omits the objects that were destroyed after their IDs had been listed. */
   Stream<ObjectImage> readImages(Stream<String> objectIds) {
     return objectIds
         .gather(Gatherers.windowFixed(IMAGE_PAGE_SIZE))
@@ -63,7 +65,8 @@ final class StoredObjects {
                             objectId -> ObjectIds.getShardId(objectId, cluster.getShardCount())))
                     .entrySet()
                     .stream())
-        .flatMap(shard -> readFromShard(shard.getKey(), new ArrayList<>(shard.getValue())));
+        .flatMap(shard -> readFromShard(shard.getKey(), new ArrayList<>(shard.getValue())))
+        .filter(image -> (image.header().flags() & ObjectFlags.EXISTS) != 0);
   }
 
   private Stream<ObjectImage> readFromShard(int shardId, List<String> remainingIds) {

@@ -5,23 +5,35 @@ import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Tag;
 import dev.leasehold.protocol.release.Release;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A logged change of the control group's state. */
 public sealed interface ControlChange {
   /**
    * Stores a release under the next number, whatever number {@code release} carries. Answered with
    * {@link ControlResponse.ReleaseAdded}.
+   *
+   * @param restoredRelease the target of a rollback, or 0; null before format version 3
    */
   @Tag(0)
-  record AddRelease(Release release, long timeMillis, String description)
-      implements ControlChange {}
+  record AddRelease(
+      Release release,
+      long timeMillis,
+      String description,
+      @Added @Nullable Integer restoredRelease)
+      implements ControlChange {
+    public AddRelease(Release release, long timeMillis, String description) {
+      this(release, timeMillis, description, 0);
+    }
+  }
 
   /**
    * Refused if a higher release is active, or if a type's state version would fall without a
    * reversal.
    *
    * @param previousRelease the release from which the canary and the reversals were derived. If
-   *     this or the active release has either, it must still be the active one
+   *     this or the active release has either, or this is a rollback, it must still be the active
+   *     one
    */
   @Tag(1)
   record ActivateRelease(int number, @Added int previousRelease) implements ControlChange {

@@ -108,16 +108,20 @@ final class ControlState {
             change.timeMillis(),
             change.description(),
             false,
-            canary == null ? 0 : canary.percent()));
+            canary == null ? 0 : canary.percent(),
+            change.restoredRelease()));
     return new ControlResponse.ReleaseAdded(number);
   }
 
   ControlResponse activateRelease(Release release, int previousNumber, @Nullable Release active) {
     WorldSettings settings = configuration.settings();
+    ReleaseSummary summary = releases.get(release.number() - 1);
+    // A rollback carries its predecessor's world settings, unless an earlier format logged it.
+    boolean isRollback = summary.restoredRelease() != null && summary.restoredRelease() > 0;
     boolean isOutdated =
         active != null
             && active.number() != previousNumber
-            && (dependsOnPredecessor(release) || dependsOnPredecessor(active));
+            && (isRollback || dependsOnPredecessor(release) || dependsOnPredecessor(active));
     if (isOutdated || release.number() < settings.activeRelease()) {
       return refuse(
           "release %d was not activated, because release %d was deployed meanwhile"
@@ -128,7 +132,6 @@ final class ControlState {
       return verdict;
     }
     release.manifest().types().forEach(type -> stateVersions.put(type.name(), type.stateVersion()));
-    ReleaseSummary summary = releases.get(release.number() - 1);
     releases.set(
         release.number() - 1,
         new ReleaseSummary(
@@ -136,7 +139,8 @@ final class ControlState {
             summary.createdAtMillis(),
             summary.description(),
             true,
-            summary.canaryPercent()));
+            summary.canaryPercent(),
+            summary.restoredRelease()));
     return replaceSettings(release.number(), settings.ticksPaused(), settings.disabledMethods());
   }
 

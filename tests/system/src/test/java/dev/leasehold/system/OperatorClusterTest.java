@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.admin.PrivateFiles;
+import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.admin.cluster.LocalNode;
 import dev.leasehold.cli.Installation;
@@ -52,6 +54,14 @@ class OperatorClusterTest {
             return ctx.call(target, "receive");
           },
           open(ctx) { ctx.state.isOpen = true; },
+          mint: (ctx, { amount }) => void ctx.balances.mint("tokens", amount),
+          burn: (ctx, { amount }) => void ctx.balances.burn("tokens", amount),
+          startRelay: (ctx) => void ctx.send(ctx.id, "relay", { target: ctx.id }),
+          spawn(ctx, { count }) {
+            for (let index = 0; index < count; index++) ctx.send("probe/temporary-" + index, "expire", { index });
+          },
+          expire: (ctx, { index }) => void ctx.setTimer("expiry", 2000 + 10 * index, "destroy", {}),
+          destroy: (ctx) => ctx.destroy(),
           addTomorrow(ctx) { ctx.setTimer("add", 86400000, "add", {}); },
           post(ctx, { to }) { ctx.send(to, "receive", {}); },
           receive(ctx) {
@@ -124,7 +134,95 @@ class OperatorClusterTest {
 
     assertThat(readJson("releases").findValuesAsText("status"))
         .hasSize(releaseCount + 2)
-        .endsWith("superseded", "superseded", "active");
+        .endsWith("superseded", "rolled back", "active");
+  }
+
+  @Test
+  void rollsBackTwiceAndListsHandlersOfRolledBackRelease() throws Exception {
+    int goodRelease = readJson("deploy", writeWorld("good", PROBE_SCRIPT)).path("release").asInt();
+    int badRelease = readJson("deploy", writeWorld("bad", PROBE_SCRIPT)).path("release").asInt();
+    startRelay("probe/looping");
+    String expectedRow = "probe/looping +\\d+ +relay +" + badRelease;
+
+    assertThat(runCommand("rollback").requireSuccess())
+        .contains("the scripts of release " + goodRelease)
+        .containsPattern(expectedRow);
+    assertThat(runCommand("rollback").requireSuccess()).containsPattern(expectedRow);
+    assertLabelOnEveryWorker("first");
+    assertThat(runCommand("releases").requireSuccess()).containsPattern(expectedRow);
+
+    runCommand("call", "probe/looping", "open").requireSuccess();
+    Polling.awaitCondition(
+        "no handler is listed",
+        () -> readJson("releases").at("/rolledBackHandlers/count").asInt(-1) == 0);
+  }
+
+  @Test
+  void keepsLedgerCompleteAcrossRollbackAndCanary() throws Exception {
+    Path world = writeWorld("ledger", PROBE_SCRIPT);
+    Files.writeString(world.resolve("leasehold.json"), "{\"publishLedger\": true}");
+
+    runCommand("deploy", world).requireSuccess();
+    runCommand("call", "probe/bank", "mint", "{\"amount\":1}").requireSuccess();
+    runCommand("rollback").requireSuccess();
+    runCommand("call", "probe/bank", "mint", "{\"amount\":20}").requireSuccess();
+    runCommand("deploy", directory.resolve("first"), "--canary", 99).requireSuccess();
+    runCommand("call", "probe/bank", "mint", "{\"amount\":300}").requireSuccess();
+    runCommand("call", "probe/bank", "burn", "{\"amount\":321}").requireSuccess();
+    assertThat(runCommand("promote").requireSuccess())
+        .contains("World settings that change: publishLedger");
+
+    List<Integer> amounts = new ArrayList<>();
+    Polling.awaitCondition(
+        "the burn is in the ledger",
+        () -> {
+          consumeLedgerBatch().stream()
+              .filter(entry -> entry.path("object").asText().equals("probe/bank"))
+              .forEach(entry -> amounts.add(entry.at("/data/amount").asInt()));
+          return amounts.contains(321);
+        });
+    assertThat(amounts).containsExactly(1, 20, 300, 321);
+  }
+
+  @Test
+  void reportsRemovalOfMethodThatSuspendedHandlerMayUse() throws Exception {
+    startRelay("probe/waiting");
+
+    assertThat(
+            runCommand("deploy", writeWorld("renamed", PROBE_SCRIPT.replace("receive", "accept")))
+                .requireFailure())
+        .contains("handler relay of probe/waiting", "removed method probe.receive");
+    assertThat(
+            runCommand(
+                    "deploy",
+                    writeWorld("unnamed", PROBE_SCRIPT.replace("getCaller", "getSubject")),
+                    "--dry-run")
+                .requireSuccess())
+        .contains("removes probe.getCaller, which handlers of earlier releases may still use");
+    runCommand("call", "probe/waiting", "open").requireSuccess();
+  }
+
+  @Test
+  void acceptsMigrationWhileObjectsAreBeingDestroyed() throws Exception {
+    // The loop lets objects be destroyed between their listing and the reading of their page.
+    Path world =
+        writeWorld(
+            "migrating",
+            PROBE_SCRIPT.replace(
+                "init:",
+                "stateVersion: 2, migrations: { 2(state) { for (let index = 0; index < 5000; index++) state.count.toFixed(); } }, init:"));
+    runCommand("call", "probe/spawner", "spawn", "{\"count\":300}").requireSuccess();
+    String listingPath = "/v1/admin/objects?prefix=probe/temporary-";
+    AdminClient client = cluster.createAdminClient();
+    Polling.awaitCondition(
+        "objects exist", () -> !client.get(listingPath).path("objects").isEmpty());
+
+    Polling.awaitCondition(
+        "all objects are destroyed",
+        () -> {
+          runCommand("deploy", world, "--dry-run").requireSuccess();
+          return client.get(listingPath).path("objects").isEmpty();
+        });
   }
 
   @Test
@@ -163,10 +261,11 @@ class OperatorClusterTest {
     runCommand("deploy", writeWorld("throwing", script), "--force").requireSuccess();
     assertThat(runCommand("call", "probe/unmigrated", "add").requireFailure())
         .contains("cannot be migrated");
-    runCommand("rollback").requireSuccess();
+    int throwingRelease = readJson("rollback").path("previousRelease").asInt();
     assertThat(callForInteger("probe/unmigrated", "add")).isEqualTo(2);
 
-    int originalRelease = readJson("rollback", "--force").path("previousRelease").asInt();
+    int originalRelease =
+        readJson("rollback", throwingRelease, "--force").path("previousRelease").asInt();
     assertThat(callForInteger("probe/created-in-2", "add")).isOne();
     assertThat(runCommand("rollback").requireFailure())
         .contains("probe/created-in-2", "lacks the reverseMigrations");
@@ -374,6 +473,7 @@ class OperatorClusterTest {
     callForInteger("probe/suspect", "add");
     runCommand("quarantine", "add", "probe/suspect", "--reason", "under review").requireSuccess();
 
+    runCommand("deploy", directory.resolve("first")).requireSuccess();
     Object[] order = {"call", "probe/suspect", "add", "--call-id", "order-1"};
     assertThat(runCommand(order).requireFailure()).contains("quarantined", "a retry is safe");
     assertThat(runCommand("quarantine", "list").requireSuccess())
@@ -614,6 +714,28 @@ class OperatorClusterTest {
     Path world = TestWorld.writeTo(directory.resolve(label), 1);
     Files.writeString(world.resolve("scripts/probe.js"), probeScript.replace("LABEL", label));
     return world;
+  }
+
+  /** Starts a handler that sleeps until {@code open} is called. */
+  private static void startRelay(String objectId) throws Exception {
+    runCommand("call", objectId, "startRelay").requireSuccess();
+    Polling.awaitCondition(
+        "the handler sleeps",
+        () -> readJson("inspect", objectId).path("suspendedHandlerCount").asInt() == 1);
+  }
+
+  private static List<JsonNode> consumeLedgerBatch() throws IOException {
+    String feedId = "leasehold-feed/ledger";
+    List<JsonNode> entries = new ArrayList<>();
+    for (JsonNode range :
+        readJson("call", feedId, "claim", "{\"group\":\"audit\"}").at("/result/ranges")) {
+      for (JsonNode text : readJson("call", feedId, "read", range).path("result")) {
+        entries.add(new ObjectMapper().readTree(text.asText()));
+      }
+      runCommand("call", feedId, "acknowledge", ((ObjectNode) range).put("group", "audit"))
+          .requireSuccess();
+    }
+    return entries;
   }
 
   private static void assertLabelOnEveryWorker(String expectedLabel) throws Exception {

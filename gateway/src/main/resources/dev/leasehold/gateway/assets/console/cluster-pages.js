@@ -53,7 +53,7 @@ export function showOverview(page) {
 
 /** @param {Page} page */
 export function showScripts(page) {
-  page.pollJson("/v1/admin/releases", 2000, ({ releases }) => {
+  page.pollJson("/v1/admin/releases?handlers=false", 2000, ({ releases }) => {
     renderTable(page.findElement("#releases"), releases.slice(-MAX_LISTED_RELEASES).reverse(), {
       Release: (release) => release.number,
       Status: (release) => release.status,
