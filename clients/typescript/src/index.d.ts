@@ -106,7 +106,10 @@ export type ServiceHandlers = Record<string, (args: any, request: ServiceRequest
 export interface ServiceOptions {
   /** The most requests that this process handles at a time. Default 32. */
   concurrency?: number;
-  /** Gets the errors after which the client tries again. Default: `console.error`. */
+  /**
+   * Gets the errors after which the client tries again, each handler that passes `deadlineMs`, and each
+   * response that became a dead letter because no script awaited it. Default: `console.error`.
+   */
   onError?: (error: unknown) => void;
 }
 
@@ -127,12 +130,17 @@ export interface FeedOptions {
   group: string;
   /** The offsets `from` to `to`, inclusive, are no longer retained. Default: `onError`. */
   onGap?: (gap: { from: number; to: number }) => unknown;
+  /**
+   * A restore has undone every entry with an offset of at least `from`; remove those from your own data.
+   * Later batches use these offsets again. It is retried like `onBatch`. Default: `onError`.
+   */
+  onRestore?: (restore: { from: number }) => unknown;
   /** Gets the errors after which the client tries again, also those of `onBatch`. Default: `console.error`. */
   onError?: (error: unknown) => void;
 }
 
 export interface Consumer {
-  /** Takes no more work, and resolves when the running handlers have ended. */
+  /** Takes no more work, and resolves when the running handlers have ended or passed their `deadlineMs`. */
   close(): Promise<void>;
 }
 
@@ -155,7 +163,7 @@ export class LeaseholdClient {
   subscribe(objectId: string, options: SubscribeOptions): Promise<Subscription>;
 
   /** Answers `ctx.callService(service, ...)`, sharing the requests with other processes. Needs a service token. */
-  serveRequests(service: string, handlers: ServiceHandlers, options?: ServiceOptions): Promise<Consumer>;
+  serveRequests(service: string, handlers: ServiceHandlers | object, options?: ServiceOptions): Promise<Consumer>;
 
   /**
    * Passes a topic's entries to `onBatch`, in order and at least once. The group's position advances

@@ -1,15 +1,18 @@
-/** @import { FeedEntry, FeedOptions, ServiceHandlers } from "./index.js" */
+/** @import { FeedEntry, FeedOptions, ServiceHandlers, ServiceRequest } from "./index.js" */
 import { computeBackoffMs } from "./backoff.js";
 import { LeaseholdError, RefusedError } from "./errors.js";
 
 /**
  * @typedef {(method: string, args: object) => Promise<any>} QueueCall Calls the queue's object for one group.
- * @typedef {{ from: number, to: number, timeMs: number }} Claim `to` is exclusive; `timeMs` is the server's time.
- * @typedef {(callQueue: QueueCall, claim: Claim, entries: any[] | undefined) => Promise<void>} ClaimHandler
- *   Acknowledges the claim unless it throws. `entries` is undefined if they are no longer retained.
+ * @typedef {{ from: number, to: number, timeMs: number, restoreId: number }} Claim
+ *   `to` is exclusive, and `timeMs` is the server's time. An empty range reports a restore.
+ * @typedef {(error: unknown) => void} ErrorHandler
+ * @typedef {(callQueue: QueueCall, claim: Claim, entries: any[] | undefined, onError: ErrorHandler) => Promise<void>}
+ *   ClaimHandler Acknowledges the claim unless it throws. `entries` is undefined if they are no longer retained.
  */
 
 const RENEWAL_INTERVAL_MS = 2000;
+const CLOSE_TIMEOUT_MS = 2000;
 
 /** Claims ranges of a feed's or service's queue, and renews each claim while its handler runs. */
 export class QueueConsumer {
@@ -17,12 +20,17 @@ export class QueueConsumer {
   #handleClaim;
   #concurrency;
   #onError;
-  /** @type {Map<number, Promise<void>>} By the claim's `from`. */
+  /** @type {Map<Claim, Promise<void>>} */
   #runningHandlers = new Map();
   /** @type {ReturnType<typeof setInterval> | undefined} */
   #renewalTimer;
   #onHandlerEnded = () => {};
+  #latestClaim = Promise.resolve();
+  #restoreId = 0;
+  /** @type {{ id: number, from: number } | undefined} */
+  #lastRestore;
   #isClosed = false;
+  #isAborted = false;
 
   /**
    * @param {QueueCall} callQueue
@@ -33,7 +41,7 @@ export class QueueConsumer {
     this.#callQueue = callQueue;
     this.#handleClaim = handleClaim;
     this.#concurrency = concurrency;
-    this.#onError = (/** @type {unknown} */ error) => void (this.#isClosed || onError(error));
+    this.#onError = (/** @type {unknown} */ error) => void (this.#isAborted || onError(error));
   }
 
   /** Rejects if the token may not use the queue. */
@@ -51,6 +59,8 @@ export class QueueConsumer {
 
   async close() {
     this.#isClosed = true;
+    // The server delays only an empty answer, so a longer wait means that it is unreachable.
+    await waitWithTimeout(this.#latestClaim, CLOSE_TIMEOUT_MS);
     await Promise.all(this.#runningHandlers.values());
     clearInterval(this.#renewalTimer);
   }
@@ -58,11 +68,19 @@ export class QueueConsumer {
   /** Stops without waiting for the handlers, whose claims then expire. */
   abort() {
     this.#isClosed = true;
+    this.#isAborted = true;
     clearInterval(this.#renewalTimer);
   }
 
   #renewClaims() {
-    return this.#callQueue("renew", { offsets: [...this.#runningHandlers.keys()] });
+    return this.#callQueue("renew", { restoreId: this.#restoreId, offsets: this.#listRunningOffsets() });
+  }
+
+  /** Omits claims from before a restore, whose offsets may now be those of other entries. */
+  #listRunningOffsets() {
+    return [...this.#runningHandlers.keys()]
+      .filter((claim) => claim.restoreId === this.#restoreId)
+      .map(({ from }) => from);
   }
 
   async #claimUntilClosed() {
@@ -74,34 +92,59 @@ export class QueueConsumer {
         continue;
       }
       try {
-        const claimed = await this.#callQueue("claim", { limit });
-        for (const range of claimed?.ranges ?? []) this.#startHandler({ ...range, timeMs: claimed.timeMs });
+        const claiming = this.#claimRanges(limit);
+        this.#latestClaim = claiming.catch(() => {});
+        await claiming;
         failureCount = 0;
       } catch (error) {
+        if (this.#isClosed) return;
         this.#onError(error);
         await new Promise((resolve) => setTimeout(resolve, computeBackoffMs(failureCount++)));
       }
     }
   }
 
+  /** @param {number} limit */
+  async #claimRanges(limit) {
+    /** @type {{ timeMs: number, restoreId: number, ranges: { from: number, to: number }[] } | null} */
+    const claimed = await this.#callQueue("claim", {
+      limit,
+      ...(this.#lastRestore && { lastRestore: this.#lastRestore }),
+    });
+    if (!claimed) return;
+    const { timeMs, restoreId, ranges } = claimed;
+    if (this.#isClosed) {
+      await this.#callQueue("release", { restoreId, offsets: ranges.map(({ from }) => from) });
+      return;
+    }
+    this.#restoreId = restoreId;
+    const runningOffsets = new Set(this.#listRunningOffsets());
+    for (const range of ranges) {
+      if (!runningOffsets.has(range.from)) this.#startHandler({ ...range, timeMs, restoreId });
+    }
+  }
+
   /** @param {Claim} claim */
   #startHandler(claim) {
-    const { from, to } = claim;
-    if (this.#isClosed || this.#runningHandlers.has(from)) return;
-    const outcome = this.#callQueue("read", { from, to })
-      .then((/** @type {string[] | null} */ texts) =>
-        this.#handleClaim(
-          this.#callQueue,
-          claim,
-          texts?.map((text) => JSON.parse(text)),
-        ),
-      )
+    const outcome = this.#processClaim(claim)
       .catch(this.#onError)
       .finally(() => {
-        this.#runningHandlers.delete(from);
+        this.#runningHandlers.delete(claim);
         this.#onHandlerEnded();
       });
-    this.#runningHandlers.set(from, outcome);
+    this.#runningHandlers.set(claim, outcome);
+  }
+
+  /** @param {Claim} claim */
+  async #processClaim(claim) {
+    const { from, to, restoreId } = claim;
+    /** @type {QueueCall} */
+    const callQueue = (method, args) => this.#callQueue(method, { ...args, restoreId });
+    /** @type {string[] | null} */
+    const texts = from === to ? [] : await callQueue("read", { from, to });
+    const entries = texts?.map((text) => JSON.parse(text));
+    await this.#handleClaim(callQueue, claim, entries, this.#onError);
+    if (from === to) this.#lastRestore = { id: restoreId, from };
   }
 }
 
@@ -111,38 +154,92 @@ export class QueueConsumer {
  * @param {(entries: FeedEntry<any>[]) => unknown} onBatch
  * @returns {ClaimHandler}
  */
-export function createFeedHandler(topic, { onGap, onError = console.error }, onBatch) {
-  return async (callQueue, { from, to }, entries) => {
-    if (entries) await onBatch(entries.map((entry, index) => ({ ...entry, offset: from + index })));
+export function createFeedHandler(topic, { onGap, onRestore }, onBatch) {
+  return async (callQueue, { from, to }, entries, onError) => {
+    if (from === to) {
+      if (onRestore) await onRestore({ from });
+      else
+        onError(
+          new Error(
+            `A restore has undone the entries of ${topic} from offset ${from} on; the consumer has no onRestore`,
+          ),
+        );
+    } else if (entries) await onBatch(entries.map((entry, index) => ({ ...entry, offset: from + index })));
     else if (onGap) await onGap({ from, to: to - 1 });
     else onError(new Error(`Missed the entries ${from} to ${to - 1} of ${topic}; the consumer has no onGap`));
+    await callQueue("acknowledge", { from, to });
+  };
+}
+
+/**
+ * @param {ServiceHandlers | object} handlers
+ * @returns {ClaimHandler}
+ */
+export function createServiceHandler(handlers) {
+  return async (callQueue, { from, timeMs }, entries, onError) => {
+    if (!entries || entries[0].deadlineMs <= timeMs) return callQueue("acknowledge", { from });
+    const { id, object, method, deadlineMs } = entries[0];
+    const description = `request ${id} (${method}) of ${object}`;
+    const outcome = runHandler(/** @type {ServiceHandlers} */ (handlers), entries[0]);
+    const deliverOutcome = async () => {
+      if ((await sendResponse(callQueue, { from, id, object }, await outcome)) === false) {
+        onError(new Error(`No script awaited the response to ${description}, so it is a dead letter`));
+      }
+    };
+    if (await waitWithTimeout(outcome, deadlineMs - timeMs)) return deliverOutcome();
+    deliverOutcome().catch(onError);
+    onError(new Error(`The handler of ${description} has passed deadlineMs, and no longer counts toward concurrency`));
     await callQueue("acknowledge", { from });
   };
 }
 
 /**
+ * Returns the `result` or `error` member of the response.
+ *
  * @param {ServiceHandlers} handlers
- * @returns {ClaimHandler}
+ * @param {ServiceRequest & { method: string, args: unknown }} request
  */
-export function createServiceHandler(handlers) {
-  return async (callQueue, { from, timeMs }, entries) => {
-    if (!entries || entries[0].deadlineMs <= timeMs) return callQueue("acknowledge", { from });
-    const { id, object, method, args, deadlineMs } = entries[0];
-    const sendResponse = (/** @type {object} */ outcome) => callQueue("respond", { from, id, object, ...outcome });
-    let outcome;
-    try {
-      if (!Object.hasOwn(handlers, method)) throw new Error(`the service has no method ${method}`);
-      outcome = { result: await handlers[method](args, { id, object, deadlineMs }) };
-    } catch (error) {
-      outcome = {
-        error:
-          error instanceof RefusedError ? { reason: error.reason, details: error.details } : { message: String(error) },
-      };
+async function runHandler(handlers, { id, object, method, args, deadlineMs }) {
+  try {
+    if (typeof handlers[method] !== "function" || (method in Object.prototype && !Object.hasOwn(handlers, method))) {
+      throw new Error(`the service has no method ${method}`);
     }
-    await sendResponse(outcome).catch((error) => {
-      if (error instanceof LeaseholdError && error.code !== "invalid_request" && error.code !== "too_large")
-        throw error;
-      return sendResponse({ error: { message: `the response cannot be sent: ${error}` } });
-    });
-  };
+    return { result: await handlers[method](args, { id, object, deadlineMs }) };
+  } catch (error) {
+    return {
+      error:
+        error instanceof RefusedError ? { reason: error.reason, details: error.details } : { message: String(error) },
+    };
+  }
+}
+
+/**
+ * Returns whether a script was waiting for the response.
+ *
+ * @param {QueueCall} callQueue
+ * @param {{ from: number, id: string, object: string }} request
+ * @param {object} outcome
+ * @returns {Promise<boolean>}
+ */
+function sendResponse(callQueue, request, outcome) {
+  return callQueue("respond", { ...request, ...outcome }).catch((error) => {
+    if (error instanceof LeaseholdError && error.code !== "invalid_request" && error.code !== "too_large") throw error;
+    return callQueue("respond", { ...request, error: { message: `the response cannot be sent: ${error}` } });
+  });
+}
+
+/**
+ * Returns whether `promise` has resolved within `timeoutMs`.
+ *
+ * @param {Promise<unknown>} promise
+ * @param {number} timeoutMs
+ * @returns {Promise<boolean>}
+ */
+function waitWithTimeout(promise, timeoutMs) {
+  return new Promise((resolve, reject) => {
+    const timer = setTimeout(() => resolve(false), timeoutMs);
+    // In Node.js, a hung handler's timer must not keep the process alive after the client is closed.
+    Object(timer).unref?.();
+    promise.finally(() => clearTimeout(timer)).then(() => resolve(true), reject);
+  });
 }

@@ -20,6 +20,8 @@ export default defineObject({
       ctx.state.friends = friends;
     },
     say: (ctx, { text, options }) => ctx.emit("said", text, options),
+    sendMail: (ctx, { text, timeoutMs }) =>
+      ctx.callService("mail", "send", text, { timeoutMs }).catch((error) => error.reason),
     async buy(ctx, receipt) {
       const { gems } = await ctx.callService("payments", "verify", receipt, { timeoutMs: 300_000 });
       ctx.balances.mint("gems", gems);

@@ -7,6 +7,7 @@ import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.store.StoreSeeder;
 import dev.leasehold.store.control.ControlStateMachine;
+import dev.leasehold.store.shard.state.ShardRestore;
 import dev.leasehold.store.storage.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -121,6 +122,7 @@ public final class Restorer {
             storeAddresses.getOrDefault(name, ""),
             null,
             /* bootstrap= */ false);
+    long nowMillis = System.currentTimeMillis();
     try {
       StoreSeeder.seedCluster(
           config,
@@ -134,8 +136,8 @@ public final class Restorer {
                           key,
                           groupId == Frame.CONTROL_GROUP_ID
                               ? ControlStateMachine.convertBackupEntry(
-                                  key, value, keepsTokenKeys, System.currentTimeMillis())
-                              : value));
+                                  key, value, keepsTokenKeys, nowMillis)
+                              : ShardRestore.convertBackupEntry(key, value, nowMillis)));
             } catch (IOException error) {
               throw new UncheckedIOException(error);
             }

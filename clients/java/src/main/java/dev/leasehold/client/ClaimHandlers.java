@@ -6,14 +6,30 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** What a {@link QueueConsumer} does with a claim of a feed or of a service. */
 final class ClaimHandlers {
   private ClaimHandlers() {}
 
   static void deliverBatch(
-      QueueConsumer queue, QueueConsumer.Claim claim, Consumer<FeedBatch> onBatch) {
+      QueueConsumer queue,
+      QueueConsumer.Claim claim,
+      Consumer<FeedBatch> onBatch,
+      LongConsumer onRestore) {
+    if (claim.from() == claim.to()) {
+      onRestore.accept(claim.from());
+    } else {
+      onBatch.accept(createBatch(claim));
+    }
+    queue.endClaim(claim, "acknowledge", Map.of());
+  }
+
+  private static FeedBatch createBatch(QueueConsumer.Claim claim) {
     List<FeedBatch.Entry> entries = new ArrayList<>();
     for (JsonNode entry : claim.entries()) {
       entries.add(
@@ -24,20 +40,41 @@ final class ClaimHandlers {
               Instant.ofEpochMilli(entry.path("timeMs").asLong()),
               entry.path("data")));
     }
-    onBatch.accept(
-        new FeedBatch(claim.from(), entries, claim.to() - claim.from() - entries.size()));
-    queue.callQueue("acknowledge", Map.of("from", claim.from()));
+    return new FeedBatch(claim.from(), entries, claim.to() - claim.from() - entries.size());
   }
 
   static void answerRequest(
       QueueConsumer queue, QueueConsumer.Claim claim, Map<String, ServiceHandler> handlers) {
-    if (claim.entries().isEmpty()
-        || claim.entries().get(0).path("deadlineMs").asLong() <= claim.serverTimeMillis()) {
-      queue.callQueue("acknowledge", Map.of("from", claim.from()));
+    long timeoutMillis =
+        claim.entries().isEmpty()
+            ? 0
+            : claim.entries().get(0).path("deadlineMs").asLong() - claim.serverTimeMillis();
+    if (timeoutMillis <= 0) {
+      queue.endClaim(claim, "acknowledge", Map.of());
       return;
     }
+    CompletableFuture<Map<String, ?>> outcome =
+        CompletableFuture.supplyAsync(
+            () -> runHandler(claim.entries().get(0), handlers), Threads.CALLBACKS);
+    if (outcome
+        .thenApply(ignored -> true)
+        .completeOnTimeout(false, timeoutMillis, TimeUnit.MILLISECONDS)
+        .join()) {
+      deliverOutcome(queue, claim, outcome.join());
+      return;
+    }
+    queue.runInBackground(() -> deliverOutcome(queue, claim, outcome.join()));
+    queue.reportError(
+        new TimeoutException(
+            "the handler of %s has passed its deadline, and no longer counts toward concurrency"
+                .formatted(describeRequest(claim))));
+    queue.endClaim(claim, "acknowledge", Map.of());
+  }
+
+  private static void deliverOutcome(
+      QueueConsumer queue, QueueConsumer.Claim claim, Map<String, ?> outcome) {
     try {
-      sendResponse(queue, claim, runHandler(claim.entries().get(0), handlers));
+      sendResponse(queue, claim, outcome);
     } catch (LeaseholdException | IllegalArgumentException error) {
       if (error instanceof LeaseholdException failure
           && failure.getCode() != ErrorCode.INVALID_REQUEST
@@ -83,8 +120,21 @@ final class ClaimHandlers {
       QueueConsumer queue, QueueConsumer.Claim claim, Map<String, ?> outcome) {
     JsonNode entry = claim.entries().get(0);
     Map<String, Object> response = new HashMap<>(outcome);
-    response.putAll(
-        Map.of("from", claim.from(), "id", entry.path("id"), "object", entry.path("object")));
-    queue.callQueue("respond", response);
+    response.putAll(Map.of("id", entry.path("id"), "object", entry.path("object")));
+    if (!queue.endClaim(claim, "respond", response).asBoolean(true)) {
+      queue.reportError(
+          new IllegalStateException(
+              "no script awaited the response to %s, so it is a dead letter"
+                  .formatted(describeRequest(claim))));
+    }
+  }
+
+  private static String describeRequest(QueueConsumer.Claim claim) {
+    JsonNode entry = claim.entries().get(0);
+    return "request %s (%s) of %s"
+        .formatted(
+            entry.path("id").asText(),
+            entry.path("method").asText(),
+            entry.path("object").asText());
   }
 }

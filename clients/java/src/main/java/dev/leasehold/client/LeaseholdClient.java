@@ -10,6 +10,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
@@ -118,6 +119,21 @@ public final class LeaseholdClient implements AutoCloseable {
    */
   public QueueConsumer serveRequests(
       String service, Map<String, ServiceHandler> handlers, int concurrency) {
+    return serveRequests(
+        service, handlers, concurrency, error -> QueueConsumer.logError(service, error));
+  }
+
+  /**
+   * Like {@link #serveRequests(String, Map, int)}, but does not log its errors.
+   *
+   * @param onError gets the errors after which the client tries again, each handler that passes its
+   *     deadline, and each response that became a dead letter because no script awaited it
+   */
+  public QueueConsumer serveRequests(
+      String service,
+      Map<String, ServiceHandler> handlers,
+      int concurrency,
+      Consumer<Exception> onError) {
     Map<String, ServiceHandler> copy = Map.copyOf(handlers);
     return new QueueConsumer(
             this,
@@ -125,22 +141,45 @@ public final class LeaseholdClient implements AutoCloseable {
             service,
             "default",
             concurrency,
+            onError,
             (queue, claim) -> ClaimHandlers.answerRequest(queue, claim, copy))
         .start();
   }
 
   /**
    * Passes a topic's entries to {@code onBatch}, in order and at least once. The stored position of
-   * {@code group} advances when it returns. It needs a service token.
+   * {@code group} advances when it returns. It needs a service token. A restore is only logged as
+   * an error.
    */
   public QueueConsumer consumeFeed(String topic, String group, Consumer<FeedBatch> onBatch) {
+    return consumeFeed(
+        topic,
+        group,
+        onBatch,
+        firstOffset ->
+            QueueConsumer.logError(
+                topic,
+                new IllegalStateException(
+                    "a restore has undone the entries from offset %d on; the consumer has no onRestore"
+                        .formatted(firstOffset))));
+  }
+
+  /**
+   * Like {@link #consumeFeed(String, String, Consumer)}.
+   *
+   * @param onRestore gets the offset from which a restore has undone all entries; remove those from
+   *     your own data. Later batches use these offsets again. It is retried like {@code onBatch}
+   */
+  public QueueConsumer consumeFeed(
+      String topic, String group, Consumer<FeedBatch> onBatch, LongConsumer onRestore) {
     return new QueueConsumer(
             this,
             "feed",
             topic,
             group,
             1,
-            (queue, claim) -> ClaimHandlers.deliverBatch(queue, claim, onBatch))
+            error -> QueueConsumer.logError(topic, error),
+            (queue, claim) -> ClaimHandlers.deliverBatch(queue, claim, onBatch, onRestore))
         .start();
   }
 

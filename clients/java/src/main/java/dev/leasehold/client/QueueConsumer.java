@@ -2,6 +2,7 @@ package dev.leasehold.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,7 +14,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,25 +25,37 @@ import org.slf4j.LoggerFactory;
 public final class QueueConsumer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(QueueConsumer.class);
   private static final Pattern NAME = Pattern.compile("\\w[\\w.-]{0,63}");
+  private static final long CLOSE_TIMEOUT_SECONDS = 2;
   private static final Executor RENEWAL_DELAY =
       CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, Threads.CALLBACKS);
 
   /**
-   * A claimed range.
+   * A claimed range. An empty one reports a restore.
    *
    * @param to exclusive
    * @param entries empty if they are no longer retained
    */
-  record Claim(long from, long to, long serverTimeMillis, List<JsonNode> entries) {}
+  record Claim(long restoreId, long from, long to, long serverTimeMillis, List<JsonNode> entries) {}
+
+  /** Offsets repeat after a restore. */
+  private record ClaimKey(long restoreId, long from) {}
 
   private final LeaseholdClient client;
   private final String objectId;
   private final String group;
   private final BiConsumer<QueueConsumer, Claim> handler;
   private final Semaphore freeSlots;
+  private final Consumer<Exception> onError;
+  private final Set<ClaimKey> runningClaims = ConcurrentHashMap.newKeySet();
 
-  /** The {@code from} of each claim whose handler is running. */
-  private final Set<Long> runningOffsets = ConcurrentHashMap.newKeySet();
+  /** Held from the start of a claim until its ranges are running or released. */
+  private final ReentrantLock claimLock = new ReentrantLock();
+
+  /** That of the latest claim. */
+  private volatile long restoreId;
+
+  /** The {@code id} and {@code from} of the latest restore that was handled, if any. */
+  private volatile Map<String, Long> lastRestore = Map.of();
 
   private volatile boolean closed;
 
@@ -51,6 +66,7 @@ public final class QueueConsumer implements AutoCloseable {
       String name,
       String group,
       int concurrency,
+      Consumer<Exception> onError,
       BiConsumer<QueueConsumer, Claim> handler) {
     if (!NAME.matcher(name).matches()) {
       throw new IllegalArgumentException(
@@ -63,15 +79,27 @@ public final class QueueConsumer implements AutoCloseable {
     }
     this.client = client;
     this.group = group;
+    this.onError = onError;
     this.handler = handler;
     objectId = "leasehold-" + kind + "/" + name;
     freeSlots = new Semaphore(concurrency);
   }
 
-  /** Takes no more work. Running handlers finish, unless the client is closed too. */
+  /**
+   * Takes no more work, and waits up to 2 s to release that of a claim in flight. Running handlers
+   * finish, unless the client is closed too.
+   */
   @Override
   public void close() {
     closed = true;
+    try {
+      // The server delays only an empty answer, so a longer wait means that it is unreachable.
+      if (claimLock.tryLock(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        claimLock.unlock();
+      }
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** Throws if the token may not use the queue. */
@@ -89,7 +117,14 @@ public final class QueueConsumer implements AutoCloseable {
     return this;
   }
 
-  JsonNode callQueue(String method, Map<String, ?> arguments) {
+  /** Calls {@code method} with {@code arguments} and the members that identify {@code claim}. */
+  JsonNode endClaim(Claim claim, String method, Map<String, ?> arguments) {
+    Map<String, Object> members = new HashMap<>(arguments);
+    members.putAll(Map.of("restoreId", claim.restoreId(), "from", claim.from(), "to", claim.to()));
+    return callQueue(method, members);
+  }
+
+  private JsonNode callQueue(String method, Map<String, ?> arguments) {
     Map<String, Object> members = new HashMap<>(arguments);
     members.put("group", group);
     return client.call(objectId, method, members).result();
@@ -105,10 +140,7 @@ public final class QueueConsumer implements AutoCloseable {
       // Only this thread takes slots, so those that are free now stay free.
       freeSlots.release();
       try {
-        JsonNode claimed = callQueue("claim", Map.of("limit", freeSlots.availablePermits()));
-        claimed
-            .path("ranges")
-            .forEach(range -> startHandler(range, claimed.path("timeMs").asLong()));
+        claimRanges();
         failureCount = 0;
       } catch (RuntimeException error) {
         reportError(error);
@@ -118,52 +150,105 @@ public final class QueueConsumer implements AutoCloseable {
     }
   }
 
+  private void claimRanges() {
+    claimLock.lock();
+    try {
+      if (closed) {
+        return;
+      }
+      Map<String, Object> request = new HashMap<>(Map.of("limit", freeSlots.availablePermits()));
+      if (!lastRestore.isEmpty()) {
+        request.put("lastRestore", lastRestore);
+      }
+      JsonNode claimed = callQueue("claim", request);
+      if (!claimed.has("ranges")) {
+        return;
+      }
+      restoreId = claimed.path("restoreId").asLong();
+      if (closed) {
+        callQueue("release", Map.of("restoreId", restoreId, "offsets", claimed.findValues("from")));
+      } else {
+        claimed
+            .path("ranges")
+            .forEach(range -> startHandler(range, claimed.path("timeMs").asLong()));
+      }
+    } finally {
+      claimLock.unlock();
+    }
+  }
+
   private void startHandler(JsonNode range, long serverTimeMillis) {
-    long from = range.path("from").asLong();
+    ClaimKey key = new ClaimKey(restoreId, range.path("from").asLong());
     long to = range.path("to").asLong();
-    if (!isOpen() || !runningOffsets.add(from)) {
+    if (!runningClaims.add(key)) {
       return;
     }
     freeSlots.acquireUninterruptibly();
-    Threads.CALLBACKS.execute(
+    runInBackground(
         () -> {
           try {
-            handler.accept(this, new Claim(from, to, serverTimeMillis, readEntries(from, to)));
-          } catch (IOException | RuntimeException error) {
-            reportError(error);
+            List<JsonNode> entries = key.from() == to ? List.of() : readEntries(key, to);
+            handler.accept(
+                this, new Claim(key.restoreId(), key.from(), to, serverTimeMillis, entries));
+            if (key.from() == to) {
+              lastRestore = Map.of("id", key.restoreId(), "from", key.from());
+            }
           } finally {
-            runningOffsets.remove(from);
+            runningClaims.remove(key);
             freeSlots.release();
           }
         });
   }
 
-  private List<JsonNode> readEntries(long from, long to) throws IOException {
+  /** Reports an exception of {@code task} to {@code onError}. */
+  void runInBackground(Runnable task) {
+    Threads.CALLBACKS.execute(
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException error) {
+            reportError(error);
+          }
+        });
+  }
+
+  private List<JsonNode> readEntries(ClaimKey key, long to) {
     List<JsonNode> entries = new ArrayList<>();
-    for (JsonNode text : callQueue("read", Map.of("from", from, "to", to))) {
-      entries.add(Json.MAPPER.readTree(text.asText()));
+    for (JsonNode text :
+        callQueue("read", Map.of("restoreId", key.restoreId(), "from", key.from(), "to", to))) {
+      try {
+        entries.add(Json.MAPPER.readTree(text.asText()));
+      } catch (IOException error) {
+        throw new UncheckedIOException(error);
+      }
     }
     return entries;
   }
 
   private void renewClaims() {
-    List<Long> offsets = List.copyOf(runningOffsets);
-    if (client.isClosed() || (closed && offsets.isEmpty())) {
+    if (client.isClosed() || (closed && !claimLock.isLocked() && runningClaims.isEmpty())) {
       return;
     }
     RENEWAL_DELAY.execute(this::renewClaims);
-    try {
-      if (!offsets.isEmpty()) {
-        callQueue("renew", Map.of("offsets", offsets));
-      }
-    } catch (RuntimeException error) {
-      reportError(error);
+    long currentRestoreId = restoreId;
+    List<Long> offsets =
+        runningClaims.stream()
+            .filter(key -> key.restoreId() == currentRestoreId)
+            .map(ClaimKey::from)
+            .toList();
+    if (!offsets.isEmpty()) {
+      runInBackground(
+          () -> callQueue("renew", Map.of("restoreId", currentRestoreId, "offsets", offsets)));
     }
   }
 
-  private void reportError(Exception error) {
-    if (isOpen()) {
-      LOG.error("Consuming {} failed, and will be tried again", objectId, error);
+  void reportError(Exception error) {
+    if (!client.isClosed()) {
+      onError.accept(error);
     }
+  }
+
+  static void logError(String queueName, Exception error) {
+    LOG.error("Error in the consumer of {}", queueName, error);
   }
 }

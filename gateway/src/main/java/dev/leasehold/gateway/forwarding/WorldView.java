@@ -43,10 +43,11 @@ public final class WorldView {
     baseTypes = indexTypes(baseManifest);
   }
 
-  private static Map<String, TypeManifest> indexTypes(ReleaseManifest manifest) {
+  private Map<String, TypeManifest> indexTypes(ReleaseManifest manifest) {
     Map<String, TypeManifest> types = new HashMap<>();
     manifest.types().forEach(type -> types.put(type.name(), type));
-    RuntimeTypes.listConsumerTypes().forEach(type -> types.put(type.name(), type));
+    RuntimeTypes.listConsumerTypes(settings.getRestoreId() != 0)
+        .forEach(type -> types.put(type.name(), type));
     return types;
   }
 

@@ -23,15 +23,18 @@ public final class RuntimeTypes {
 
   /** The queue of one topic of {@code ctx.publish}. */
   public static final TypeManifest FEED =
-      createManifest("feed", List.of(APPEND, CLAIM, "renew", "acknowledge"), List.of("read"));
+      createManifest(
+          "feed", List.of(APPEND, CLAIM, "renew", "release", "acknowledge"), List.of("read"));
 
   /** The queue of one service of {@code ctx.callService}. */
   public static final TypeManifest SERVICE =
       createManifest(
-          "service", List.of(APPEND, CLAIM, "renew", "acknowledge", "respond"), List.of("read"));
+          "service",
+          List.of(APPEND, CLAIM, "renew", "release", "acknowledge", "respond"),
+          List.of("read"));
 
   /** Older entries of a queue. It is inactive, and so only on disk, unless a consumer reads it. */
-  private static final TypeManifest SEGMENT =
+  public static final TypeManifest SEGMENT =
       createManifest("segment", List.of("store"), List.of("read"));
 
   public static final List<TypeManifest> ALL = List.of(GATEWAY, FEED, SERVICE, SEGMENT);
@@ -50,9 +53,11 @@ public final class RuntimeTypes {
   }
 
   /**
-   * Returns the queue types as service tokens see them: they can neither create a queue nor append.
+   * Returns the queue types as service tokens see them. They cannot append. Nor can they create a
+   * queue, which an import would then skip, except a feed if {@code isRestored}: its consumers must
+   * learn that the backup had none of its entries.
    */
-  public static List<TypeManifest> listConsumerTypes() {
+  public static List<TypeManifest> listConsumerTypes(boolean isRestored) {
     return Stream.of(FEED, SERVICE)
         .map(
             type ->
@@ -62,7 +67,7 @@ public final class RuntimeTypes {
                     type.queries(),
                     1,
                     0,
-                    false,
+                    isRestored && type.equals(FEED),
                     Map.of(),
                     List.of()))
         .toList();

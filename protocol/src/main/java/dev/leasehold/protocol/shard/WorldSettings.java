@@ -30,6 +30,26 @@ public record WorldSettings(
     this(version, activeRelease, ticksPaused, disabledMethods, 0, 0);
   }
 
+  /** Returns a number that rises with every restore; 0 if the world was never restored. */
+  public long getRestoreId() {
+    return eventNumberOffset;
+  }
+
+  /**
+   * Moves all event numbers above any that were issued after a backup that is restored at {@code
+   * nowMillis}. No object emits an event per microsecond, and the Unix time in microseconds is a
+   * safe integer until the year 2255.
+   */
+  public WorldSettings withRestoreTime(long nowMillis) {
+    return new WorldSettings(
+        version,
+        activeRelease,
+        ticksPaused,
+        disabledMethods,
+        Math.max(eventNumberOffset + 1, nowMillis * 1000),
+        activatedFormatVersion);
+  }
+
   /** Returns the format version that every node supports. Nothing later may be sent or stored. */
   public int getFormatVersion() {
     return Math.max(FormatVersions.BASE_VERSION, activatedFormatVersion);

@@ -210,15 +210,10 @@ final class ControlState {
     replaceConfiguration(configuration.settings(), keys);
   }
 
-  /**
-   * Moves all event numbers above any that were issued after the backup. No object emits an event
-   * per microsecond, and the Unix time in microseconds is a safe integer until the year 2255.
-   */
   void skipEventNumbers(long nowMillis) {
     WorldSettings settings = configuration.settings();
     replaceRuntimeSettings(
-        Math.max(settings.eventNumberOffset(), nowMillis * 1000),
-        settings.activatedFormatVersion());
+        settings.withRestoreTime(nowMillis).eventNumberOffset(), settings.activatedFormatVersion());
   }
 
   ControlResponse activateFormat(int version) {

@@ -27,10 +27,8 @@ final class SimulatedBackup {
 
   /** Runs {@code onChecked} if the cut succeeds and passes its checks. */
   void start(Runnable onChecked) {
-    sendStep(new ShardRequest.HoldChannels(cutId))
-        .thenCompose(_ -> sendStep(new ShardRequest.CaptureCut(cutId)))
-        .thenCompose(_ -> sendStep(new ShardRequest.ResumeChannels(cutId)))
-        .thenCompose(_ -> runOnAllShards(shardId -> restoreShard(shardId, new ArrayList<>())))
+    readCut()
+        .thenApply(shards -> shards.stream().map(this::restoreShard).toList())
         .thenAccept(
             // A separate task, because the future would swallow a violation's exception.
             states ->
@@ -41,6 +39,20 @@ final class SimulatedBackup {
                       onChecked.run();
                     }))
         .whenComplete((_, _) -> sendStep(new ShardRequest.ReleaseCut(cutId)));
+  }
+
+  /** Returns the storage entries of each shard. */
+  List<List<ShardResponse.StorageEntry>> takeBackup() {
+    List<List<ShardResponse.StorageEntry>> shards = cluster.waitFor(readCut());
+    cluster.waitFor(sendStep(new ShardRequest.ReleaseCut(cutId)));
+    return shards;
+  }
+
+  private CompletableFuture<List<List<ShardResponse.StorageEntry>>> readCut() {
+    return sendStep(new ShardRequest.HoldChannels(cutId))
+        .thenCompose(_ -> sendStep(new ShardRequest.CaptureCut(cutId)))
+        .thenCompose(_ -> sendStep(new ShardRequest.ResumeChannels(cutId)))
+        .thenCompose(_ -> runOnAllShards(shardId -> readShard(shardId, new ArrayList<>())));
   }
 
   /** Fails with a {@link ClassCastException} if a shard answers with a failure. */
@@ -64,7 +76,11 @@ final class SimulatedBackup {
         .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
   }
 
-  private CompletableFuture<ShardState> restoreShard(
+  private ShardState restoreShard(List<ShardResponse.StorageEntry> entries) {
+    return new ShardState(new MemoryStorage(entries), cluster.shards.size(), Long.MAX_VALUE);
+  }
+
+  private CompletableFuture<List<ShardResponse.StorageEntry>> readShard(
       int shardId, List<ShardResponse.StorageEntry> entries) {
     byte[] afterKey = entries.isEmpty() ? new byte[0] : entries.getLast().key();
     return cluster
@@ -72,10 +88,8 @@ final class SimulatedBackup {
         .thenCompose(
             page ->
                 entries.addAll(((ShardResponse.EntryPage) page).entries())
-                    ? restoreShard(shardId, entries)
-                    : CompletableFuture.completedFuture(
-                        new ShardState(
-                            new MemoryStorage(entries), cluster.shards.size(), Long.MAX_VALUE)));
+                    ? readShard(shardId, entries)
+                    : CompletableFuture.completedFuture(entries));
   }
 
   private void checkCut(List<ShardState> states) {

@@ -23,6 +23,7 @@ import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.group.StoreServer;
 import dev.leasehold.store.shard.Shard;
 import dev.leasehold.store.shard.leader.ShardContext;
+import dev.leasehold.store.shard.state.ShardRestore;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.worker.executor.ExecutorLimits;
@@ -109,6 +110,12 @@ public final class SimulatedCluster {
 
   /** Starts nodes named {@code store-0}, {@code worker-0} and so on, and deploys release 1. */
   public SimulatedCluster(long seed, SimulatedWorld world, Options options) {
+    this(seed, world, options, 0);
+    startNodes(this::deployNextRelease);
+  }
+
+  private SimulatedCluster(long seed, SimulatedWorld world, Options options, long startNanos) {
+    scheduler.runFor(startNanos);
     this.world = world;
     this.options = options;
     random = new SplittableRandom(seed);
@@ -119,14 +126,35 @@ public final class SimulatedCluster {
       shards.add(new SimulatedGroup(scheduler, network, random.split()));
       comparisons.add(new ReplicaComparison(shardId));
     }
+    operatorRouter =
+        new ClusterRouter(new SimulatedProcess("operator", scheduler, 0), network, storeNames);
+  }
+
+  /** Returns a new cluster with the shards of {@code backup}, and this one's time and settings. */
+  SimulatedCluster restoreBackup(List<List<ShardResponse.StorageEntry>> backup) {
+    SimulatedCluster restored =
+        new SimulatedCluster(random.nextLong(), world, options, scheduler.getNanoTime());
+    restored.callCount = callCount;
+    long nowMillis = operatorRouter.getLoop().getTimeMillis();
+    for (int shardId = 0; shardId < backup.size(); shardId++) {
+      List<ShardResponse.StorageEntry> entries = new ArrayList<>();
+      for (ShardResponse.StorageEntry entry : backup.get(shardId)) {
+        byte[] value = ShardRestore.convertBackupEntry(entry.key(), entry.value(), nowMillis);
+        entries.add(new ShardResponse.StorageEntry(entry.key(), value));
+      }
+      restored.shards.get(shardId).seedStorage(new MemoryStorage(entries));
+    }
+    restored.startNodes(() -> restored.changeSettings(settings.withRestoreTime(nowMillis)));
+    return restored;
+  }
+
+  private void startNodes(Supplier<CompletableFuture<?>> settingsPublisher) {
     storeNames.forEach(this::startNode);
     for (int index = 0; index < options.workerCount(); index++) {
       startNode("worker-" + index);
     }
-    operatorRouter =
-        new ClusterRouter(new SimulatedProcess("operator", scheduler, 0), network, storeNames);
     operatorRouter.start();
-    waitFor(deployNextRelease());
+    waitFor(settingsPublisher.get());
     runUntil(
         "workers are ready",
         () -> workers.values().stream().allMatch(worker -> worker.executor.isReady()));

@@ -34,6 +34,7 @@ final class SimulatedGroup {
   /** The replicas that lead, or do not know yet that they were deposed. */
   private final Set<SimulatedReplica> servingReplicas = new HashSet<>();
 
+  private SimulatedReplica.DiskImage initialImage = SimulatedReplica.DiskImage.EMPTY;
   private @Nullable Term current;
   private long termNumber;
   private long commitDelayNanos;
@@ -51,6 +52,11 @@ final class SimulatedGroup {
         });
   }
 
+  /** Sets the disk of every replica, before the first one starts. */
+  void seedStorage(MemoryStorage storage) {
+    initialImage = new SimulatedReplica.DiskImage(storage, 0);
+  }
+
   /**
    * Starts a replica from its previous disk or, as after a snapshot install, from that of a random
    * replica.
@@ -64,7 +70,7 @@ final class SimulatedGroup {
         name,
         new SimulatedReplica(
             host,
-            source == null ? SimulatedReplica.DiskImage.EMPTY : source.getFlushedImage(),
+            source == null ? initialImage : source.getFlushedImage(),
             committedEntries,
             random));
   }

@@ -13,6 +13,7 @@ final class SimulatedThread implements EventLoop {
 
   private final ArrayDeque<Runnable> waitingTasks = new ArrayDeque<>();
   private Runnable stepListener = () -> {};
+  private Runnable clockListener = () -> {};
   private long turnCostNanos;
   private long busyUntilNanos;
 
@@ -24,6 +25,19 @@ final class SimulatedThread implements EventLoop {
   /** Runs {@code listener} after every task. */
   void setStepListener(Runnable listener) {
     stepListener = listener;
+  }
+
+  /**
+   * Runs {@code listener} before each reading of the monotonic clock, to inject a fault inside a
+   * task.
+   */
+  void setClockListener(Runnable listener) {
+    clockListener = listener;
+  }
+
+  /** Makes the running task take {@code durationNanos} longer. */
+  void stallTask(long durationNanos) {
+    busyUntilNanos = getNanoTime() + durationNanos;
   }
 
   /** Charges {@code costNanos} for each reading of the wall clock, of which every turn has one. */
@@ -64,13 +78,14 @@ final class SimulatedThread implements EventLoop {
 
   @Override
   public long getNanoTime() {
+    clockListener.run();
     return process.getNanoTime() + getBusyNanos();
   }
 
   @Override
   public long getTimeMillis() {
     long timeMillis = process.getTimeMillisAfter(getBusyNanos());
-    busyUntilNanos = getNanoTime() + turnCostNanos;
+    stallTask(turnCostNanos);
     return timeMillis;
   }
 

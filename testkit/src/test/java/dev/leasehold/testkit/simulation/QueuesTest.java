@@ -5,10 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,11 +26,13 @@ class QueuesTest extends ScriptedClusterTestBase {
   private static final String SERVICE = "leasehold-service/payments";
   private static final String FEED = "leasehold-feed/news";
 
-  QueuesTest() {
+  QueuesTest() throws IOException {
     super(
         Map.of(
             "leasehold.json",
             "{\"publishLedger\": true, \"queueRetentionMiB\": 1}",
+            "scripts/player.js",
+            readPurchaseRecipe(),
             "scripts/box.js",
             """
         import { defineObject, refuse } from "leasehold";
@@ -32,12 +40,14 @@ class QueuesTest extends ScriptedClusterTestBase {
           init: (ctx, { gold = 0 }) => void ctx.balances.mint("gold", gold),
           methods: {
             pay: (ctx, options) => ctx.callService("payments", "verify", { cents: 5 }, options),
+            upload: (ctx, length) => ctx.callService("payments", "store", "x".repeat(length)),
             tryPay: (ctx, options) => ctx.callService("payments", "verify", {}, options)
               .catch((error) => [error.code, error.reason, error.details]),
             post(ctx, { first, count = 1, length = 0, fails }) {
               for (let index = 0; index < count; index++) ctx.publish("news", [first + index, '"'.repeat(length)]);
               if (fails) refuse("undone");
             },
+            grow: (ctx) => void (ctx.state = { text: "x".repeat(200_000) }),
             craft: (ctx, { item, fails }) => ctx.exchange(() => ({
               creates: [{ item, args: { gold: 7 }, holder: ctx.id }],
               commit() {
@@ -173,6 +183,198 @@ class QueuesTest extends ScriptedClusterTestBase {
             "box/1 exchange 0 0 50");
   }
 
+  @Test
+  void keepsEveryEntryWhileWorkerRefusesGrowth() {
+    callMethod("box/1", "post", "{'first':0}");
+    // The suspended handlers keep these objects in memory.
+    String outcome = "";
+    for (int index = 0; index < 1000 && !outcome.contains("cannot grow"); index++) {
+      outcome = callMethod("box/large" + index, "grow", "{}");
+      submitCall("box/large" + index, "pay", "{}");
+    }
+    assertThat(outcome).contains("cannot grow");
+    for (int first = 1; first < 301; first += 50) {
+      callMethod("box/1", "post", "{'first':%d,'count':50,'length':1000}".formatted(first));
+    }
+    assertThat(callMethod("box/another", "grow", "{}")).contains("cannot grow");
+    assertThat(consumeFeed("{'group':'all'}"))
+        .isEqualTo(IntStream.range(0, 301).mapToObj(String::valueOf).toList());
+    assertThat(listDeadLetters()).isEmpty();
+  }
+
+  @Test
+  void ignoresClaimFromBeforeRestoreAndKeepsItsResponseAsDeadLetter() {
+    var backup = new SimulatedBackup(cluster).takeBackup();
+    startRequest("box/1");
+    JsonNode undoneRequest = claimEntries(SERVICE, "default").getFirst();
+
+    cluster = cluster.restoreBackup(backup);
+    CompletableFuture<ObjectReply> purchase = startRequest("box/2");
+    JsonNode request = claimEntries(SERVICE, "default").getFirst();
+    assertThat(callMethod(SERVICE, "read", "{'restoreId':0,'from':0,'to':1}"))
+        .isEqualTo("stale_claim");
+    assertThat(sendResponse(undoneRequest, 0, "'restoreId':0,'result':'undone'")).isFalse();
+    cluster.runFor(Duration.ofSeconds(5));
+    callMethod(SERVICE, "renew", "{'group':'default','restoreId':0,'offsets':[0]}");
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(claimEntries(SERVICE, "default")).containsExactly(request);
+    assertThat(sendResponse(request, 0, "'result':'new'")).isTrue();
+    assertThat(awaitOutcome(purchase)).isEqualTo("'new'");
+    assertThat(listDeadLetters()).singleElement().asString().contains("undone");
+  }
+
+  @Test
+  void reportsRestoreToEachGroupBeforeItsNextBatch() {
+    callMethod("box/1", "post", "{'first':0,'count':2}");
+    consumeFeed("{'group':'early'}");
+    callMethod("box/1", "post", "{'first':2}");
+    assertThat(claimEntries(FEED, "early")).hasSize(1);
+    var backup = new SimulatedBackup(cluster).takeBackup();
+    callMethod("box/1", "post", "{'first':3,'count':2}");
+    assertThat(consumeFeed("{'group':'late'}")).hasSize(5);
+
+    cluster = cluster.restoreBackup(backup);
+    callMethod("box/1", "post", "{'first':13}");
+    cluster.runFor(Duration.ofSeconds(6));
+    assertThat(callForJson(FEED, "claim", "{'group':'early'}").path("ranges"))
+        .hasToString("[{\"from\":3,\"to\":3}]");
+    restartWorker();
+    assertThat(consumeFeed("{'group':'early'}")).containsExactly("restore 3", "2", "13");
+    assertThat(consumeFeed("{'group':'late'}")).containsExactly("restore 3", "0", "1", "2", "13");
+
+    // Another process of the group only now finishes a batch of undone entries.
+    callMethod(FEED, "acknowledge", "{'group':'late','restoreId':0,'from':0,'to':5}");
+    assertThat(consumeFeed("{'group':'late'}")).containsExactly("restore 3", "13");
+  }
+
+  @Test
+  void reportsRestoreWithoutFeedAndThenOneOfAnotherHistory() {
+    var emptyBackup = new SimulatedBackup(cluster).takeBackup();
+    callMethod("box/1", "post", "{'first':0,'count':2}");
+    consumeFeed("{'group':'all'}");
+    var laterBackup = new SimulatedBackup(cluster).takeBackup();
+
+    cluster = cluster.restoreBackup(emptyBackup);
+    assertThat(consumeFeed("{'group':'all'}")).containsExactly("restore 0");
+    long restoreId = cluster.getSettings().getRestoreId();
+
+    cluster = cluster.restoreBackup(laterBackup);
+    assertThat(consumeFeed("{'group':'all','lastRestore':{'id':%d,'from':0}}".formatted(restoreId)))
+        .containsExactly("restore 0", "0", "1");
+  }
+
+  @Test
+  void creditsPurchaseOnceAfterLateResponseAndServiceError() {
+    String result = "'result':{'transactionId':'t1','gems':10}";
+    submitCall("player/1", "buyGems", "{'receipt':'valid'}");
+    cluster.runFor(Duration.ofSeconds(1));
+    JsonNode request = claimEntries(SERVICE, "default").getFirst();
+    cluster.runFor(Duration.ofSeconds(60));
+    assertThat(sendResponse(request, 0, result)).isFalse();
+    assertThat(listDeadLetters())
+        .singleElement()
+        .asString()
+        .contains(request.path("id").asText(), "t1");
+
+    restartWorker();
+    cluster.runFor(Duration.ofSeconds(20));
+    sendResponse(claimEntries(SERVICE, "default").getFirst(), 1, "'error':{'message':'failed'}");
+    assertThat(callMethod("player/1", "getGems", "{}")).isEqualTo("0");
+    cluster.runFor(Duration.ofSeconds(90));
+    sendResponse(claimEntries(SERVICE, "default").getFirst(), 2, result);
+    assertThat(callMethod("player/1", "getGems", "{}")).isEqualTo("10");
+
+    int offset = 3;
+    for (String outcome : List.of(result, "'error':{'reason':'bad_receipt'}")) {
+      submitCall("player/1", "buyGems", "{'receipt':'repeated'}");
+      cluster.runFor(Duration.ofSeconds(1));
+      sendResponse(claimEntries(SERVICE, "default").getFirst(), offset++, outcome);
+    }
+    cluster.runFor(Duration.ofSeconds(90));
+    assertThat(claimEntries(SERVICE, "default")).isEmpty();
+    assertThat(callMethod("player/1", "getGems", "{}")).isEqualTo("10");
+  }
+
+  @Test
+  void deliversReleasedRequestAtOnce() {
+    startRequest("box/1");
+    JsonNode request = claimEntries(SERVICE, "default").getFirst();
+    assertThat(claimEntries(SERVICE, "default")).isEmpty();
+    callMethod(SERVICE, "release", "{'group':'default','offsets':[0]}");
+    assertThat(claimEntries(SERVICE, "default")).containsExactly(request);
+  }
+
+  @Test
+  void deletesAcknowledgedRequestsButNoOpenOne() {
+    // The first two each fill a segment, and the third stays in the tail.
+    for (int length : List.of(270_000, 270_000, 1)) {
+      submitCall("box/1", "upload", String.valueOf(length));
+      cluster.runFor(Duration.ofMillis(500));
+    }
+    callMethod(SERVICE, "claim", "{'group':'default','limit':3}");
+    callMethod(SERVICE, "acknowledge", "{'group':'default','from':0}");
+    callMethod(SERVICE, "acknowledge", "{'group':'default','from':2}");
+    cluster.runFor(Duration.ofSeconds(7));
+    assertThat(claimEntries(SERVICE, "default")).hasSize(1);
+    assertThat(callMethod(SERVICE, "read", "{'from':0,'to':1}")).isEqualTo("null");
+
+    callMethod(SERVICE, "acknowledge", "{'group':'default','from':1}");
+    assertThat(claimEntries(SERVICE, "default")).isEmpty();
+    assertThat(callMethod(SERVICE, "read", "{'from':1,'to':2}")).isEqualTo("null");
+    assertThat(callMethod(SERVICE, "read", "{'from':2,'to':3}")).isEqualTo("null");
+    startRequest("box/1");
+    assertThat(claimEntries(SERVICE, "default")).hasSize(1);
+  }
+
+  private static String readPurchaseRecipe() throws IOException {
+    String page =
+        Files.readString(Path.of(System.getProperty("leasehold.home"), "docs/services.md"));
+    int startIndex = page.indexOf("// scripts/player.js");
+    return page.substring(startIndex, page.indexOf("```", startIndex));
+  }
+
+  private CompletableFuture<ObjectReply> startRequest(String objectId) {
+    CompletableFuture<ObjectReply> reply = submitCall(objectId, "pay", "{}");
+    cluster.runFor(Duration.ofSeconds(1));
+    return reply;
+  }
+
+  /** Acknowledges all ranges, and returns each entry's number and each restore's offset. */
+  private List<String> consumeFeed(String claimArguments) {
+    List<String> received = new ArrayList<>();
+    for (JsonNode claimed = callForJson(FEED, "claim", claimArguments);
+        !claimed.isNull();
+        claimed = callForJson(FEED, "claim", claimArguments)) {
+      int from = claimed.at("/ranges/0/from").asInt();
+      int to = claimed.at("/ranges/0/to").asInt();
+      String claim =
+          "{'restoreId':%s,'from':%d,'to':%d,%s"
+              .formatted(claimed.get("restoreId"), from, to, claimArguments.substring(1));
+      if (from == to) {
+        received.add("restore " + from);
+      }
+      for (JsonNode text : callForJson(FEED, "read", claim)) {
+        received.add(
+            SimulatedClient.parseJson(text.asText().getBytes(UTF_8)).at("/data/0").asText());
+      }
+      callForJson(FEED, "acknowledge", claim);
+    }
+    return received;
+  }
+
+  /** Returns the arguments of each. */
+  private List<String> listDeadLetters() {
+    var page =
+        (ShardResponse.DeadLetterPage)
+            cluster.sendRequest(0, new ShardRequest.ListDeadLetters("", 0, 10));
+    return page.deadLetters().stream()
+        .map(
+            letter ->
+                new String(DeadLetterContent.CODEC.decode(letter.payload()).arguments(), UTF_8))
+        .toList();
+  }
+
   /** Also lets every claim expire. */
   private void restartWorker() {
     cluster.killNode("worker-0");
@@ -180,12 +382,14 @@ class QueuesTest extends ScriptedClusterTestBase {
     cluster.runFor(Duration.ofSeconds(10));
   }
 
-  private void sendResponse(JsonNode request, int from, String outcome) {
-    callForJson(
-        SERVICE,
-        "respond",
-        "{'group':'default','from':%d,'id':%s,'object':%s,%s}"
-            .formatted(from, request.get("id"), request.get("object"), outcome));
+  /** Returns whether a handler was waiting. */
+  private boolean sendResponse(JsonNode request, int from, String outcome) {
+    return callForJson(
+            SERVICE,
+            "respond",
+            "{'group':'default','from':%d,'id':%s,'object':%s,%s}"
+                .formatted(from, request.get("id"), request.get("object"), outcome))
+        .booleanValue();
   }
 
   private List<JsonNode> claimEntries(String queueId, String group) {

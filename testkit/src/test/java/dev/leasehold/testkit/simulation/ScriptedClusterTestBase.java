@@ -15,7 +15,9 @@ import org.junit.jupiter.api.AfterEach;
  */
 abstract class ScriptedClusterTestBase {
   private final SimulatedWorld world;
-  final SimulatedCluster cluster;
+
+  /** A test of a restore replaces it. */
+  SimulatedCluster cluster;
 
   ScriptedClusterTestBase(String script) {
     this(Map.of("scripts/box.js", script));
@@ -38,6 +40,31 @@ abstract class ScriptedClusterTestBase {
 
   CompletableFuture<ObjectReply> submitCall(String objectId, String method, String arguments) {
     return cluster.submitCall(objectId, method, arguments.replace('\'', '"'));
+  }
+
+  SimulatedThread getExecutorThread() {
+    return cluster.workers.get("worker-0").executorThread;
+  }
+
+  /**
+   * Runs {@code fault} once, when the executor next reads the clock inside the Java method {@code
+   * methodName}. The result completes at that time.
+   */
+  CompletableFuture<?> injectFault(String methodName, Runnable fault) {
+    CompletableFuture<Boolean> injection = new CompletableFuture<>();
+    getExecutorThread()
+        .setClockListener(
+            () -> {
+              if (!injection.isDone()
+                  && StackWalker.getInstance()
+                      .walk(
+                          frames ->
+                              frames.anyMatch(frame -> frame.getMethodName().equals(methodName)))) {
+                injection.complete(true);
+                fault.run();
+              }
+            });
+    return injection;
   }
 
   /** Returns the result, or the message of a failure. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.object.log.ObjectLog;
+import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.protocol.shard.ObjectFlags;
@@ -13,6 +14,8 @@ import dev.leasehold.protocol.shard.ShardResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -78,6 +81,28 @@ class UnreadableLogTest extends ScriptedClusterTestBase {
     assertThat(image.log()).containsExactly(log);
     assertThat(image.header().flags()).isEqualTo(FLAGS);
     assertThat(image.header().wakeTimeMillis()).isEqualTo(WAKE_TIME_MILLIS);
+  }
+
+  @Test
+  void endsLeaseAfterSecondInternalErrorSoThatCallsAreAnswered() {
+    cluster.sendRequest(
+        0,
+        new ShardRequest.ImportObjects(
+            List.of(
+                new ShardRequest.ImportedObject(
+                    OBJECT_ID, FLAGS, 0, WAKE_TIME_MILLIS, new byte[] {99}))));
+    assertThat(callMethod(OBJECT_ID, "ping", "{}")).contains("is quarantined");
+    CompletableFuture<?> fault =
+        injectFault(
+            "runNextInput",
+            () -> {
+              throw new IllegalStateException("injected failure");
+            });
+    CompletableFuture<ObjectReply> reply = submitCall(OBJECT_ID, "ping", "{}");
+    cluster.waitFor(fault);
+
+    assertThat(awaitOutcome(reply)).contains("is quarantined");
+    assertThat(callMethod(OBJECT_ID, "ping", "{}")).contains("is quarantined");
   }
 
   private static byte[] createLogWithDamagedState() {

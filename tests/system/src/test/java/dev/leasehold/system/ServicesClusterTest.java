@@ -15,7 +15,9 @@ import dev.leasehold.client.CallResult;
 import dev.leasehold.client.FeedBatch;
 import dev.leasehold.client.LeaseholdClient;
 import dev.leasehold.client.Notification;
+import dev.leasehold.client.QueueConsumer;
 import dev.leasehold.client.RefusedException;
+import dev.leasehold.client.ServiceHandler;
 import dev.leasehold.client.ServiceRequest;
 import dev.leasehold.gateway.auth.Tokens;
 import dev.leasehold.protocol.auth.Role;
@@ -74,6 +76,7 @@ class ServicesClusterTest {
   private final Map<String, JsonNode> ledger = new ConcurrentHashMap<>();
 
   private final Set<String> javaRequestIds = ConcurrentHashMap.newKeySet();
+  private final Map<String, Long> javaEntryOffsets = new ConcurrentHashMap<>();
   private final List<Long> javaBatchOffsets = new CopyOnWriteArrayList<>();
 
   @AfterEach
@@ -140,8 +143,40 @@ class ServicesClusterTest {
     assertThat(countVisits(service).path("staying+").asInt()).isEqualTo(PLAYERS_PER_GROUP);
     assertThat(countVisits(service).path("leaving+-").asInt()).isEqualTo(PLAYERS_PER_GROUP);
     waitUntilLedgerEqualsAudit(PURCHASE_COUNT + 2);
+    checkHungHandlerAndClose(service);
     service.close();
     checkRestore();
+  }
+
+  private static void checkHungHandlerAndClose(LeaseholdClient client) throws Exception {
+    CompletableFuture<String> upstream = new CompletableFuture<>();
+    BlockingQueue<Exception> errors = new LinkedBlockingQueue<>();
+    Map<String, ServiceHandler> handlers =
+        Map.of(
+            "send",
+            request -> request.arguments().asText().equals("hung") ? upstream.join() : "sent");
+    QueueConsumer consumer = client.serveRequests("mail", handlers, 1, errors::add);
+    assertThat(sendMail(client, "first", 30_000).join()).isEqualTo("sent");
+    assertThat(sendMail(client, "hung", 3_000).join()).isEqualTo("timeout");
+    assertThat(sendMail(client, "next", 30_000).join()).isEqualTo("sent");
+    assertThat(errors.poll(30, TimeUnit.SECONDS)).hasMessageContaining("deadline");
+    upstream.complete("late");
+    assertThat(errors.poll(30, TimeUnit.SECONDS)).hasMessageContaining("dead letter");
+    consumer.close();
+
+    // A claim that close() had abandoned would outlast this request's timeout.
+    CompletableFuture<String> outcome = sendMail(client, "last", 5_900);
+    client.call("member/first", "setFriends", List.of());
+    client.serveRequests("mail", handlers).close();
+    client.serveRequests("mail", handlers);
+    assertThat(outcome.join()).isEqualTo("sent");
+  }
+
+  private static CompletableFuture<String> sendMail(
+      LeaseholdClient client, String text, int timeoutMillis) {
+    return client
+        .callAsync("member/first", "sendMail", Map.of("text", text, "timeoutMs", timeoutMillis))
+        .thenApply(reply -> reply.result().asText());
   }
 
   private static void checkServiceResponses(LeaseholdClient client, String key) {
@@ -200,7 +235,10 @@ class ServicesClusterTest {
             failure -> assertThat(failure.error()).hasMessageContaining("forbidden"));
   }
 
-  /** The backup has a waiting request, and the position of the consumer's group. */
+  /**
+   * The backup has a waiting request, and the position of the consumer's group. The consumer reads
+   * two further mints, which the restore undoes.
+   */
   private void checkRestore() throws Exception {
     CallOptions options = CallOptions.DEFAULTS.withCallId("late");
     connectClient(Role.SERVICE, "service").callAsync("member/first", "buy", "valid", options);
@@ -216,6 +254,12 @@ class ServicesClusterTest {
     Path backup = directory.resolve("backup");
     Path restored = directory.resolve("restored");
     CommandResult.execute("backup", backup, "--data-dir", cluster.getDirectory()).requireSuccess();
+    LeaseholdClient earlierService = connectClient(Role.SERVICE, "service");
+    long lastOffset = javaBatchOffsets.getLast();
+    startJavaConsumers(earlierService);
+    earlierService.call("member/first", "buy", "valid", options);
+    earlierService.call("member/undone", "buy", "valid");
+    waitUntilLedgerEqualsAudit(PURCHASE_COUNT + 4);
     closeResources();
     CommandResult.execute("restore", backup, "--keep-keys", "--data-dir", restored)
         .requireSuccess();
@@ -227,7 +271,6 @@ class ServicesClusterTest {
     startup.requireSuccess();
     reportProgress("the restored cluster runs");
 
-    long lastOffset = javaBatchOffsets.getLast();
     javaBatchOffsets.clear();
     LeaseholdClient service = connectClient(Role.SERVICE, "service");
     startJavaConsumers(service);
@@ -239,7 +282,7 @@ class ServicesClusterTest {
 
   private void startJavaConsumers(LeaseholdClient client) {
     client.serveRequests("payments", Map.of("verify", this::verifyReceipt));
-    client.consumeFeed("ledger", "totals", this::recordBatch);
+    client.consumeFeed("ledger", "totals", this::recordBatch, this::removeUndoneEntries);
   }
 
   private Object verifyReceipt(ServiceRequest request) {
@@ -254,6 +297,11 @@ class ServicesClusterTest {
   private void recordBatch(FeedBatch batch) {
     javaBatchOffsets.add(batch.firstOffset());
     batch.entries().forEach(entry -> ledger.put(entry.id(), entry.data()));
+    batch.entries().forEach(entry -> javaEntryOffsets.put(entry.id(), entry.offset()));
+  }
+
+  private void removeUndoneEntries(long firstOffset) {
+    ledger.keySet().removeIf(id -> javaEntryOffsets.getOrDefault(id, -1L) >= firstOffset);
   }
 
   private void waitUntilLedgerEqualsAudit(int purchaseCount) throws Exception {

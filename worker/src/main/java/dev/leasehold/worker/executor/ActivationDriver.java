@@ -7,6 +7,8 @@ import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.script.AbandonedStepError;
+import java.util.HashSet;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +24,15 @@ final class ActivationDriver implements Scheduler.Tasks {
   /** The idle timeout of an ID without an object, which a stray message has activated. */
   private static final long ABSENT_IDLE_TIMEOUT_MILLIS = 1_000;
 
+  /**
+   * The idle timeout of queues and their segments, which {@link MemoryBudget} does not limit. It
+   * exceeds the 2 s between a consumer's calls.
+   */
+  private static final long QUEUE_IDLE_TIMEOUT_MILLIS = 3_000;
+
+  /** Limits the rate of activations if a pending input causes an internal error in each. */
+  private static final long FAILURE_BACKOFF_NANOS = 1_000_000_000L;
+
   private final ExecutorContext context;
   private final TurnClock clock;
   private final Turn turn;
@@ -33,6 +44,7 @@ final class ActivationDriver implements Scheduler.Tasks {
   private final ChainBudget chainBudget;
   private final HandlerRunner handlers;
   private final TurnRunner turns;
+  private final Set<Activation> activationsInBackoff = new HashSet<>();
 
   ActivationDriver(
       ExecutorContext context,
@@ -102,25 +114,38 @@ final class ActivationDriver implements Scheduler.Tasks {
 
   /** Returns whether a turn may run. If not, the activation is gone or will be woken. */
   private boolean prepareTurn(Activation activation) {
-    if (activation.isDiscarded()) {
+    if (activation.isDiscarded() || !checkLease(activation)) {
       return false;
     }
-    ShardRegistration registration = activation.registration;
-    if (!registration.canRunTurns()) {
-      registration.blockActivation(activation);
-      return false;
-    }
+    // A load and a migration can each outlast the lease.
     if (!activation.isLoaded()) {
       loadActivation(activation);
+      if (!checkLease(activation)) {
+        return false;
+      }
     }
     if (activation.isDeactivationRequested()) {
-      deactivateObject(activation);
+      if (!activationsInBackoff.contains(activation)) {
+        deactivateObject(activation);
+      }
       return false;
     }
     if (!crashLoops.admitTurn(activation)) {
       return false;
     }
-    return activation.isBoundTo(releases.getActiveNumber()) || bindRelease(activation);
+    return activation.isBoundTo(releases.getActiveNumber())
+        || (bindRelease(activation) && checkLease(activation));
+  }
+
+  /**
+   * Returns whether the registration can run turns. If not, it wakes the activation when it can.
+   */
+  private static boolean checkLease(Activation activation) {
+    if (activation.registration.canRunTurns()) {
+      return true;
+    }
+    activation.registration.blockActivation(activation);
+    return false;
   }
 
   private void loadActivation(Activation activation) {
@@ -208,7 +233,6 @@ final class ActivationDriver implements Scheduler.Tasks {
       if (log.hasSnapshotChunk()) {
         turn.writeSnapshotChunk(activation);
       } else if (idleDelayMillis <= 0) {
-
         deactivateObject(activation);
         return;
       }
@@ -236,6 +260,10 @@ final class ActivationDriver implements Scheduler.Tasks {
       return TimerWheel.NEVER;
     }
     long timeoutMillis = context.limits().idleTimeoutMillis();
+    TypeBinding type = activation.getType();
+    if (type != null && (type.isQueue || type.isQueueSegment)) {
+      timeoutMillis = Math.min(timeoutMillis, QUEUE_IDLE_TIMEOUT_MILLIS);
+    }
     long wakeTimeMillis = activation.getLog().getWakeTimeMillis();
     if (wakeTimeMillis != 0 && wakeTimeMillis - clock.getWallTimeMillis() < timeoutMillis) {
       return TimerWheel.NEVER;
@@ -266,11 +294,30 @@ final class ActivationDriver implements Scheduler.Tasks {
     if (activation.quarantine == null) {
       crashLoops.quarantine(
           activation, new Quarantine(releases.getActiveNumber(), reason, handlerId));
-    } else if (activation.isLogUnusable() || activation.isDiscarded()) {
-      activation.registration.discardActivation(activation);
-    } else {
-      continueWithoutLog(activation);
+    } else if (!activation.isDiscarded()) {
+      if (!activation.isLogUnusable()) {
+        continueWithoutLog(activation);
+      } else if (!activation.isDeactivationRequested()) {
+        deactivateAfterBackoff(activation);
+      } else {
+        // The record that ends the lease cannot be written, so the shard must revoke it.
+        crashLoops.quarantine(activation, activation.quarantine);
+      }
     }
+  }
+
+  /** Runs no further turn, and then ends the lease, so that the shard delivers the inputs again. */
+  private void deactivateAfterBackoff(Activation activation) {
+    activation.requestDeactivation();
+    activationsInBackoff.add(activation);
+    context
+        .getLoop()
+        .schedule(
+            FAILURE_BACKOFF_NANOS,
+            () -> {
+              activationsInBackoff.remove(activation);
+              scheduler.wakeNow(activation);
+            });
   }
 
   /**

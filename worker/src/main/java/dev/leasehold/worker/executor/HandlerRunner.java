@@ -128,7 +128,12 @@ final class HandlerRunner {
       result = new StepResult(0, null, null, failure, true, false);
     } else {
       Invocation invocation =
-          new Invocation(method.kind, method.name, arguments, caller, chain.callId());
+          new Invocation(
+              method.kind,
+              method.name,
+              type.isQueue ? QueueBridge.addRestoreId(activation, arguments) : arguments,
+              caller,
+              chain.callId());
       ScriptInstance script = activation.getScript();
       result =
           replyAddress instanceof ReplyAddress.UnloggedQuery query

@@ -1,11 +1,15 @@
 package dev.leasehold.worker.executor;
 
+import dev.leasehold.protocol.release.RuntimeTypes;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps objects that grow turn by turn from exhausting the worker's heap. As the heap fills, first
  * large objects may not grow, then no object may, and finally the worker accepts no more objects.
  * An object that may not grow keeps a margin, so one whose size only fluctuates is not affected.
+ *
+ * <p>The runtime's own objects count, but may always grow: their inputs come from turns that are
+ * already saved, so a refusal would lose data. Each bounds its own size.
  */
 final class MemoryBudget {
   private static final int LARGE_OBJECT_PERCENT = 35;
@@ -45,7 +49,8 @@ final class MemoryBudget {
   /** Returns why {@code activation} may not grow to {@code heapBytes}, or null. */
   @Nullable String checkGrowth(Activation activation, long heapBytes) {
     int percent = heapBytes > LARGE_OBJECT_BYTES ? LARGE_OBJECT_PERCENT : ALL_OBJECTS_PERCENT;
-    if (workerBytes + heapBytes - activation.getHeapBytes() <= percent * percentBytes) {
+    if (workerBytes + heapBytes - activation.getHeapBytes() <= percent * percentBytes
+        || activation.objectId.startsWith(RuntimeTypes.PREFIX)) {
       activation.liftHeapLimit();
       return null;
     }

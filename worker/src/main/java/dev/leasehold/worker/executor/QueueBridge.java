@@ -10,6 +10,7 @@ import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.script.ServiceCall;
+import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
@@ -53,6 +54,18 @@ final class QueueBridge {
         null);
   }
 
+  /** Returns {@code [restoreId, arguments]}, which every function of a queue's script takes. */
+  static byte[] addRestoreId(Activation queue, byte[] arguments) {
+    ByteArrayOutputStream json = new ByteArrayOutputStream(arguments.length + 32);
+    json.writeBytes(("[" + queue.registration.getSettings().getRestoreId()).getBytes(UTF_8));
+    if (arguments.length > 0) {
+      json.write(',');
+      json.writeBytes(arguments);
+    }
+    json.write(']');
+    return json.toByteArray();
+  }
+
   boolean publishesLedger() {
     return releases.publishesLedger();
   }
@@ -94,10 +107,16 @@ final class QueueBridge {
   }
 
   /**
-   * Returns false if the message is no service's response. One whose request is no longer pending
-   * is dropped.
+   * Returns false if the message is no service's response. Otherwise replies whether a handler was
+   * waiting for it, and keeps it as a dead letter if none was.
    */
-  boolean tryTakeResponse(String method, byte[] arguments, @Nullable String queueId) {
+  boolean tryTakeResponse(
+      String method,
+      byte[] arguments,
+      @Nullable String queueId,
+      Chain chain,
+      ReplyAddress replyAddress,
+      HandlerRunner handlers) {
     if (!method.equals(RESPOND)
         || queueId == null
         || !queueId.startsWith(RuntimeTypes.SERVICE.name())) {
@@ -106,27 +125,41 @@ final class QueueBridge {
     List<String> fields = StringArrays.parseJson(arguments);
     SleepTable sleeps = turn.getActivation().getLog().getOrCreateSleeps();
     SleepTable.Sleep timeout = sleeps.findRequestTimeout(fields.getFirst());
-    if (timeout != null) {
+    handlers.sendResult(replyAddress, String.valueOf(timeout != null).getBytes(UTF_8));
+    if (timeout == null) {
+      handlers.sendFailure(
+          new ReplyAddress.OneWay(queueId, arguments),
+          method,
+          chain.callId(),
+          RequestFailures.createRefusal(
+              "no_waiter",
+              "No handler awaits the response of %s to request %s. It has timed out, was already answered or was undone by a restore, or its handler has ended"
+                  .formatted(queueId, fields.getFirst())));
+    } else {
       sleeps.removeSleep(timeout);
-      OperationId operation = new OperationId(timeout.handlerId(), timeout.operationIndex());
-      String value = fields.get(2);
-      switch (fields.get(1)) {
-        case "result" -> exchanges.resolveOperation(operation, value);
-        case "refusal" ->
-            exchanges.rejectOperation(
-                operation,
-                new Failure(
-                    ErrorCode.REFUSED,
-                    value,
-                    value,
-                    fields.get(3).isEmpty() ? null : fields.get(3).getBytes(UTF_8)));
-        default ->
-            exchanges.rejectOperation(
-                operation,
-                Failure.createScriptError("The handler of " + queueId + " failed: " + value));
-      }
+      settleOperation(
+          new OperationId(timeout.handlerId(), timeout.operationIndex()), fields, queueId);
     }
     return true;
+  }
+
+  private void settleOperation(OperationId operation, List<String> fields, String queueId) {
+    String value = fields.get(2);
+    switch (fields.get(1)) {
+      case "result" -> exchanges.resolveOperation(operation, value);
+      case "refusal" ->
+          exchanges.rejectOperation(
+              operation,
+              new Failure(
+                  ErrorCode.REFUSED,
+                  value,
+                  value,
+                  fields.get(3).isEmpty() ? null : fields.get(3).getBytes(UTF_8)));
+      default ->
+          exchanges.rejectOperation(
+              operation,
+              Failure.createScriptError("The handler of " + queueId + " failed: " + value));
+    }
   }
 
   /** Returns the entry's ID. It is random, because a restore would make a counter repeat itself. */

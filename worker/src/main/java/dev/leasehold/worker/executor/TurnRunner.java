@@ -171,7 +171,9 @@ final class TurnRunner {
     MethodBinding method = findFunction(name, /* isHook= */ false);
     if (method == null
         && (sessions.tryRunRequest(name, arguments, caller, chain, replyAddress)
-            || handlers.getQueues().tryTakeResponse(name, arguments, caller))) {
+            || handlers
+                .getQueues()
+                .tryTakeResponse(name, arguments, caller, chain, replyAddress, handlers))) {
       return;
     }
     Failure failure = prepareHandler(name, method, caller, queryOnly, chain);

@@ -1,5 +1,6 @@
 package dev.leasehold.worker.executor;
 
+import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.LoadedRelease;
@@ -19,6 +20,11 @@ final class TypeBinding {
   final MethodBinding tick;
   final int typeHash;
   final CreationRateLimit creationLimit;
+
+  /** Whether this is the runtime's type of feeds or of services. */
+  final boolean isQueue;
+
+  final boolean isQueueSegment;
   private final Map<String, MethodBinding> methodsAndQueries = new HashMap<>();
   private final Map<String, MethodBinding> hooks = new HashMap<>();
 
@@ -29,6 +35,8 @@ final class TypeBinding {
     String typeName = manifest.name();
     typeHash = CreatorTypes.hashType(typeName);
     creationLimit = new CreationRateLimit(manifest);
+    isQueue = manifest.equals(RuntimeTypes.FEED) || manifest.equals(RuntimeTypes.SERVICE);
+    isQueueSegment = manifest.equals(RuntimeTypes.SEGMENT);
     init = new MethodBinding(typeName, "init", HandlerKind.INIT);
     migration = new MethodBinding(typeName, "migrations", HandlerKind.MIGRATION);
     tick = new MethodBinding(typeName, "tick", HandlerKind.TICK);

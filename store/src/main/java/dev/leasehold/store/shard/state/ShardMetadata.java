@@ -52,16 +52,7 @@ record ShardMetadata(
           Collections.nCopies(shardCount, new ChannelMessage.SequenceSet(0, List.of())),
           0);
     }
-    ByteReader input = new ByteReader(value);
-    int formatVersion = input.readInt();
-    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
-      throw new IllegalStateException(
-          "The shard's data has format version "
-              + formatVersion
-              + "; this program reads versions 1 to "
-              + FORMAT_VERSION);
-    }
-    ShardMetadata metadata = CODEC.read(input);
+    ShardMetadata metadata = decode(value);
     if (metadata.outboxes().size() != shardCount) {
       throw new IllegalStateException(
           "The shard's data has shardCount "
@@ -72,10 +63,43 @@ record ShardMetadata(
     return metadata;
   }
 
-  void writeTo(StorageWriter writer) {
+  static ShardMetadata decode(byte[] value) {
+    ByteReader input = new ByteReader(value);
+    int formatVersion = input.readInt();
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "The shard's data has format version "
+              + formatVersion
+              + "; this program reads versions 1 to "
+              + FORMAT_VERSION);
+    }
+    return CODEC.read(input);
+  }
+
+  ShardMetadata withSettings(WorldSettings newSettings) {
+    return new ShardMetadata(
+        newSettings,
+        lastRegistrationId,
+        registrations,
+        objectCount,
+        rejectedRecordCount,
+        maxDeletedEpoch,
+        maxDeletedVersion,
+        importPhases,
+        calls,
+        outboxes,
+        consumedSets,
+        localMessageCount);
+  }
+
+  byte[] encode() {
     ByteWriter output = new ByteWriter();
     output.writeInt(FORMAT_VERSION);
     CODEC.write(output, this);
-    writer.put(StorageKeys.getFirstKey(StorageKeys.METADATA), output.toByteArray());
+    return output.toByteArray();
+  }
+
+  void writeTo(StorageWriter writer) {
+    writer.put(StorageKeys.getFirstKey(StorageKeys.METADATA), encode());
   }
 }

@@ -3,6 +3,9 @@
 //
 // A consumer claims ranges for its group, reads them and acknowledges them. A claim that is not
 // renewed in time is handed out again. A range never spans segments, so it is retained wholly or not at all.
+//
+// Offsets repeat after a restore, so a claim is valid only with the world's restore ID, which rises with each restore.
+// The runtime passes that ID to every function, as `[restoreId, args]`.
 /** @import { Context, QueryContext } from "leasehold" */
 import { refuse, SortedMap } from "leasehold";
 import settings from "./leasehold-settings.json";
@@ -11,16 +14,21 @@ const SEGMENT_LENGTH = 2 ** 18;
 const RETENTION_MIB = /** @type {{ queueRetentionMiB?: number }} */ (settings).queueRetentionMiB ?? 1024;
 const CLAIM_TIMEOUT_MS = 6000;
 const MAX_GROUP_COUNT = 1000;
+/** Keeps a turn within its limits on CPU time and messages, which would fail an append. */
+const MAX_DELETED_SEGMENTS_PER_TURN = 64;
 
 /**
  * @typedef {{ from: number, to: number }} Range `to` is exclusive.
- * @typedef {Range & { expiryMs: number }} Claim
+ * @typedef {Range & { expiryMs: number }} Claim An empty one reports that a restore has undone the entries from `from` on.
+ * @typedef {{ id: number, from: number }} Restore `from` is the first offset that the backup did not have.
+ * @typedef {{ group: string, restoreId?: number }} ClaimScope Clients of 0.2.0 send no `restoreId`.
  * @typedef {{ from: number, length: number, slot: number }} Segment `length` counts characters.
  *
  * @typedef {object} Group
  * @property {number} position The first offset that was never claimed.
  * @property {SortedMap<Claim>} claims By `from`.
  * @property {number} nextExpiryMs No claim expires before this time.
+ * @property {number} [restoreId] Of the latest restore that was reported to a feed's group.
  *
  * @typedef {object} State
  * @property {Segment[]} segments Oldest first.
@@ -31,6 +39,7 @@ const MAX_GROUP_COUNT = 1000;
  * @property {number} tailLength
  * @property {SortedMap<Group>} groups
  * @property {boolean} hasWaiter Whether a claim has found nothing since the latest event.
+ * @property {Restore[]} [restores] Those that led to this state, oldest first.
  */
 
 /** @returns {State} */
@@ -45,6 +54,42 @@ export function init() {
     groups: new SortedMap(),
     hasWaiter: true,
   };
+}
+
+/**
+ * Returns the methods of a queue's type. Each first records a restore that the state does not have yet.
+ *
+ * @param {Record<string, (ctx: Context<State>, args: any) => any>} functions
+ */
+export function defineMethods(functions) {
+  /** @type {typeof functions} */
+  const methods = {};
+  for (const [name, runMethod] of Object.entries(functions)) {
+    methods[name] = (ctx, [restoreId, args]) => {
+      const { state } = ctx;
+      if (restoreId > getRestoreId(state)) {
+        state.restores ??= [];
+        state.restores.push({ id: restoreId, from: state.tailOffset + state.tail.length });
+      }
+      return runMethod(ctx, args);
+    };
+  }
+  return methods;
+}
+
+/** @param {Readonly<State>} state */
+export function getRestoreId({ restores }) {
+  return restores?.at(-1)?.id ?? 0;
+}
+
+/**
+ * Returns whether `request` names a claim from before a restore.
+ *
+ * @param {Readonly<State>} state
+ * @param {{ restoreId?: number }} request
+ */
+export function isStale(state, { restoreId }) {
+  return restoreId !== undefined && restoreId !== getRestoreId(state);
 }
 
 /**
@@ -90,36 +135,62 @@ export function claimRanges(ctx, { group: name, limit = 1 }, { maxClaimCount, ma
     return null;
   }
   for (const claim of claims) claim.expiryMs = timeMs + CLAIM_TIMEOUT_MS;
-  return { timeMs, ranges: claims.map(({ from, to }) => ({ from, to })) };
+  return { timeMs, restoreId: getRestoreId(state), ranges: claims.map(({ from, to }) => ({ from, to })) };
 }
 
 /**
  * @param {Context<State>} ctx
- * @param {{ group: string, offsets: number[] }} request `offsets` has the `from` of each range.
+ * @param {ClaimScope & { offsets: number[] }} request `offsets` has the `from` of each range.
  */
-export function renew(ctx, { group, offsets }) {
-  const { claims } = getOrCreateGroup(ctx.state, group);
-  for (const from of offsets) {
-    const claim = claims.get(String(from));
-    if (claim) claim.expiryMs = Date.now() + CLAIM_TIMEOUT_MS;
+export function renew(ctx, request) {
+  setExpiry(ctx.state, request, Date.now() + CLAIM_TIMEOUT_MS);
+}
+
+/**
+ * Lets another consumer claim the ranges at once.
+ *
+ * @param {Context<State>} ctx
+ * @param {ClaimScope & { offsets: number[] }} request
+ */
+export function release(ctx, request) {
+  setExpiry(ctx.state, request, 0);
+  ctx.emit("released");
+}
+
+/**
+ * @param {State} state
+ * @param {ClaimScope & { offsets: number[] }} request
+ * @param {number} expiryMs
+ */
+function setExpiry(state, request, expiryMs) {
+  const group = getOrCreateGroup(state, request.group);
+  if (isStale(state, request)) return;
+  group.nextExpiryMs = Math.min(group.nextExpiryMs, expiryMs);
+  for (const from of request.offsets) {
+    const claim = group.claims.get(String(from));
+    if (claim) claim.expiryMs = expiryMs;
   }
 }
 
 /**
  * @param {Context<State>} ctx
- * @param {{ group: string, from: number }} request
+ * @param {ClaimScope & { from: number, to?: number }} request
  */
-export function acknowledge(ctx, { group, from }) {
-  getOrCreateGroup(ctx.state, group).claims.delete(String(from));
+export function acknowledge({ state }, request) {
+  const { claims } = getOrCreateGroup(state, request.group);
+  const claim = claims.get(String(request.from));
+  if (claim && !isStale(state, request) && (request.to ?? claim.to) === claim.to) claims.delete(String(request.from));
 }
 
 /**
  * Returns the entries of a claimed range, or null if they are no longer retained.
  *
  * @param {QueryContext<State>} ctx
- * @param {Range} range
+ * @param {[number, Range & { restoreId?: number }] | Range} input A handler that 0.2.0 has logged has only the range.
  */
-export function read(ctx, { from, to }) {
+export function read(ctx, input) {
+  const [worldRestoreId, { from, to, restoreId = Infinity }] = Array.isArray(input) ? input : [0, { ...input }];
+  if (restoreId < worldRestoreId) refuse("stale_claim");
   const { tail, tailOffset, segments } = ctx.state;
   if (from >= tailOffset) return tail.slice(from - tailOffset, to - tailOffset);
   const index = findSegmentIndex(ctx.state, from);
@@ -131,18 +202,64 @@ function moveTailToSegment(ctx) {
   const { state } = ctx;
   const freeSlots = [];
   state.segmentsLength += state.tailLength;
-  while (state.segmentsLength > RETENTION_MIB * 2 ** 20 && state.segments.length > 0) {
-    const [oldest] = state.segments.splice(0, 1);
-    state.segmentsLength -= oldest.length;
-    freeSlots.push(oldest.slot);
+  while (
+    state.segmentsLength > RETENTION_MIB * 2 ** 20 &&
+    state.segments.length > 0 &&
+    freeSlots.length < MAX_DELETED_SEGMENTS_PER_TURN
+  ) {
+    freeSlots.push(removeOldestSegment(state));
   }
   const slot = freeSlots.pop() ?? state.emptySlots.pop() ?? state.segments.length;
-  for (const emptySlot of freeSlots) {
-    ctx.send(getSegmentId(ctx.id, emptySlot), "store", { from: 0, entries: [] });
-    state.emptySlots.push(emptySlot);
-  }
+  for (const freeSlot of freeSlots) clearSlot(ctx, freeSlot);
   ctx.send(getSegmentId(ctx.id, slot), "store", { from: state.tailOffset, entries: state.tail });
   state.segments.push({ from: state.tailOffset, length: state.tailLength, slot });
+  clearTail(state);
+}
+
+/**
+ * Deletes the oldest segments, and the tail, as far as every group has acknowledged all of their entries.
+ *
+ * @param {Context<State>} ctx
+ */
+export function deleteAcknowledged(ctx) {
+  const { state } = ctx;
+  const openOffset = Math.min(...state.groups.range().map(([, group]) => findOpenOffset(group)));
+  const segmentCount = Math.min(findSegmentIndex(state, openOffset), MAX_DELETED_SEGMENTS_PER_TURN);
+  for (let index = 0; index < segmentCount; index++) clearSlot(ctx, removeOldestSegment(state));
+  if (state.tail.length > 0 && state.tailOffset + state.tail.length <= openOffset) clearTail(state);
+}
+
+/**
+ * Returns the first offset that `group` has not acknowledged.
+ *
+ * @param {Group} group
+ */
+export function findOpenOffset({ position, claims }) {
+  return claims.range().reduce((offset, [, claim]) => Math.min(offset, claim.from), position);
+}
+
+/**
+ * Returns the slot of the removed segment.
+ *
+ * @param {State} state
+ */
+function removeOldestSegment(state) {
+  const [oldest] = state.segments.splice(0, 1);
+  state.segmentsLength -= oldest.length;
+  return oldest.slot;
+}
+
+/**
+ * @param {Context<State>} ctx
+ * @param {number} slot
+ */
+function clearSlot(ctx, slot) {
+  ctx.send(getSegmentId(ctx.id, slot), "store", { from: 0, entries: [] });
+  ctx.state.emptySlots.push(slot);
+}
+
+/** @param {State} state */
+function clearTail(state) {
   state.tailOffset += state.tail.length;
   state.tail = [];
   state.tailLength = 0;
@@ -179,7 +296,7 @@ function findSegmentIndex({ segments, tailOffset }, offset) {
  * @param {State} state
  * @param {string} name
  */
-function getOrCreateGroup({ groups }, name) {
+export function getOrCreateGroup({ groups }, name) {
   if (typeof name !== "string" || name.length < 1 || name.length > 256) refuse("invalid_group");
   let group = groups.get(name);
   if (!group) {

@@ -1,0 +1,103 @@
+// The consumer's side of the queue protocol, against a scripted queue.
+/** @import { TestContext } from "node:test" */
+/** @import { ClaimHandler } from "../src/queue-consumer.js" */
+import assert from "node:assert/strict";
+import { EventEmitter, once } from "node:events";
+import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import { createFeedHandler, createServiceHandler, QueueConsumer } from "../src/queue-consumer.js";
+
+const REQUEST = { id: "request-1", object: "player/1", method: "verify", args: {}, deadlineMs: 5000 };
+
+/**
+ * Returns a consumer whose claims wait for `answerClaim`, and whose responses no script awaits.
+ *
+ * @param {TestContext} context
+ * @param {ClaimHandler} handleClaim
+ */
+async function startConsumer(context, handleClaim, concurrency = 1) {
+  context.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+  const queue = new EventEmitter();
+  /** @type {Record<string, any[]>} The arguments of each method's calls. */
+  const calls = {};
+  /** @type {string[]} */
+  const errors = [];
+  const consumer = new QueueConsumer(
+    async (method, args) => {
+      (calls[method] ??= []).push(args);
+      if (method === "claim") return (await once(queue, "claimed"))[0];
+      return method === "read" && [JSON.stringify(REQUEST)];
+    },
+    handleClaim,
+    { concurrency, onError: (error) => errors.push(String(error)) },
+  );
+  context.after(() => consumer.abort());
+  await consumer.start();
+  const answerClaim = async (/** @type {number} */ restoreId, /** @type {object} */ range) => {
+    queue.emit("claimed", { timeMs: 0, restoreId, ranges: [range] });
+    await setImmediate();
+  };
+  return { consumer, calls, errors, answerClaim };
+}
+
+test("releases a claim in flight before close() resolves", async (context) => {
+  const { consumer, calls, answerClaim } = await startConsumer(context, createServiceHandler({}));
+  const releasesAtClose = consumer.close().then(() => calls.release);
+  await setImmediate();
+  await answerClaim(7, { from: 3, to: 4 });
+  assert.deepEqual(await releasesAtClose, [{ restoreId: 7, offsets: [3] }]);
+  assert.equal(calls.read, undefined);
+});
+
+test("frees the slot of a handler at its deadline, and reports its late response", async (context) => {
+  const upstream = new EventEmitter();
+  const handleClaim = createServiceHandler({ verify: () => once(upstream, "result") });
+  const { calls, errors, answerClaim } = await startConsumer(context, handleClaim);
+  await answerClaim(0, { from: 0, to: 1 });
+  assert.equal(calls.claim.length, 1);
+  context.mock.timers.tick(REQUEST.deadlineMs);
+  await setImmediate();
+  assert.equal(calls.claim.length, 2);
+  assert.match(errors[0], /request-1.*deadlineMs/);
+
+  upstream.emit("result", "late");
+  await setImmediate();
+  assert.deepEqual(calls.respond[0].result, ["late"]);
+  assert.match(errors[1], /request-1.*dead letter/);
+});
+
+test("runs a request whose offset is that of a running one only after a restore", async (context) => {
+  class Payments {
+    requestCount = 0;
+    verify() {
+      return new Promise(() => this.requestCount++);
+    }
+  }
+  const payments = new Payments();
+  const { calls, answerClaim } = await startConsumer(context, createServiceHandler(payments), 3);
+  for (const restoreId of [0, 0, 7]) await answerClaim(restoreId, { from: 0, to: 1 });
+  assert.equal(payments.requestCount, 2);
+  context.mock.timers.tick(2000);
+  assert.deepEqual(calls.renew.at(-1), { restoreId: 7, offsets: [0] });
+});
+
+test("acknowledges a restore only when onRestore has succeeded", async (context) => {
+  /** @type {number[]} */
+  const offsets = [];
+  const onRestore = (/** @type {{ from: number }} */ { from }) => assert.equal(offsets.push(from), 2);
+  const handleClaim = createFeedHandler("news", { group: "all", onRestore }, () => assert.fail("onBatch ran"));
+  const { calls, answerClaim } = await startConsumer(context, handleClaim);
+  await answerClaim(7, { from: 3, to: 3 });
+  assert.equal("acknowledge" in calls, false);
+  await answerClaim(7, { from: 3, to: 3 });
+  assert.deepEqual(offsets, [3, 3]);
+  assert.deepEqual(calls.acknowledge, [{ from: 3, to: 3, restoreId: 7 }]);
+  assert.deepEqual(calls.claim.at(-1).lastRestore, { id: 7, from: 3 });
+});
+
+test("reports a restore to onError if there is no onRestore", async (context) => {
+  const handleClaim = createFeedHandler("news", { group: "all" }, () => {});
+  const { errors, answerClaim } = await startConsumer(context, handleClaim);
+  await answerClaim(7, { from: 3, to: 3 });
+  assert.match(errors[0], /restore.*news from offset 3/);
+});
