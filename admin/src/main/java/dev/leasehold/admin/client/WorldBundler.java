@@ -4,41 +4,39 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.oracle.truffle.js.builtins.json.JSON;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.util.Map;
-import java.util.SortedMap;
+import java.util.List;
 import java.util.TreeMap;
 
 /** Runs {@code bundle-world.js} in Node.js. */
 final class WorldBundler {
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  /** The script's output. {@code error} is empty on success. */
-  record Output(TreeMap<String, String> files, String error) {}
+  /**
+   * The script's output.
+   *
+   * @param inputs the files that esbuild has read, except those of installed packages
+   * @param error empty on success
+   */
+  record Output(TreeMap<String, String> files, List<String> inputs, String error) {}
 
   private WorldBundler() {}
 
-  static SortedMap<String, String> bundleFiles(Path worldDirectory, Map<String, String> files)
-      throws IOException {
+  static Output bundleFiles(Path worldDirectory, List<String> entryPoints) throws IOException {
     Process node = startNode(worldDirectory);
     try {
       try (OutputStream input = node.getOutputStream()) {
-        JSON.writeValue(input, files);
+        JSON.writeValue(input, entryPoints);
       }
       byte[] json = node.getInputStream().readAllBytes();
       int exitCode = node.onExit().join().exitValue();
       if (exitCode != 0) {
         throw new IOException("Node.js ended with exit code " + exitCode + " while it ran esbuild");
       }
-      Output output = JSON.readValue(json, Output.class);
-      if (!output.error.isEmpty()) {
-        throw new IOException(output.error);
-      }
-      return output.files;
+      return JSON.readValue(json, Output.class);
     } finally {
       node.destroy();
     }

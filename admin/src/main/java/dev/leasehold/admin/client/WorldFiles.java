@@ -1,5 +1,7 @@
 package dev.leasehold.admin.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.leasehold.protocol.release.ModulePaths;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -10,9 +12,12 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -24,9 +29,15 @@ import java.util.stream.Stream;
  *
  * @param texts the files by their path, such as {@code scripts/lib/dice.ts}
  * @param installTimes the installed packages that the files import, and esbuild
+ * @param modifiedTimes the other files on which esbuild's output can depend
+ * @param bundledSpecifiers the imports that only esbuild can resolve
  */
 public record WorldFiles(
-    Path directory, SortedMap<String, String> texts, Map<String, FileTime> installTimes) {
+    Path directory,
+    SortedMap<String, String> texts,
+    Map<String, FileTime> installTimes,
+    Map<Path, FileTime> modifiedTimes,
+    Set<String> bundledSpecifiers) {
   private static final String BUNDLER = "esbuild";
 
   /**
@@ -36,6 +47,16 @@ public record WorldFiles(
       Pattern.compile(
           "(?m)^[ \\t]*+(?://.*|/?\\*+ @.*)|\\b(?:from|import)\\s*+[\"']([^\"'\\p{Cntrl}]++)[\"']");
 
+  /** Tells the last line of an import statement from a string that contains {@code from}. */
+  private static final Pattern IMPORT_LINE =
+      Pattern.compile("[\\s\\uFEFF]*(?:import\\b|export\\b|from\\b|.*\\}\\s*from\\b)");
+
+  /** A relative path in a configuration file, such as the value of {@code extends}. */
+  private static final Pattern RELATIVE_PATH = Pattern.compile("\"(\\.\\.?/[^\"\\p{Cntrl}]++)\"");
+
+  private static final List<String> CONFIGURATION_FILES =
+      List.of("package.json", "tsconfig.json", "jsconfig.json");
+
   private static final Pattern PACKAGE_NAME = Pattern.compile("(?:@[\\w.-]+/)?\\w[\\w.-]*");
 
   /**
@@ -43,28 +64,32 @@ public record WorldFiles(
    * JavaScript.
    */
   public static SortedMap<String, String> readScripts(Path worldDirectory) throws IOException {
-    return read(worldDirectory).buildRelease();
+    return read(worldDirectory, Set.of()).buildRelease(new HashSet<>());
   }
 
   /**
    * Reads the settings, the modules that define types, all {@code .js} files under {@code
    * scripts/}, and the files that these import. Hidden files, which editors create while saving,
    * are skipped.
+   *
+   * @param knownInputs the paths that {@link #buildRelease} has collected
    */
-  public static WorldFiles read(Path worldDirectory) throws IOException {
+  public static WorldFiles read(Path worldDirectory, Set<Path> knownInputs) throws IOException {
     Path scriptsDirectory = worldDirectory.resolve(ModulePaths.SCRIPT_DIRECTORY);
     if (!Files.isDirectory(scriptsDirectory)) {
       throw new IOException(
           worldDirectory + " is not a world: it has no scripts directory (see 'leasehold init')");
     }
     ArrayDeque<String> paths = new ArrayDeque<>();
+    Set<Path> inputs = new HashSet<>(knownInputs);
     try (Stream<Path> files = Files.walk(scriptsDirectory, FileVisitOption.FOLLOW_LINKS)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         String path = ModulePaths.SCRIPT_DIRECTORY + scriptsDirectory.relativize(file);
-        boolean definesType =
-            ModulePaths.isModule(path) && scriptsDirectory.equals(file.getParent());
-        if ((definesType || path.endsWith(".js")) && !path.contains("/.")) {
+        if (isEntryPoint(path)) {
           paths.add(path);
+        }
+        if (!path.contains("/.")) {
+          inputs.add(file);
         }
       }
     }
@@ -74,32 +99,104 @@ public record WorldFiles(
     if (Files.exists(worldDirectory.resolve(ModulePaths.SETTINGS_FILE))) {
       paths.add(ModulePaths.SETTINGS_FILE);
     }
-    WorldFiles world = new WorldFiles(worldDirectory, new TreeMap<>(), new HashMap<>());
+    WorldFiles world =
+        new WorldFiles(
+            worldDirectory, new TreeMap<>(), new HashMap<>(), new HashMap<>(), new HashSet<>());
     world.addPackage(BUNDLER);
     for (String path = paths.poll(); path != null; path = paths.poll()) {
       if (!world.texts.containsKey(path)) {
         paths.addAll(world.addFile(path));
       }
     }
+    if (world.usesBundler()) {
+      world.addInputs(inputs);
+    }
     return world;
   }
 
   /**
-   * Runs esbuild if the world needs it. A package that cannot be bundled is left for validation to
-   * report.
+   * Runs esbuild if the world needs it. Without esbuild, the import of a package is left for
+   * validation to report.
+   *
+   * @param knownInputs receives the files that esbuild has read, also if it fails
    */
-  public SortedMap<String, String> buildRelease() throws IOException {
-    String typeScriptPath =
-        texts.keySet().stream().filter(path -> path.endsWith("ts")).findFirst().orElse(null);
-    if (installTimes.containsKey(BUNDLER) && (typeScriptPath != null || installTimes.size() > 1)) {
-      return WorldBundler.bundleFiles(directory, texts);
-    } else if (typeScriptPath != null) {
-      throw new IOException(
-          typeScriptPath
-              + " needs esbuild; run 'npm install --save-dev esbuild' in "
-              + directory.toAbsolutePath());
+  public SortedMap<String, String> buildRelease(Set<Path> knownInputs) throws IOException {
+    if (!usesBundler()) {
+      Optional<String> typeScriptPath = findTypeScriptPath();
+      if (typeScriptPath.isPresent()) {
+        throw new IOException(
+            typeScriptPath.get()
+                + " needs esbuild; run 'npm install --save-dev esbuild' in "
+                + directory.toAbsolutePath());
+      }
+      return texts;
     }
-    return texts;
+    WorldBundler.Output output =
+        WorldBundler.bundleFiles(
+            directory, texts.keySet().stream().filter(WorldFiles::isEntryPoint).toList());
+    output.inputs().forEach(path -> knownInputs.add(directory.resolve(path)));
+    if (!output.error().isEmpty()) {
+      throw new IOException(output.error());
+    }
+    String settings = texts.get(ModulePaths.SETTINGS_FILE);
+    if (settings != null) {
+      output.files().put(ModulePaths.SETTINGS_FILE, settings);
+    }
+    return output.files();
+  }
+
+  private static boolean isEntryPoint(String path) {
+    boolean definesType = ModulePaths.isModule(path) && path.indexOf('/') == path.lastIndexOf('/');
+    return path.startsWith(ModulePaths.SCRIPT_DIRECTORY)
+        && (definesType || path.endsWith(".js"))
+        && !path.contains("/.");
+  }
+
+  private Optional<String> findTypeScriptPath() {
+    return texts.keySet().stream().filter(path -> path.endsWith("ts")).findFirst();
+  }
+
+  private boolean usesBundler() {
+    return installTimes.containsKey(BUNDLER)
+        && (installTimes.size() > 1
+            || !bundledSpecifiers.isEmpty()
+            || findTypeScriptPath().isPresent());
+  }
+
+  /**
+   * Adds the times of {@code inputs}, and of the configuration files in and above their
+   * directories.
+   */
+  private void addInputs(Set<Path> inputs) throws IOException {
+    texts.keySet().forEach(path -> inputs.add(directory.resolve(path)));
+    Set<Path> directories = new HashSet<>();
+    for (Path input : inputs) {
+      for (Path parent = input.toAbsolutePath().getParent();
+          parent != null && directories.add(parent);
+          parent = parent.getParent()) {
+        for (String name : CONFIGURATION_FILES) {
+          addConfiguration(parent.resolve(name));
+        }
+      }
+    }
+    for (Path input : inputs) {
+      addModifiedTime(input);
+    }
+  }
+
+  private void addConfiguration(Path file) throws IOException {
+    if (addModifiedTime(file) && !file.endsWith("package.json")) {
+      for (Matcher path = RELATIVE_PATH.matcher(new String(Files.readAllBytes(file), UTF_8));
+          path.find(); ) {
+        addConfiguration(file.resolveSibling(path.group(1).replaceFirst("(\\.json)?$", ".json")));
+      }
+    }
+  }
+
+  /** Returns whether {@code file} exists and was not added before. */
+  private boolean addModifiedTime(Path file) throws IOException {
+    return Files.isRegularFile(file)
+        && modifiedTimes.put(file.toRealPath(), Files.getLastModifiedTime(file)) == null;
   }
 
   /** Returns the paths of the files that the file imports. */
@@ -116,13 +213,21 @@ public record WorldFiles(
         ModulePaths.isModule(path) && statement.find(); ) {
       String specifier = Objects.requireNonNullElse(statement.group(1), "");
       Matcher packageName = PACKAGE_NAME.matcher(specifier);
-      if (specifier.startsWith(".")) {
-        ModulePaths.listCandidates(path, specifier).stream()
-            .filter(candidate -> ModulePaths.isModule(candidate) || candidate.endsWith(".json"))
-            .filter(candidate -> Files.isRegularFile(directory.resolve(candidate)))
-            .findFirst()
-            .ifPresent(importedPaths::add);
-      } else if (packageName.lookingAt() && !specifier.equals("leasehold")) {
+      if (specifier.isEmpty() || specifier.equals("leasehold")) {
+        continue;
+      }
+      Optional<String> importedPath =
+          ModulePaths.listCandidates(path, specifier).stream()
+              .filter(candidate -> ModulePaths.isModule(candidate) || candidate.endsWith(".json"))
+              .filter(candidate -> Files.isRegularFile(directory.resolve(candidate)))
+              .findFirst();
+      int lineStart = text.lastIndexOf('\n', statement.start()) + 1;
+      if (specifier.startsWith(".") && importedPath.isPresent()) {
+        importedPaths.add(importedPath.get());
+      } else if (IMPORT_LINE.matcher(text).region(lineStart, statement.end()).lookingAt()) {
+        bundledSpecifiers.add(specifier);
+      }
+      if (packageName.lookingAt()) {
         addPackage(packageName.group());
       }
     }

@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +70,7 @@ public final class DevCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     CommandLine command = requireNonNull(specification).commandLine();
     PrintWriter output = command.getOut();
-    WorldFiles files = WorldFiles.read(worldDirectory);
+    WorldFiles files = WorldFiles.read(worldDirectory, Set.of());
     Path baseDirectory =
         command.getParseResult().hasMatchedPositional(0) ? worldDirectory : Path.of("");
     Path directory =

@@ -10,7 +10,9 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ final class ScriptWatcher {
   private final Path worldDirectory;
   private final Deployer deployer;
   private final PrintWriter output;
+  private final Set<Path> knownInputs = new HashSet<>();
   private Map<String, String> activeSources;
   private Map<String, String> attemptedSources;
   private String readError = "";
@@ -43,7 +46,7 @@ final class ScriptWatcher {
     while (true) {
       Thread.sleep(POLL_INTERVAL);
       try {
-        WorldFiles files = WorldFiles.read(worldDirectory);
+        WorldFiles files = WorldFiles.read(worldDirectory, knownInputs);
         // Two equal readings mean that the editor has finished writing.
         if (files.equals(previousFiles)) {
           deployIfChanged(files);
@@ -65,7 +68,7 @@ final class ScriptWatcher {
     }
     builtFiles = files;
     try {
-      deploySources(files.buildRelease());
+      deploySources(files.buildRelease(knownInputs));
     } catch (IOException e) {
       attemptedSources = Map.of();
       output.println(e.getMessage());

@@ -9,7 +9,8 @@ public final class ModulePaths {
   public static final String SCRIPT_DIRECTORY = "scripts/";
 
   /**
-   * Has the bundled npm packages: {@code packages/<specifier>.js}, and the code that they share.
+   * Has the bundled npm packages. In a release of version 0.2.0, which records no resolved imports,
+   * a package is {@code packages/<specifier>.js}.
    */
   public static final String PACKAGE_DIRECTORY = "packages/";
 

@@ -90,6 +90,10 @@ public final class ModuleLoader {
         arguments ->
             arguments.get(0) instanceof JSObject object
                 && JSRuntime.createDataPropertyOrThrow(object, arguments.get(1), arguments.get(2)));
+    realm.defineFunction(
+        natives,
+        "isHandlerEntry",
+        arguments -> SharedData.isHandlerEntry(realm, arguments.get(0), arguments.get(1)));
     // Reaching this prototype from JavaScript, to freeze it, would start the regular expression
     // engine.
     Realm.defineConstant(
@@ -241,7 +245,7 @@ public final class ModuleLoader {
     if (specifier.equals(API_MODULE)) {
       return compileModule(API_MODULE);
     }
-    for (String path : ModulePaths.listCandidates(referrer, specifier)) {
+    for (String path : realm.sources.listImportCandidates(referrer, specifier)) {
       if (sources.containsKey(path)) {
         return compileModule(path);
       }
@@ -296,8 +300,9 @@ public final class ModuleLoader {
   private ModuleException createError(String path, int line, String message) {
     String[] lines = splitLines(path);
     boolean hasLine = line > 0 && line <= lines.length;
+    ReleaseSources.Position origin = realm.sources.findOrigin(path, hasLine ? line : 0);
     return new ModuleException(
-        new ReleaseError(path, hasLine ? line : 0, hasLine ? lines[line - 1] : "", message));
+        new ReleaseError(origin.file(), origin.line(), hasLine ? lines[line - 1] : "", message));
   }
 
   private static String readResource(String name) {

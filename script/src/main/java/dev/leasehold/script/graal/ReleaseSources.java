@@ -31,6 +31,12 @@ public final class ReleaseSources {
    */
   private static final String LINES_COMMENT = "\n//# leaseholdLines=";
 
+  /** Precedes {@code specifier:path} for each import that the bundler has resolved. */
+  private static final String IMPORTS_COMMENT = "\n//# leaseholdImports=";
+
+  private static final String ENCODED_TEXT = "((?:[^%:]|%\\p{XDigit}{2})*+)";
+  private static final Pattern RESOLVED_IMPORT = Pattern.compile(ENCODED_TEXT + ":" + ENCODED_TEXT);
+
   private static final int MAX_QUEUE_RETENTION_MIB = 16_384;
 
   final Map<String, String> texts;
@@ -132,6 +138,17 @@ public final class ReleaseSources {
     return packagesByPath.computeIfAbsent(path, _ -> readComment(path, PACKAGES_COMMENT));
   }
 
+  /** Lists the paths that {@code specifier} can mean in the module {@code referrer}. */
+  List<String> listImportCandidates(String referrer, String specifier) {
+    for (String resolvedImport : readComment(referrer, IMPORTS_COMMENT)) {
+      Matcher fields = RESOLVED_IMPORT.matcher(resolvedImport);
+      if (fields.matches() && URLDecoder.decode(fields.group(1), UTF_8).equals(specifier)) {
+        return List.of(URLDecoder.decode(fields.group(2), UTF_8));
+      }
+    }
+    return ModulePaths.listCandidates(referrer, specifier);
+  }
+
   /** Translates a line of a transpiled or bundled file. */
   Position findOrigin(String path, int line) {
     NavigableMap<Integer, Position> lineMap = lineMaps.get(path);
@@ -143,7 +160,7 @@ public final class ReleaseSources {
 
   void loadLineMap(String path) {
     NavigableMap<Integer, Position> lineMap = new TreeMap<>();
-    Pattern runPattern = Pattern.compile("(\\d{1,9}):(\\d{1,9}):((?:[^%]|%\\p{XDigit}{2})*+)");
+    Pattern runPattern = Pattern.compile("(\\d{1,9}):(\\d{1,9}):" + ENCODED_TEXT);
     String file = path;
     for (String run : readComment(path, LINES_COMMENT)) {
       Matcher fields = runPattern.matcher(run);

@@ -262,6 +262,19 @@ public final class SharedData {
     }
   }
 
+  /**
+   * Returns whether {@code collection} is weak and {@code key} belongs to the running handler. No
+   * other handler can reach such an entry, so a shared collection may have it. Compilers store
+   * private fields this way.
+   */
+  static boolean isHandlerEntry(Realm realm, Object collection, Object key) {
+    return (collection instanceof JSWeakMapObject || collection instanceof JSWeakSetObject)
+        && key instanceof JSObject object
+        && !realm.sharedValues.contains(key)
+        // The strings of a tagged template, and a module namespace, can be created after loading.
+        && (object instanceof JSOrdinaryObject || object.isExtensible());
+  }
+
   /** Shadows the methods that change internal slots, which freezing does not cover. */
   private void disableMutators(JSObject object, String variable) {
     for (JSDynamicObject prototype = object.getPrototypeOf();
@@ -272,7 +285,10 @@ public final class SharedData {
           realm.defineFunction(
               object,
               key.toString(),
-              _ -> {
+              arguments -> {
+                if (isHandlerEntry(realm, arguments.thisValue(), arguments.get(0))) {
+                  return arguments.passTo(JSObject.get(object.getPrototypeOf(), key));
+                }
                 throw Values.createTypeError(
                     "The module-level value " + variable + " is read-only");
               });

@@ -19,6 +19,11 @@ for (const name of [..."123456789_&+`'"]
   });
 }
 
+// Compiled `using` declarations and decorators need these. esbuild's own fallback is the same registered symbol.
+for (const name of ["dispose", "asyncDispose", "metadata"]) {
+  if (!(name in Symbol)) defineBuiltIns(Symbol, { [name]: Symbol.for(`Symbol.${name}`) });
+}
+
 // Without an argument, these would read the machine's clock, which replay cannot repeat.
 const dateFormats = Intl.DateTimeFormat.prototype;
 const getBoundFormat = Object.getOwnPropertyDescriptor(dateFormats, "format").get;

@@ -148,7 +148,8 @@ for (const prototype of [Map.prototype, Set.prototype, WeakMap.prototype, WeakSe
     const mutator = Reflect.get(prototype, name);
     /** @this {any} @param {unknown[]} args */
     const guardedMutator = function (...args) {
-      const isReadOnly = Object.hasOwn(this, name) && !Object.isExtensible(this);
+      const isReadOnly =
+        Object.hasOwn(this, name) && !Object.isExtensible(this) && !natives.isHandlerEntry(this, args[0]);
       return (isReadOnly ? this[name] : mutator).apply(this, args);
     };
     defineBuiltIn(prototype, name, guardedMutator);

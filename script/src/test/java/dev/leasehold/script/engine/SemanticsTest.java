@@ -10,6 +10,7 @@ import dev.leasehold.script.LoadedRelease;
 import dev.leasehold.script.ScriptEngine;
 import dev.leasehold.script.ScriptInstance;
 import dev.leasehold.script.StepResult;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +74,15 @@ class SemanticsTest {
     assertThat(object.callExpectingFailure("writeTypedArray"))
         .contains("OFFSETS is a module-level variable", "mutableModules");
     assertThat(object.call("readTypedArray")).isEqualTo("[0,-1]");
+  }
+
+  @Test
+  void sharesNoEntryOfModuleLevelWeakMapBetweenHandlers() {
+    for (ReloadMode mode : ReloadMode.values()) {
+      TestObject subject = new TestObject(RELEASE, mode);
+      assertThat(List.of(subject.call("useSharedWeakMap"), subject.call("useSharedWeakMap")))
+          .containsOnly("[1,1,'TypeError','TypeError','TypeError','TypeError']");
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ import { defineObject, refuse, SortedMap } from "leasehold";
 const KIT = { gold: 5, items: ["torch"] };
 const FROZEN = Object.freeze({ health: 1 });
 const OFFSETS = new Int8Array([0, -1]);
+const LEVELS = new WeakMap();
 const ENCODER = new TextEncoder();
 const LOAD_VALUES = [Date.now(), Math.random()];
 class Weapon {
@@ -16,6 +17,7 @@ class Weapon {
 
 const wait = (ctx) => ctx.call("echo/1", "echo");
 const failLater = (ctx) => wait(ctx).then(() => refuse("no"));
+const getTemplate = () => ((strings) => strings)`text`;
 const countCalls = (depth) => (depth === 0 ? 0 : countCalls(depth - 1) + 1);
 function getErrorName(action) {
   try {
@@ -160,6 +162,15 @@ export default defineObject({
         atob("YW Jj/w=="),
         self === globalThis,
         LOAD_VALUES[0],
+      ];
+    },
+    async useSharedWeakMap(ctx) {
+      const keys = [Object.freeze({}), ctx.state];
+      keys.forEach((key) => LEVELS.set(key, (LEVELS.get(key) ?? 0) + 1));
+      await wait(ctx);
+      return [
+        ...keys.map((key) => LEVELS.get(key)),
+        ...[KIT, ctx, ctx.balances, getTemplate()].map((key) => getErrorName(() => LEVELS.set(key, 1))),
       ];
     },
     writeTypedArray: () => OFFSETS.fill(7),

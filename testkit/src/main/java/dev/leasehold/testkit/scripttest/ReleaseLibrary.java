@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Bundles, validates and compiles each version of a world once, for all tests of the process. */
@@ -22,14 +24,16 @@ final class ReleaseLibrary {
   private record ReleaseKey(int number, Map<String, String> sources) {}
 
   private final Map<WorldFiles, Map<String, String>> builtSources = new HashMap<>();
+  private final Map<Path, Set<Path>> inputsByWorld = new HashMap<>();
   private final Map<ReleaseKey, Release> releases = new HashMap<>();
   private final ScriptEngine sharedEngine = createSharedEngine();
 
   Map<String, String> readSources(Path directory) throws IOException {
-    WorldFiles files = WorldFiles.read(directory);
+    Set<Path> knownInputs = inputsByWorld.computeIfAbsent(directory, _ -> new HashSet<>());
+    WorldFiles files = WorldFiles.read(directory, knownInputs);
     Map<String, String> sources = builtSources.get(files);
     if (sources == null) {
-      sources = files.buildRelease();
+      sources = files.buildRelease(knownInputs);
       builtSources.put(files, sources);
     }
     return sources;

@@ -22,13 +22,19 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Worlds with TypeScript, JSON and npm packages, from their directory to the script engine. */
 class PackagesTest {
@@ -138,9 +144,108 @@ class PackagesTest {
         .hasMessageStartingWith("scripts/orc.ts:2: Could not resolve");
   }
 
+  /**
+   * Each case has a line {@code ## name}, its expected JSON, and files that follow {@code # path}.
+   */
+  static Stream<String[]> listBundledWorlds() throws IOException {
+    return Stream.of(Files.readString(WORLD.resolveSibling("bundled-worlds.txt")).split("(?m)^## "))
+        .skip(1)
+        .map(text -> text.split("\n", 3));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listBundledWorlds")
+  void givesResultOfTscAndNodeJs(
+      String name, String expectedJson, String files, @TempDir Path parent) throws IOException {
+    Path world = createWorld(parent);
+    for (String file : files.substring(2).split("(?m)^# ", -1)) {
+      String[] pathAndText = file.split("\n", 2);
+      writeFile(world.resolve(pathAndText[0]), pathAndText[1]);
+    }
+    assertThat(computeResult(WorldFiles.readScripts(world)))
+        .as(name)
+        .isEqualTo(JSON.readTree(expectedJson));
+  }
+
+  @Test
+  void definesTypeThroughSymbolicLink(@TempDir Path parent) throws IOException {
+    Path world = createWorld(parent);
+    writeFile(world.resolve("scripts/lib/main.ts"), "export const compute = () => 1;");
+    Files.createSymbolicLink(
+        world.resolve("scripts"), Files.move(world.resolve("scripts"), parent.resolve("source")));
+    assertThat(computeResult(WorldFiles.readScripts(world)).asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void detectsChangeOfAliasedFileAndInheritedConfiguration(@TempDir Path parent)
+      throws IOException {
+    Path world = createWorld(parent);
+    writeFile(world.resolve("scripts/lib/main.ts"), "export * from 'rules';");
+    writeFile(world.resolve("tsconfig.json"), "{\"extends\": \"../base\"}");
+    writeFile(
+        parent.resolve("base.json"),
+        "{\"compilerOptions\": {\"paths\": {\"rules\": [\"./rules.ts\"]}}}");
+    writeFile(parent.resolve("rules.ts"), "export const compute = () => 1;");
+    Set<Path> knownInputs = new HashSet<>();
+    WorldFiles.read(world, knownInputs).buildRelease(knownInputs);
+    for (String name : List.of("base.json", "rules.ts")) {
+      WorldFiles before = WorldFiles.read(world, knownInputs);
+      assertThat(WorldFiles.read(world, knownInputs)).isEqualTo(before);
+      Files.setLastModifiedTime(parent.resolve(name), FileTime.fromMillis(0));
+      assertThat(WorldFiles.read(world, knownInputs)).isNotEqualTo(before);
+    }
+  }
+
+  @Test
+  void leavesPlainJavaScriptUnbundled(@TempDir Path world) throws IOException {
+    // This esbuild cannot be loaded.
+    Files.createDirectories(world.resolve("node_modules/esbuild"));
+    String text = "import 'leasehold';\nconst title = `A letter from \"Cy\"`;";
+    assertThat(writeScript(world, "orc.js", text)).isEqualTo(Map.of("scripts/orc.js", text));
+  }
+
+  @Test
+  void namesOriginalLineOfTopLevelError(@TempDir Path parent) throws IOException {
+    Path world = createWorld(parent);
+    writeFile(
+        world.resolve("scripts/lib/main.ts"),
+        "type Id = string;\n\nexport const compute = 1;\nthrow new Error('early');");
+    assertThatThrownBy(() -> ScriptEngine.validate(WorldFiles.readScripts(world)))
+        .hasMessageContaining("scripts/lib/main.ts:4: Error: early");
+  }
+
+  /**
+   * Creates a world whose only method returns the result of {@code compute} in {@code lib/main}.
+   */
+  private static Path createWorld(Path parent) throws IOException {
+    Files.createSymbolicLink(parent.resolve("node_modules"), HOME.resolve("node_modules"));
+    writeFile(
+        parent.resolve("world/scripts/sampler.js"),
+        """
+        import { defineObject } from "leasehold";
+        import { compute } from "./lib/main";
+        export default defineObject({ methods: { compute } });
+        """);
+    return parent.resolve("world");
+  }
+
+  private static JsonNode computeResult(Map<String, String> sources) throws IOException {
+    try (LoadedRelease loaded =
+        ENGINE.loadRelease(new Release(1, sources, new ReleaseManifest(List.of())))) {
+      StepResult step = startMethod(loaded, ScriptInstance.createEmpty("sampler/1"), "compute");
+      assertThat(step.failure()).isNull();
+      return JSON.readTree(step.result());
+    }
+  }
+
+  private static void writeFile(Path file, String text) throws IOException {
+    Files.createDirectories(file.resolve("..").normalize());
+    Files.writeString(file, text);
+  }
+
   private static Map<String, String> writeScript(Path world, String name, String text)
       throws IOException {
-    Files.writeString(Files.createDirectories(world.resolve("scripts")).resolve(name), text);
+    writeFile(world.resolve("scripts").resolve(name), text);
     return WorldFiles.readScripts(world);
   }
 
