@@ -115,7 +115,8 @@ final class ContextObject {
 
   private static Object beginDestruction(Step step, Object options) {
     step.requireSuspendable("ctx.destroy", false);
-    Object option = Values.getProperty(Values.requireOptions(options), WHEN_IDLE);
+    // An argument that is not an object is ignored, as in version 0.1.0.
+    Object option = Values.getProperty(options, WHEN_IDLE);
     if (!Values.isAbsent(option) && !(option instanceof Boolean)) {
       throw Values.createTypeError("whenIdle must be a boolean, but is " + Values.describe(option));
     }

@@ -6,7 +6,6 @@ import dev.leasehold.script.ScriptHost;
 import dev.leasehold.script.graal.NativeFunction;
 import dev.leasehold.script.graal.Realm;
 import dev.leasehold.script.graal.Values;
-import dev.leasehold.script.state.InvalidValueException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,17 +53,6 @@ final class RuntimeFunctions {
                 isInStep.getAsBoolean()
                     ? observeSecureBits(steps.get())
                     : loadRandom.nextLong() >>> 16));
-    realm.defineFunction(
-        natives,
-        "failTurn",
-        arguments -> {
-          RuntimeException error =
-              new InvalidValueException(arguments.get(1).toString())
-                  .prependPath(arguments.get(0).toString());
-          throw isInStep.getAsBoolean()
-              ? error
-              : Values.createTypeError(String.valueOf(error.getMessage()));
-        });
     realm.defineFunction(
         natives,
         "copyDetails",

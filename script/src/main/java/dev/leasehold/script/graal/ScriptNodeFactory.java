@@ -107,6 +107,13 @@ class ScriptNodeFactory extends NodeFactory {
   }
 
   @Override
+  public JSTargetableNode createReadGlobalProperty(JSContext context, TruffleString name) {
+    return UrlVariable.appliesTo(realm, name)
+        ? new UrlVariable(realm)
+        : super.createReadGlobalProperty(context, name);
+  }
+
+  @Override
   public WritePropertyNode createWriteProperty(
       JavaScriptNode target,
       TruffleString name,

@@ -127,12 +127,6 @@ function queueMicrotask(callback) {
   Promise.resolve().then(() => void callback());
 }
 
-// Validators call this inside `try`, so an error that they could catch would make every URL invalid.
-function URL() {
-  natives.failTurn("URL", "is not implemented; assign a package's implementation to globalThis.URL in top-level code");
-}
-defineBuiltIns(URL, { canParse: URL, parse: URL });
-
 defineBuiltIns(globalThis, {
   self: globalThis,
   global: globalThis,
@@ -141,7 +135,6 @@ defineBuiltIns(globalThis, {
   atob,
   btoa,
   queueMicrotask,
-  URL,
 });
 
 // The clock is constant during a turn and the console keeps no state, so counters and timers log only their label.

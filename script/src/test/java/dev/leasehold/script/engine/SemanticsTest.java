@@ -85,9 +85,32 @@ class SemanticsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void allowsDetectionOfMissingUrlClassAndFailsTurnThatUsesIt(boolean isCompiled) {
+    String source =
+        """
+        export default defineObject({ methods: {
+          detectUrl: () => [typeof URL, typeof URL === "function", "URL" in globalThis],
+          parseUrl() { try { return new URL("https://example.com").host; } catch { return false; } },
+          canParse() { try { return URL.canParse("https://example.com"); } catch { return false; } },
+        } });
+        """;
+    try (ScriptEngine engine = new GraalEngine(null, isCompiled)) {
+      TestObject plain = new TestObject(TestObject.compile(engine, source), ReloadMode.FROM_DELTAS);
+      assertThat(plain.call("detectUrl")).isEqualTo("['undefined',false,false]");
+      assertThat(plain.callExpectingFailure("parseUrl")).startsWith("URL is not implemented");
+      assertThat(plain.callExpectingFailure("canParse")).startsWith("URL is not implemented");
+      LoadedRelease polyfilled =
+          TestObject.compile(engine, "globalThis.URL ??= class { host = 1; };" + source);
+      assertThat(new TestObject(polyfilled, ReloadMode.FROM_DELTAS).call("parseUrl"))
+          .isEqualTo("1");
+    }
+  }
+
   @Test
-  void failsTurnThatWouldTakeMissingUrlClassForInvalidUrl() {
-    assertThat(object.callExpectingFailure("parseUrl")).startsWith("URL is not implemented");
+  void ignoresArgumentOfDestroyThatIsNoObject() {
+    assertThat(object.call("destroyWithReason")).isEqualTo("true");
   }
 
   @Test

@@ -175,7 +175,7 @@ export default defineObject({
     },
     writeTypedArray: () => OFFSETS.fill(7),
     readTypedArray: () => OFFSETS,
-    parseUrl: () => getErrorName(() => new globalThis.URL("https://example.com")),
+    destroyWithReason: (ctx) => ctx.destroy("reason").then(() => true),
     identity: (ctx, args) => args,
   },
   queries: {

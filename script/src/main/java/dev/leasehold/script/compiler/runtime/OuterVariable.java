@@ -15,6 +15,7 @@ import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.PropertyDescriptor;
 import dev.leasehold.script.graal.Realm;
+import dev.leasehold.script.graal.UrlVariable;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,8 @@ public final class OuterVariable {
     PropertyDescriptor descriptor = global.getOwnProperty(key);
     if (descriptor != null && descriptor.isDataDescriptor()) {
       return descriptor.getValue();
+    } else if (!isOptional && UrlVariable.appliesTo(realm, key)) {
+      return new OuterVariable(name, () -> UrlVariable.readVariable(realm));
     }
     return new OuterVariable(
         name, () -> (isOptional || global.hasProperty(key)) ? JSObject.get(global, key) : null);
