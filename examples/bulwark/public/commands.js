@@ -56,6 +56,23 @@ async function selectOffer(session, name, stock) {
   throw new Error(["Which one? Use its full name:", ...lines, ...formatOffers(page, name, 1)].join("\n"));
 }
 
+/**
+ * Returns the only player that the first of `words` name. If several match, the error lists them.
+ *
+ * @param {Session} session
+ * @param {string[]} words a name or "@" and a player's key, followed by the text
+ * @returns {Promise<{id: string, wordCount: number}>}
+ */
+async function selectListener(session, words) {
+  if (/^@[\w-]+$/.test(words[0] ?? "")) return { id: `player/${words[0].slice(1)}`, wordCount: 1 };
+  /** @type {{id: string, name: string, x: number, y: number, wordCount: number}[]} */
+  const players = await session.callObject(session.status.room, "searchPlayers", { text: words.join(" ") });
+  if (players.length === 0) throw new Error("You see no such player.");
+  if (players.length === 1) return players[0];
+  const lines = players.map(({ id, name, x, y }) => `${name} at ${x} ${y}: whisper ${id.replace("player/", "@")} TEXT`);
+  throw new Error(["Which one?", ...lines].join("\n"));
+}
+
 /** @param {Session} session */
 function findBag({ status }) {
   const bag = status.items.find((item) => item.startsWith("bag/"));
@@ -109,13 +126,8 @@ const COMMANDS = {
     usage: "PLAYER TEXT",
     keepsAllWords: true,
     async run(session, words) {
-      const [listener] = session.room.occupants
-        .filter(({ id }) => id.startsWith("player/"))
-        .map(({ id, name }) => ({ id, nameWords: name.toLowerCase().split(/\s+/) }))
-        .filter(({ nameWords }) => nameWords.every((word, index) => word === words[index]?.toLowerCase()))
-        .sort((first, second) => second.nameWords.length - first.nameWords.length);
-      if (!listener) throw new Error("You see no such player.");
-      const text = words.slice(listener.nameWords.length).join(" ");
+      const listener = await selectListener(session, words);
+      const text = words.slice(listener.wordCount).join(" ");
       await session.callPlayer("whisper", { listener: listener.id, text });
     },
   },
@@ -195,6 +207,11 @@ const COMMANDS = {
       if (buyout === undefined) {
         const { price } = await session.callPlayer("buy", { item });
         return `You buy the ${getItemName(item)} for ${price} gold.`;
+      }
+      if (session.room.shop && name !== getItemKey(item)) {
+        throw new Error(
+          `The shop has no ${name}. The auction house has one for ${buyout} gold. To confirm: buy ${getItemKey(item)}`,
+        );
       }
       const { price } = await session.callPlayer("buyOut", { item, maxPrice: buyout });
       return `You buy the ${getItemName(item)} at auction for ${price} gold.`;

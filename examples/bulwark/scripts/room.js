@@ -1,6 +1,7 @@
 // A room tracks who stands where and publishes what happens to the clients that subscribe to it.
 // The items on its floor are its inventory.
 import { defineObject, refuse, SortedMap } from "leasehold";
+import { requireText } from "./lib/arguments.js";
 import { getRandomInteger } from "./lib/grid.js";
 import { getKind } from "./lib/items.js";
 
@@ -14,9 +15,14 @@ const VIEW_LIMIT = 10;
  * @param {SortedMap<Occupant>} occupants
  * @param {"orc" | "player"} type
  */
-function listOccupants(occupants, type) {
+function listOccupants(occupants, type, limit = VIEW_LIMIT) {
   // "0" is the character after "/".
-  return occupants.range({ from: `${type}/`, to: `${type}0`, limit: VIEW_LIMIT });
+  return occupants.range({ from: `${type}/`, to: `${type}0`, limit });
+}
+
+/** @param {string} text */
+function splitWords(text) {
+  return text.trim().toLowerCase().split(/\s+/);
 }
 
 /**
@@ -168,6 +174,15 @@ export default defineObject({
     /** Also finds the items that `describe` omits. @param ctx @param {{kind: string}} args */
     searchFloor: (ctx, { kind }) => ctx.inventory.list().find((item) => getKind(item) === kind) ?? null,
 
+    /** Returns the players whose names are the first words of `text`. @param ctx @param {{text: string}} args */
+    searchPlayers(ctx, args) {
+      const words = splitWords(requireText("text", args.text, 300));
+      return listOccupants(ctx.state.occupants, "player", ctx.state.occupants.size)
+        .filter(([, { name }]) => splitWords(name).every((word, index) => word === words[index]))
+        .slice(0, VIEW_LIMIT)
+        .map(([id, { name, x, y }]) => ({ id, name, x, y, wordCount: splitWords(name).length }));
+    },
+
     findOrc(ctx) {
       const orcs = listOccupants(ctx.state.occupants, "orc");
       if (orcs.length === 0) refuse("no_target");
@@ -185,5 +200,5 @@ export default defineObject({
 
   canSubscribe: (ctx, subject) => ctx.state.occupants.has(subject),
 
-  playerAccess: { describe: "any", searchFloor: "any", events: "any" },
+  playerAccess: { describe: "any", searchFloor: "any", searchPlayers: "any", events: "any" },
 });

@@ -20,9 +20,9 @@ test("shows the cluster and an object, and keeps markup as text", async (context
     assert.equal(await page.locator("img").count(), 0);
     assert.equal(await page.locator("#error").textContent(), "");
   };
-  const callMethod = async (method) => {
+  const callMethod = async (method, argsJson = JSON.stringify({ text: MARKUP })) => {
     await page.locator("#methods").getByRole("button", { name: method, exact: true }).click();
-    await page.getByLabel("Arguments").fill(JSON.stringify({ text: MARKUP }));
+    await page.getByLabel("Arguments").fill(argsJson);
     await page.getByRole("button", { name: "Call", exact: true }).click();
   };
   context.after(startLoad());
@@ -56,6 +56,10 @@ test("shows the cluster and an object, and keeps markup as text", async (context
   await callMethod("write");
   await waitForText("#lease", /Ownerworker-\dEpoch[1-9]/);
   for (const selector of ["#call-result", "#state", "#inventory", "#events"]) await waitForText(selector, MARKUP);
+  await callMethod("add", '{"ids": [76561198012345677]}');
+  await waitForText("#call-result", "76561198012345677, an integer that a JavaScript number cannot hold");
+  await callMethod("add", '{"ids": ["76561198012345677", 81234567890123456, 81234567890123460, 0.12345678901234567]}');
+  await waitForText("#call-result", '"result"');
   await callMethod("fail");
   await waitForText("#call-result", /script_error.*<img/s);
   await checkPage("object");

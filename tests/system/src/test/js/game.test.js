@@ -164,6 +164,7 @@ async function checkPhoneLayout({ page, waitForText }) {
 /** `buyer` is in the smithy, with 12 gold. */
 async function checkChoiceOfOffers(seller, buyer) {
   await seller.runCommand("go to the east", "The Smithy");
+  await seller.runCommand("buy amulet", "The auction house has one for 90 gold. To confirm: buy amulet-1");
   await seller.runCommand("buy a lantern", "You buy the lantern for 8 gold");
   await seller.runCommand("list my lantern for 10 gold", "offers your lantern for 10 gold");
   await buyer.runCommand("buy lantern", /Which one\?.*8 gold in this shop.*10 gold, highest bid 0/s);
@@ -203,7 +204,7 @@ async function checkOutageAdvice({ page, waitForText }) {
 async function checkCrowdedRoom(player, admin) {
   for (let index = 0; index < 12; index++) {
     await admin.call(`player/extra-${index}`, "beginSession");
-    await admin.call(`player/extra-${index}`, "join", { name: `Extra ${index}` });
+    await admin.call(`player/extra-${index}`, "join", { name: { 0: "Cy", 9: "CY" }[index] ?? `Extra ${index}` });
     await admin.call("zone/millbrook", "placeItem", {
       item: `item/${index < 11 ? "stone" : "ruby"}-${index}`,
       holder: "room/square",
@@ -211,6 +212,10 @@ async function checkCrowdedRoom(player, admin) {
   }
   await player.runCommand("look", /, Bob and 2 more\.\sOn the ground: (stone, ){9}stone and 2 more/);
   await player.runCommand("take ruby", "Bob picks up the ruby");
+  // The second Cy is one of the players that the description omits.
+  await player.runCommand("whisper cy Secret", /Which one\?\sCy at .*@extra-0 TEXT\sCY at .*@extra-9 TEXT/);
+  await player.runCommand("whisper @extra-9 Hello", "Bob whispers to CY: Hello");
+  assert.doesNotMatch(await player.page.innerText("#log"), /: Secret/);
 }
 
 async function checkExpiredLogin({ page, waitForText, enterName }, expiredToken) {

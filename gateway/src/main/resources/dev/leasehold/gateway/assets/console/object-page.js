@@ -47,7 +47,7 @@ export function showObject(page, objectId) {
     try {
       output.append(
         formatJson(
-          await client.call(objectId, method.trim(), JSON.parse(args.trim() || "{}"), {
+          await client.call(objectId, method.trim(), parseArguments(args.trim() || "{}"), {
             caller: caller.trim() || undefined,
           }),
         ),
@@ -59,6 +59,27 @@ export function showObject(page, objectId) {
     }
     button.toggleAttribute("disabled", false);
   });
+}
+
+/**
+ * Applies the API's rule for large integers, because the server would receive only the rounded number: the digits must
+ * be a number's exact value or its shortest form.
+ *
+ * @param {string} json
+ */
+function parseArguments(json) {
+  const args = JSON.parse(json);
+  for (const [token] of json.matchAll(/"(?:[^"\\]|\\.)*"|[\d.eE+-]+/g)) {
+    if (!/^-?\d{16,}$/.test(token)) continue;
+    const number = Number(token);
+    const isExact = Number.isFinite(number) && BigInt(number) === BigInt(token);
+    if (!isExact && number.toLocaleString("en-US", { useGrouping: false }) !== token) {
+      throw new RangeError(
+        `args contain ${token}, an integer that a JavaScript number cannot hold; write it as a string`,
+      );
+    }
+  }
+  return args;
 }
 
 /**
