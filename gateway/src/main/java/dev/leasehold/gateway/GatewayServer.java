@@ -19,7 +19,6 @@ import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.protocol.shard.WorldSettings;
 import dev.leasehold.transport.ClusterRouter;
-import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.control.ControlClient;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -56,7 +55,8 @@ public final class GatewayServer implements AutoCloseable {
   private final List<LoopState> loops = new ArrayList<>();
   private final Authenticator authenticator = new Authenticator(System::currentTimeMillis);
   private final HttpServer httpServer;
-  private final Future<?> quotaCleanup;
+  private final PlayerQuotas quotas;
+  private final Future<?> maintenanceTimer;
   private final Readiness readiness = new Readiness();
   private final Future<?> readinessPoll;
   private volatile boolean isClosing;
@@ -76,7 +76,7 @@ public final class GatewayServer implements AutoCloseable {
       Routes routes,
       MeterRegistry registry)
       throws IOException {
-    PlayerQuotas quotas = new PlayerQuotas(config.playerRequestsPerSecond());
+    quotas = new PlayerQuotas(config.playerRequestsPerSecond());
     CallMetrics metrics = new CallMetrics(registry);
     AssetRoutes.register(routes);
     for (ClusterRouter router : routers) {
@@ -100,14 +100,12 @@ public final class GatewayServer implements AutoCloseable {
         new HttpServer(
             config.address(), config.sslContext(), loops.stream().map(LoopState::reactor).toList());
     loops.forEach(loop -> loop.router().start(loop.forwarder()::joinCluster));
-    EventLoop clock = routers.getFirst().getLoop();
-    quotaCleanup =
+    maintenanceTimer =
         loops
             .getFirst()
             .reactor()
             .loop()
-            .scheduleWithFixedDelay(
-                () -> quotas.removeIdlePlayers(clock.getNanoTime()), 1, 1, TimeUnit.MINUTES);
+            .scheduleWithFixedDelay(this::runMaintenance, 1, 1, TimeUnit.MINUTES);
     LoopState first = loops.getFirst();
     readinessPoll =
         first
@@ -123,6 +121,11 @@ public final class GatewayServer implements AutoCloseable {
                 100,
                 TimeUnit.MILLISECONDS);
     registerGauges(registry);
+  }
+
+  void runMaintenance() {
+    quotas.removeIdlePlayers(loops.getFirst().router().getLoop().getNanoTime());
+    authenticator.refreshProviderKeys();
   }
 
   public InetSocketAddress getAddress() {
@@ -204,7 +207,7 @@ public final class GatewayServer implements AutoCloseable {
         && System.nanoTime() - startNanos < DRAIN_TIMEOUT.toNanos()) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
     }
-    quotaCleanup.cancel(false);
+    maintenanceTimer.cancel(false);
     readinessPoll.cancel(false);
     httpServer.close();
     loops.forEach(loop -> loop.router().close());

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.factories.DefaultJWSSignerFactory;
@@ -13,6 +14,7 @@ import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.OctetSequenceKey;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
@@ -21,6 +23,8 @@ import dev.leasehold.gateway.auth.ProviderVerifier;
 import dev.leasehold.protocol.auth.IdentityProvider;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.auth.TokenKey;
+import dev.leasehold.transport.machine.Polling;
+import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Instant;
@@ -93,6 +97,64 @@ class IdentityProviderTest {
     assertThat(sendCall(token)).isEqualTo(200);
     gateway.server.setTokenKeys(List.of(gateway.key));
     assertThat(sendCall(token)).isEqualTo(401);
+  }
+
+  @Test
+  void endsUsedTokenAndItsConnectionWhenRefreshFindsKeyReplaced() throws Exception {
+    String token = signClaims(signingKey, createClaims());
+    RawClient player = gateway.connect().upgrade(token);
+    assertThat(sendCall(token)).isEqualTo(200);
+
+    keySetJson = new JWKSet(generateKey(signingKey.getKeyID())).toString();
+    gateway.server.runMaintenance();
+    Polling.awaitCondition("the token is refused", () -> sendCall(token) == 401);
+    assertThat(new String(player.readFrame().payload(), UTF_8)).endsWith("no valid token");
+  }
+
+  @Test
+  void keepsKeysDuringOutage() throws Exception {
+    String token = signClaims(signingKey, createClaims());
+    assertThat(sendCall(token)).isEqualTo(200);
+    keySetJson = "<html>";
+    assertThat(sendCall(signClaims(generateKey("next"), createClaims()))).isEqualTo(503);
+    assertThat(sendCall(token)).isEqualTo(200);
+    assertThat(sendCall(signClaims(signingKey, createClaims().subject("bob")))).isEqualTo(200);
+  }
+
+  @Test
+  void acceptsNewKeyRightAfterTokensOfUnknownKeys() throws Exception {
+    for (int index = 0; index < 3; index++) {
+      assertThat(sendCall(signClaims(generateKey("retired"), createClaims()))).isEqualTo(401);
+    }
+    JWK nextKey = generateKey("next");
+    keySetJson = new JWKSet(nextKey).toString();
+    assertThat(sendCall(signClaims(nextKey, createClaims()))).isEqualTo(200);
+  }
+
+  @Test
+  void acceptsMediaTypesAndCertificateThumbprint() throws Exception {
+    for (String type : List.of("application/at+jwt", "at+JWT", "application/jwt", "logout+jwt")) {
+      JWSHeader header =
+          new JWSHeader.Builder(JWSAlgorithm.ES256)
+              .keyID(signingKey.getKeyID())
+              .type(new JOSEObjectType(type))
+              .x509CertSHA256Thumbprint(Base64URL.encode(new byte[32]))
+              .build();
+      assertThat(sendCall(signToken(signingKey, header, createClaims())))
+          .as(type)
+          .isEqualTo(type.equals("logout+jwt") ? 401 : 200);
+    }
+  }
+
+  @Test
+  void acceptsOnlySubjectsThatAreParsedExactly() throws Exception {
+    assertThat(sendCall(signClaims(signingKey, createClaims().claim("sub", 76561198012345677L))))
+        .isEqualTo(200);
+    for (Object subject : List.of(new BigInteger("110169484474386276334"), 1.5, "ann\uFFFD")) {
+      assertThat(sendCall(signClaims(signingKey, createClaims().claim("sub", subject))))
+          .as("sub %s", subject)
+          .isEqualTo(401);
+    }
   }
 
   @Test
@@ -172,10 +234,13 @@ class IdentityProviderTest {
 
   private static String signClaims(JWK key, JWTClaimsSet.Builder claims) throws Exception {
     JWSAlgorithm algorithm = JWSAlgorithm.parse(key.getAlgorithm().getName());
-    SignedJWT token =
-        new SignedJWT(
-            new JWSHeader.Builder(algorithm).keyID(key.getKeyID()).build(), claims.build());
-    token.sign(new DefaultJWSSignerFactory().createJWSSigner(key, algorithm));
+    return signToken(key, new JWSHeader.Builder(algorithm).keyID(key.getKeyID()).build(), claims);
+  }
+
+  private static String signToken(JWK key, JWSHeader header, JWTClaimsSet.Builder claims)
+      throws Exception {
+    SignedJWT token = new SignedJWT(header, claims.build());
+    token.sign(new DefaultJWSSignerFactory().createJWSSigner(key, header.getAlgorithm()));
     return token.serialize();
   }
 }

@@ -99,8 +99,21 @@ public final class Authenticator {
 
   /** Returns whether the principal's token has neither expired nor lost its key. */
   public boolean isValid(Principal principal) {
-    return clockMillis.getAsLong() < principal.expiresAtMillis()
-        && Tokens.findKey(keys, principal.keyId()) != null;
+    return clockMillis.getAsLong() < principal.expiresAtMillis() && hasSigningKey(principal);
+  }
+
+  private boolean hasSigningKey(Principal principal) {
+    if (principal.publicKeyThumbprint() == null) {
+      return Tokens.findKey(keys, principal.keyId()) != null;
+    }
+    ProviderVerifier provider = providers.get(principal.keyId());
+    return provider != null
+        && provider.getPublicKeys().containsKey(principal.publicKeyThumbprint());
+  }
+
+  /** Fetches each identity provider's keys in the background. Tokens of withdrawn keys then end. */
+  public void refreshProviderKeys() {
+    providers.values().forEach(provider -> provider.getPublicKeys().requestFetch());
   }
 
   private CompletableFuture<Principal> verifyInBackground(
@@ -112,7 +125,7 @@ public final class Authenticator {
             result.complete(cachePrincipal(token, provider.verifyToken(jwt, getTime())));
           } catch (ApiException error) {
             result.completeExceptionally(error);
-          } catch (RuntimeException error) {
+          } catch (ParseException | RuntimeException error) {
             result.completeExceptionally(
                 new ApiException(ErrorCode.UNAUTHENTICATED, "token has malformed claims", error));
           }

@@ -3,21 +3,15 @@ package dev.leasehold.gateway.auth;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
-import com.nimbusds.jose.KeySourceException;
-import com.nimbusds.jose.jwk.JWKSet;
-import com.nimbusds.jose.jwk.source.JWKSource;
-import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
-import com.nimbusds.jose.jwk.source.RateLimitReachedException;
-import com.nimbusds.jose.proc.BadJOSEException;
-import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
-import com.nimbusds.jose.proc.JWSVerificationKeySelector;
-import com.nimbusds.jose.proc.SecurityContext;
-import com.nimbusds.jose.util.DefaultResourceRetriever;
-import com.nimbusds.jose.util.Resource;
-import com.nimbusds.jose.util.ResourceRetriever;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.factories.DefaultJWSVerifierFactory;
+import com.nimbusds.jose.jwk.AsymmetricJWK;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKMatcher;
+import com.nimbusds.jose.jwk.KeyType;
+import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
-import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.http.Hosts;
 import dev.leasehold.protocol.ErrorCode;
@@ -30,45 +24,32 @@ import java.net.MalformedURLException;
 import java.net.URI;
 import java.net.URL;
 import java.text.ParseException;
-import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Verifies the tokens of one identity provider, and caches its public keys. Thread-safe. */
+/** Verifies the tokens of one identity provider. Thread-safe. */
 public final class ProviderVerifier {
   static final Set<JWSAlgorithm> ALGORITHMS = Set.of(JWSAlgorithm.RS256, JWSAlgorithm.ES256);
 
-  private static final int FETCH_TIMEOUT_MILLIS = 2_000;
-  private static final int MAX_KEY_SET_BYTES = 1 << 20;
-  private static final ResourceRetriever RETRIEVER =
-      new DefaultResourceRetriever(FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_KEY_SET_BYTES);
-  private static final Duration CACHE_LIFETIME = Duration.ofMinutes(5);
-  private static final Duration OUTAGE_CACHE_LIFETIME = Duration.ofHours(1);
-
-  /** An unknown key ID causes a fetch, of which the library allows two in this time. */
-  private static final Duration FETCH_INTERVAL = Duration.ofSeconds(2);
+  /** A media type, whose prefix is optional and whose case is ignored (RFC 7515, 4.1.9). */
+  private static final Pattern TOKEN_TYPE =
+      Pattern.compile("(application/)?(at\\+)?jwt", Pattern.CASE_INSENSITIVE);
 
   private final TokenKey key;
   private final IdentityProvider provider;
-  private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
-  private volatile boolean hasLastFetchFailed;
+  private final ProviderKeys publicKeys;
 
   ProviderVerifier(TokenKey key, IdentityProvider provider) {
     this.key = key;
     this.provider = provider;
-    JWKSource<SecurityContext> source =
-        JWKSourceBuilder.create(parseUrl(provider.jwksUrl()), this::fetchAndRecordOutcome)
-            .cache(CACHE_LIFETIME.toMillis(), 2L * FETCH_TIMEOUT_MILLIS)
-            .refreshAheadCache(false)
-            .rateLimited(FETCH_INTERVAL.toMillis())
-            .outageTolerant(OUTAGE_CACHE_LIFETIME.toMillis())
-            .build();
-    processor.setJWSKeySelector(new JWSVerificationKeySelector<>(ALGORITHMS, source));
-    processor.setJWSTypeVerifier(
-        new DefaultJOSEObjectTypeVerifier<>(
-            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
-    // Tokens.createPrincipal checks the times, by the same rules as for the cluster's own tokens.
-    processor.setJWTClaimsSetVerifier(null);
+    publicKeys = new ProviderKeys(parseUrl(provider.jwksUrl()));
+  }
+
+  ProviderKeys getPublicKeys() {
+    return publicKeys;
   }
 
   /** Fetches the keys, and throws an {@code invalid_request} unless {@code provider} is usable. */
@@ -80,7 +61,7 @@ public final class ProviderVerifier {
               .formatted(provider.subjectPrefix()));
     }
     try {
-      fetchKeySet(parseUrl(provider.jwksUrl()));
+      ProviderKeys.fetchKeys(parseUrl(provider.jwksUrl()));
     } catch (IOException error) {
       throw new ApiException(
           ErrorCode.INVALID_REQUEST,
@@ -99,50 +80,62 @@ public final class ProviderVerifier {
    * Returns the player of a token that passed {@link #matchesClaims}, or throws an {@link
    * ApiException}. It blocks while the keys are fetched.
    */
-  Principal verifyToken(SignedJWT token, Instant now) {
-    JWTClaimsSet claims;
-    try {
-      claims = processor.process(token, null);
-    } catch (BadJOSEException | JOSEException | RuntimeException error) {
-      boolean areKeysMissing =
-          error instanceof RateLimitReachedException
-              ? hasLastFetchFailed
-              : error instanceof KeySourceException;
-      throw areKeysMissing
-          ? new ApiException(
-              ErrorCode.UNAVAILABLE, "cannot fetch the keys of " + provider.issuer(), error)
-          : new ApiException(
-              ErrorCode.UNAUTHENTICATED,
-              "token is not signed by a current key of " + provider.issuer(),
-              error);
+  Principal verifyToken(SignedJWT token, Instant now) throws ParseException {
+    JOSEObjectType type = token.getHeader().getType();
+    if (type != null && !TOKEN_TYPE.matcher(type.getType()).matches()) {
+      throw Tokens.createError("token header typ must be absent, JWT or at+jwt");
     }
-    String subject = claims.getSubject();
+    ProviderKeys.Key signingKey = findSigningKey(token, publicKeys.getCachedKeys());
+    if (signingKey == null) {
+      try {
+        signingKey = findSigningKey(token, publicKeys.awaitCurrentKeys());
+      } catch (IOException error) {
+        throw new ApiException(
+            ErrorCode.UNAVAILABLE, "cannot fetch the keys of " + provider.issuer(), error);
+      }
+    }
+    if (signingKey == null) {
+      throw Tokens.createError("token is not signed by a current key of " + provider.issuer());
+    }
+    JWTClaimsSet claims = token.getJWTClaimsSet();
+    String subject = Tokens.readSubject(token);
     if (subject == null || subject.isEmpty() || claims.getExpirationTime() == null) {
       throw Tokens.createError("token must have the claims sub and exp");
     }
     // A key cannot contain '/'. Escaping '%' too keeps different subjects different.
     String objectId = provider.subjectPrefix() + subject.replace("%", "%25").replace("/", "%2F");
-    return Tokens.createPrincipal(Role.PLAYER, objectId, claims, key, now);
+    return Tokens.createPrincipal(Role.PLAYER, objectId, claims, key, now)
+        .withPublicKey(signingKey.thumbprint());
   }
 
-  private Resource fetchAndRecordOutcome(URL url) throws IOException {
-    try {
-      Resource keySet = fetchKeySet(url);
-      hasLastFetchFailed = false;
-      return keySet;
-    } catch (IOException error) {
-      hasLastFetchFailed = true;
-      throw error;
+  /** Ignores the header's certificate thumbprints, which a key set need not repeat. */
+  private static ProviderKeys.@Nullable Key findSigningKey(
+      SignedJWT token, List<ProviderKeys.Key> keys) {
+    JWSHeader header = token.getHeader();
+    JWKMatcher matcher =
+        new JWKMatcher.Builder()
+            .keyType(KeyType.forAlgorithm(header.getAlgorithm()))
+            .keyID(header.getKeyID())
+            .keyUses(KeyUse.SIGNATURE, null)
+            .algorithms(header.getAlgorithm(), null)
+            .build();
+    for (ProviderKeys.Key candidate : keys) {
+      if (matcher.matches(candidate.jwk()) && isSignedBy(token, candidate.jwk())) {
+        return candidate;
+      }
     }
+    return null;
   }
 
-  private static Resource fetchKeySet(URL url) throws IOException {
-    Resource resource = RETRIEVER.retrieveResource(url);
+  private static boolean isSignedBy(SignedJWT token, JWK jwk) {
     try {
-      JWKSet.parse(resource.getContent());
-      return resource;
-    } catch (ParseException error) {
-      throw new IOException("the response is not a JSON Web Key Set", error);
+      return jwk instanceof AsymmetricJWK asymmetric
+          && token.verify(
+              new DefaultJWSVerifierFactory()
+                  .createJWSVerifier(token.getHeader(), asymmetric.toPublicKey()));
+    } catch (JOSEException _) {
+      // The key does not suit the algorithm, as with another curve.
+      return false;
     }
   }
 

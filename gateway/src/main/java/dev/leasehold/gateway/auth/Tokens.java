@@ -40,6 +40,7 @@ public final class Tokens {
   private static final String AUDIENCE = "leasehold";
 
   private static final String ROLE_CLAIM = "role";
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
   private Tokens() {}
 
@@ -107,7 +108,7 @@ public final class Tokens {
       if (key == null || key.provider() != null || !jwt.verify(new MACVerifier(key.secret()))) {
         throw createError("token is not signed by a current key of this cluster");
       }
-      return readClaims(jwt.getJWTClaimsSet(), key, now);
+      return readClaims(jwt, key, now);
     } catch (ApiException error) {
       throw error;
     } catch (ParseException | JOSEException | RuntimeException error) {
@@ -126,12 +127,27 @@ public final class Tokens {
     return null;
   }
 
-  private static Principal readClaims(JWTClaimsSet claims, TokenKey key, Instant now)
+  /**
+   * Returns the claim {@code sub}, unless parsing may have made it equal to another one: the parser
+   * rounds numbers beyond 64 bits, and replaces malformed UTF-8.
+   */
+  static @Nullable String readSubject(SignedJWT token) {
+    return switch (token.getPayload().toJSONObject().get("sub")) {
+      case null -> null;
+      case Long number -> number.toString();
+      case String text when text.indexOf(REPLACEMENT_CHARACTER) < 0 -> text;
+      default ->
+          throw createError("token claim sub must be a string in UTF-8, or a 64-bit integer");
+    };
+  }
+
+  private static Principal readClaims(SignedJWT token, TokenKey key, Instant now)
       throws ParseException {
+    JWTClaimsSet claims = token.getJWTClaimsSet();
     if (!claims.getAudience().isEmpty() && !claims.getAudience().contains(AUDIENCE)) {
       throw createError("token claim aud must be absent or include \"" + AUDIENCE + "\"");
     }
-    String subject = claims.getSubject();
+    String subject = readSubject(token);
     String roleName = claims.getStringClaim(ROLE_CLAIM);
     if (subject == null || roleName == null || claims.getExpirationTime() == null) {
       throw createError("token must have the claims sub, role and exp");
