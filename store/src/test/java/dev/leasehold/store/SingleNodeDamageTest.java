@@ -7,6 +7,7 @@ import dev.leasehold.store.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +43,23 @@ class SingleNodeDamageTest {
     Files.delete(replica.resolve("log.synced"));
     cluster.startNodes("a");
     assertThat(cluster.readShard(StoreFixture.TIMEOUT).getInt()).isEqualTo(2);
+  }
+
+  @Test
+  void refusesFlippedBitInBatchThatItsMarkerPredates() throws Exception {
+    byte[] olderMarker = Files.readAllBytes(replica.resolve("log.synced"));
+    List<Path> olderSegments = DurableFiles.listDirectory(replica.resolve("log"));
+    cluster.startNodes("a");
+    cluster.appendElements(1);
+    cluster.stopNodes("a");
+    Files.write(replica.resolve("log.synced"), olderMarker);
+    for (Path segment : DurableFiles.listDirectory(replica.resolve("log"))) {
+      if (!olderSegments.contains(segment)) {
+        flipLastNonzeroByte(segment);
+      }
+    }
+
+    assertStartIsRefusedTwice("flipped bit");
   }
 
   @Test

@@ -122,15 +122,45 @@ final class Segment implements AutoCloseable {
     return hasDamagedTail;
   }
 
+  /**
+   * Returns whether the recovered records are followed by one that is complete except for a flipped
+   * bit. An interrupted write lacks whole sectors instead.
+   */
+  boolean hasFlippedBitInTail() throws IOException {
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
+    int offset = getEndOffset();
+    if (offset > content.limit() - RECORD_HEADER_BYTES
+        || Long.bitCount(content.getLong(offset + INDEX_OFFSET) ^ getNextIndex()) > 1) {
+      return false;
+    }
+    int length = content.getInt(offset + LENGTH_OFFSET);
+    if (hasValidLength(content, offset)
+        && ChecksumErrors.isSingleBitError(
+            content.getInt(offset) ^ computeRecordChecksum(content, offset, length),
+            RECORD_HEADER_BYTES - LENGTH_OFFSET + length)) {
+      return true;
+    }
+    for (int bit = 0; bit < Integer.SIZE; bit++) {
+      if (isValidRecord(content.putInt(offset + LENGTH_OFFSET, length ^ (1 << bit)), offset)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean isValidRecord(ByteBuffer content, int offset) {
+    return hasValidLength(content, offset)
+        && content.getInt(offset)
+            == computeRecordChecksum(content, offset, content.getInt(offset + LENGTH_OFFSET));
+  }
+
+  private static boolean hasValidLength(ByteBuffer content, int offset) {
     int maxLength = content.limit() - offset - RECORD_HEADER_BYTES;
     if (maxLength < 0) {
       return false;
     }
     int length = content.getInt(offset + LENGTH_OFFSET);
-    return length >= 0
-        && length <= maxLength
-        && content.getInt(offset) == computeRecordChecksum(content, offset, length);
+    return length >= 0 && length <= maxLength;
   }
 
   private int computeRecordChecksum(ByteBuffer content, int offset, int payloadLength) {

@@ -100,8 +100,25 @@ public final class SegmentLog implements AutoCloseable {
 
   /** Describes the synced records that a newly opened log lacks, or returns null. */
   public synchronized @Nullable String describeLoss() throws IOException {
-    return syncMarker.describeLoss(
-        segments.isEmpty() ? 0 : segments.getLast().sequenceNumber, lastIndex);
+    String loss =
+        syncMarker.describeLoss(
+            segments.isEmpty() ? 0 : segments.getLast().sequenceNumber, lastIndex);
+    if (loss == null
+        && !segments.isEmpty()
+        && !syncMarker.isEmpty()
+        && segments.getLast().hasFlippedBitInTail()) {
+      return "%s has a flipped bit, so its records after index %d are damaged or missing"
+          .formatted(segments.getLast().path, lastIndex);
+    }
+    return loss;
+  }
+
+  /**
+   * Sets whether no peer can restore this log. Each batch then takes a second {@code fdatasync}, so
+   * that {@link #describeLoss} is exact after a power loss too.
+   */
+  public void setOnlyCopy(boolean isOnlyCopy) throws IOException {
+    syncMarker.setDurable(isOnlyCopy);
   }
 
   /** Returns the indexes of the configuration records that the log had when it was opened. */

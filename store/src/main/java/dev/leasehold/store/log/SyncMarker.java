@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A file with the position of a log's last synced batch. It distinguishes a lost batch from one
- * that was never completed. It is written after the batch's sync and is never synced itself, so it
- * can be behind the log after a power loss, but never ahead.
+ * that was never completed. It is written after the batch's sync, so it is never ahead of the log.
+ * Unless it is {@linkplain #setDurable durable}, it can be behind after a power loss.
  */
 final class SyncMarker implements AutoCloseable {
   private static final int SEQUENCE_NUMBER_OFFSET = 4;
@@ -22,15 +22,31 @@ final class SyncMarker implements AutoCloseable {
   private final Path path;
   private final FileChannel channel;
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(FILE_BYTES);
+  private boolean isDurable;
 
   SyncMarker(Path path) throws IOException {
     this.path = path;
     channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
   }
 
+  void setDurable(boolean isDurable) throws IOException {
+    if (isDurable && !this.isDurable) {
+      DurableFiles.syncPath(path.resolveSibling(""));
+    }
+    this.isDurable = isDurable;
+  }
+
+  /** Returns true for a new log, and after an operator has deleted the file to accept a loss. */
+  boolean isEmpty() throws IOException {
+    return Files.size(path) == 0;
+  }
+
   void writePosition(long sequenceNumber, long lastIndex) throws IOException {
     buffer.clear().putLong(SEQUENCE_NUMBER_OFFSET, sequenceNumber).putLong(INDEX_OFFSET, lastIndex);
     channel.write(buffer.putInt(0, computeChecksum(buffer)), 0);
+    if (isDurable) {
+      channel.force(false);
+    }
   }
 
   /** Describes what a log that ends at the given position has lost, or returns null. */

@@ -131,6 +131,10 @@ final class RaftLogStorage implements LogStorage {
       cache.addEntry(entry);
       if (isConfiguration) {
         configurations.put(record.index(), toEntry(record));
+        // Each term begins with a configuration entry, so this precedes every acknowledgement.
+        if (!modifyLog(() -> log.setOnlyCopy(entry.getPeers().size() == 1))) {
+          return 0;
+        }
       }
     }
     return modifyLog(() -> log.appendRecords(records)) ? records.size() : 0;

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
@@ -114,6 +115,33 @@ class SegmentLogTest {
     }
     try (SegmentLog log = openLog()) {
       assertThat(log.readLastRecord()).isEqualTo(createRecord(2, 2, 75));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 4, 7, 8, 15, 16, 24, 25, 99})
+  void reportsFlippedBitInLastBatchDespiteOlderMarker(int offsetInRecord) throws IOException {
+    writeDamagedLog(4, offsetInRecord);
+    assertThat(describeLossWithOlderMarker()).contains("flipped bit", "after index 3");
+  }
+
+  @Test
+  void reportsNoLossForIncompleteUnsyncedBatch() throws IOException {
+    writeDamagedLog(4, 99);
+    for (Path file : DurableFiles.listDirectory(directory)) {
+      byte[] content = Files.readAllBytes(file);
+      Arrays.fill(content, Segment.FIRST_RECORD_OFFSET + 350, content.length, (byte) 0);
+      Files.write(file, content);
+    }
+    assertThat(describeLossWithOlderMarker()).isNull();
+  }
+
+  private String describeLossWithOlderMarker() throws IOException {
+    try (SyncMarker marker = new SyncMarker(directory.resolveSibling("log.synced"))) {
+      marker.writePosition(1, 1);
+    }
+    try (SegmentLog log = openLog()) {
+      return log.describeLoss();
     }
   }
 

@@ -26,6 +26,10 @@ class SyncOrderTest {
       recording.start();
       appendRecord(log);
       appendRecord(log);
+      log.setOnlyCopy(true);
+      appendRecord(log);
+      log.setOnlyCopy(false);
+      appendRecord(log);
       DurableFiles.writeChecked(directory.resolve("log/vote"), new byte[1]);
       recording.stop();
       recording.dump(eventFile);
@@ -38,7 +42,15 @@ class SyncOrderTest {
                         String.valueOf(event.getString("path")).startsWith(directory.toString()))
                 .sorted(Comparator.comparing(RecordedEvent::getStartTime))
                 .map(event -> event.getString("path").replaceAll(".*/\\d*", "")))
-        .containsExactly(".segment", ".segment", "vote.tmp", "log");
+        .containsExactly(
+            ".segment",
+            ".segment",
+            directory.getFileName().toString(),
+            ".segment",
+            "log.synced",
+            ".segment",
+            "vote.tmp",
+            "log");
   }
 
   private static void appendRecord(SegmentLog log) throws IOException {
