@@ -10,6 +10,8 @@ namespace Leasehold
         private readonly EventLoop loop;
         private readonly Connector connector;
         private readonly Backoff backoff = new Backoff();
+        private readonly ServerClock serverClock;
+        private readonly UnresolvedCalls unresolvedCalls = new UnresolvedCalls();
 
         /// <summary>In submission order, which is also the order of resending.</summary>
         private readonly SortedDictionary<long, PendingCall> calls = new SortedDictionary<long, PendingCall>();
@@ -19,13 +21,11 @@ namespace Leasehold
         /// <summary>The subject of the token that was accepted last.</summary>
         private string subject;
 
-        /// <summary>The server's wall clock minus the local monotonic clock.</summary>
-        private long serverClockOffsetMs;
-
-        public CallTable(EventLoop loop, Connector connector)
+        public CallTable(EventLoop loop, Connector connector, ServerClock serverClock)
         {
             this.loop = loop;
             this.connector = connector;
+            this.serverClock = serverClock;
         }
 
         public void StartCall(PendingCall call, double timeoutMs)
@@ -36,6 +36,7 @@ namespace Leasehold
                 Problem last = call.LastProblem ?? new Problem(ErrorCodes.Unavailable, connector.LastFailure);
                 AbandonCall(call, new Problem(last.Code, $"timed out after {timeoutMs} ms; last error: {last.Detail}"));
             });
+            call.IsPossiblyExecuted = unresolvedCalls.Contains(call);
             calls.Add(call.SequenceNumber, call);
             SendCall(call);
         }
@@ -51,7 +52,7 @@ namespace Leasehold
 
         public void ResumeCalls(string newSubject, long serverTimeMs)
         {
-            serverClockOffsetMs = serverTimeMs - loop.NowMs;
+            serverClock.Synchronize(serverTimeMs);
             foreach (PendingCall call in calls.Values.ToList())
             {
                 // A call ID is scoped to its caller, so a retry under another subject would run a second time.
@@ -76,7 +77,12 @@ namespace Leasehold
         private void SendCall(PendingCall call)
         {
             if (connector.Current == null || call.IsInFlight || call.Outcome.Task.IsCompleted) return;
-            JObject request = call.StartAttempt(serverClockOffsetMs + loop.NowMs);
+            if (!serverClock.IsSynchronized)
+            {
+                connector.ReplaceConnection("the local clock has stopped or was set");
+                return;
+            }
+            JObject request = call.StartAttempt(serverClock.NowMs);
             connector.Current.SendRequest("call", request, response => HandleResponse(call, response));
         }
 
@@ -87,23 +93,28 @@ namespace Leasehold
             if (problem == null)
             {
                 call.Outcome.TrySetResult(new CallResult(response["result"], (long)response["version"]));
-                RemoveCall(call);
+                RemoveCall(call, isOutcomeUnknown: false);
                 return;
             }
             call.LastProblem = problem;
             call.IsPossiblyExecuted |= problem.Code == ErrorCodes.OutcomeUnknown;
             if (connector.ReconnectIfNeeded(problem)) return;
-            if (problem.Code == ErrorCodes.CallIdExpired || (problem.IsRetrySafe && call.IsPossiblyExecuted))
-            {
-                AbandonCall(call, problem);
-            }
-            else if (problem.IsRetryable)
+            if (problem.IsRetryable)
             {
                 loop.Schedule(backoff.ComputeDelayMs(call.RetryCount++), () => SendCall(call));
             }
-            else
+            else if (problem.Code == ErrorCodes.CallIdExpired && call.TryDiscardCallId())
+            {
+                // The next connection reads the server's time again.
+                connector.ReplaceConnection(problem.Detail);
+            }
+            else if (problem.IsFinalOutcome)
             {
                 FailCall(call, problem);
+            }
+            else
+            {
+                AbandonCall(call, problem);
             }
         }
 
@@ -117,11 +128,12 @@ namespace Leasehold
         private void FailCall(PendingCall call, Problem problem)
         {
             call.Outcome.TrySetException(problem.CreateException(call.CallId));
-            RemoveCall(call);
+            RemoveCall(call, problem.Code == ErrorCodes.OutcomeUnknown);
         }
 
-        private void RemoveCall(PendingCall call)
+        private void RemoveCall(PendingCall call, bool isOutcomeUnknown)
         {
+            unresolvedCalls.RecordOutcome(call, isOutcomeUnknown);
             call.TimeoutTimer.Cancel();
             calls.Remove(call.SequenceNumber);
         }

@@ -113,8 +113,13 @@ namespace Leasehold
         {
             bool isNeeded = problem.Code == ErrorCodes.Unauthenticated
                 || (problem.IsRetryable && problem.Reason == "gateway_unavailable" && TryReserveSwitch());
-            if (isNeeded && Current != null) OnFailure(Current, problem.Detail);
+            if (isNeeded) ReplaceConnection(problem.Detail);
             return isNeeded;
+        }
+
+        public void ReplaceConnection(string description)
+        {
+            if (Current != null) OnFailure(Current, description);
         }
 
         public void Close()
@@ -235,7 +240,7 @@ namespace Leasehold
                 if (!problem.IsRetryable && Current == null && ++tokenRefusalCount > 1) listener.OnTokenRefused(problem);
                 return;
             }
-            if (Current != null) OnFailure(Current, "no response");
+            ReplaceConnection("no response");
             Current = connection;
             StopSearch();
             connectedAtMs = loop.NowMs;

@@ -73,6 +73,10 @@ namespace Leasehold
         public bool IsRetryable =>
             Code == ErrorCodes.Unavailable || Code == ErrorCodes.Overloaded || Code == ErrorCodes.OutcomeUnknown;
 
+        /// <summary>Whether this holds for every attempt with the call ID, and not only for one.</summary>
+        public bool IsFinalOutcome =>
+            !IsRetrySafe && (Code == ErrorCodes.Refused || Code == ErrorCodes.ScriptError || Code == ErrorCodes.CallIdConflict);
+
         /// <summary>Returns null if <paramref name="message"/> has no error.</summary>
         public static Problem ReadError(JObject message)
         {

@@ -41,7 +41,7 @@ namespace Leasehold
             onDisconnected = options.OnDisconnected;
             callbacks = new CallbackDispatcher(options.CallbackContext);
             connector = new Connector(loop, urls.ToArray(), () => callbacks.FetchTokenAsync(getToken), pingIntervalMs, this);
-            calls = new CallTable(loop, connector);
+            calls = new CallTable(loop, connector, new ServerClock(loop, options.GetWallTimeMs));
             subscriptions = new SubscriptionTable(loop, connector, PostListener);
             loop.Post(connector.StartAttempt);
         }

@@ -23,6 +23,8 @@ namespace Leasehold
 
         /// <summary>Gets the worker's URL when that connection is lost.</summary>
         public Action<string> OnDisconnected { get; set; }
+
+        internal Func<long> GetWallTimeMs { get; set; } = () => DateTimeOffset.UtcNow.ToUnixTimeMilliseconds();
     }
 
     public sealed class CallOptions

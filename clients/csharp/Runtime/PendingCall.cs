@@ -17,6 +17,7 @@ namespace Leasehold
         private static readonly Encoding StrictUtf8 = new UTF8Encoding(false, throwOnInvalidBytes: true);
 
         private readonly JObject request;
+        private bool mayReplaceCallId;
 
         /// <summary>
         /// Serializes <paramref name="args"/>, so that later changes to it do not affect a retry. Limits are checked
@@ -29,6 +30,7 @@ namespace Leasehold
                 throw CreateInvalidRequest($"objectId, method, CallId or Caller exceeds {MaxNameLength} characters");
             }
             request = new JObject { ["object"] = objectId, ["method"] = method, ["args"] = SerializeArguments(args) };
+            mayReplaceCallId = options.CallId == null;
             if (options.CallId != null) request["callId"] = options.CallId;
             if (options.Caller != null) request["caller"] = options.Caller;
         }
@@ -48,6 +50,19 @@ namespace Leasehold
         public int RetryCount { get; set; }
         public Problem LastProblem { get; set; }
         public string CallId => (string)request["callId"];
+
+        /// <summary>Equal for a call and its repetitions by the application.</summary>
+        public string Key => (string)request["object"] + " " + CallId;
+
+        /// <summary>
+        /// Makes the next attempt generate a new ID, once, and only if no attempt can have used the generated one.
+        /// </summary>
+        public bool TryDiscardCallId()
+        {
+            if (!mayReplaceCallId || IsPossiblyExecuted) return false;
+            mayReplaceCallId = false;
+            return request.Remove("callId");
+        }
 
         /// <summary>Returns the next attempt's request. The first attempt fixes the call ID.</summary>
         public JObject StartAttempt(long serverTimeMs)

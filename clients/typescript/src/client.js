@@ -4,9 +4,11 @@
 /** @import { Notification } from "./connection.js" */
 import { computeBackoffMs } from "./backoff.js";
 import { Connector } from "./connector.js";
-import { createError, isRetryable } from "./errors.js";
+import { createError, isFinalOutcome, isRetryable } from "./errors.js";
 import { PendingCall } from "./pending-call.js";
 import { createFeedHandler, createServiceHandler, QueueConsumer } from "./queue-consumer.js";
+import { ServerClock } from "./server-clock.js";
+import { UnresolvedCalls } from "./unresolved-calls.js";
 
 /**
  * @typedef {object} ActiveSubscription
@@ -33,8 +35,8 @@ export class LeaseholdClient {
   #isClosed = false;
   /** The subject of the token that was accepted last. */
   #subject = "";
-  /** The server's wall clock minus the local monotonic clock. */
-  #serverClockOffsetMs = 0;
+  #serverClock = new ServerClock();
+  #unresolvedCalls = new UnresolvedCalls();
 
   /** @param {ClientOptions} options */
   constructor({ urls, token, timeoutMs = 30_000, pingIntervalMs = 250, onStatus }) {
@@ -64,6 +66,7 @@ export class LeaseholdClient {
     const call = new PendingCall(objectId, method, args, options);
     const timeoutMs = Math.min(options.timeoutMs ?? this.#options.timeoutMs, MAX_TIMEOUT_MS);
     const timer = setTimeout(() => call.abandon(this.#describeTimeout(timeoutMs, call.lastProblem)), timeoutMs);
+    call.possiblyExecuted = this.#unresolvedCalls.has(call.key);
     this.#calls.add(call);
     this.#sendCall(call);
     try {
@@ -71,6 +74,7 @@ export class LeaseholdClient {
     } finally {
       clearTimeout(timer);
       this.#calls.delete(call);
+      this.#unresolvedCalls.recordOutcome(call.key, call.failureCode === "outcome_unknown");
     }
   }
 
@@ -185,7 +189,7 @@ export class LeaseholdClient {
    */
   #resumeRequests(url, { subject, serverTime }) {
     this.#updateSubject(subject);
-    this.#serverClockOffsetMs = serverTime - performance.now();
+    this.#serverClock.synchronize(serverTime);
     this.#subscriptions.forEach((subscription) => this.#sendSubscription(subscription));
     this.#calls.forEach((call) => this.#sendCall(call));
     queueMicrotask(() => this.#options.onStatus?.({ connected: true, url }));
@@ -211,7 +215,11 @@ export class LeaseholdClient {
   #sendCall(call) {
     const { connection } = this.#connector;
     if (!connection || call.inFlight || !this.#calls.has(call)) return;
-    const request = call.startAttempt(this.#serverClockOffsetMs + performance.now());
+    if (!this.#serverClock.isSynchronized()) {
+      this.#connector.replaceConnection("the local clock has stopped or was set");
+      return;
+    }
+    const request = call.startAttempt(this.#serverClock.getTimeMs());
     connection.sendRequest("call", request, ({ result, version, error }) => {
       call.inFlight = false;
       if (error) {
@@ -230,12 +238,15 @@ export class LeaseholdClient {
     call.lastProblem = problem;
     call.possiblyExecuted ||= problem.code === "outcome_unknown";
     if (this.#reconnectIfNeeded(problem)) return;
-    if (problem.code === "call_id_expired" || (problem.retrySafe && call.possiblyExecuted)) {
-      call.abandon(problem);
-    } else if (!isRetryable(problem)) {
+    if (isRetryable(problem)) {
+      setTimeout(() => this.#sendCall(call), computeBackoffMs(call.retryCount++));
+    } else if (problem.code === "call_id_expired" && call.tryDiscardCallId()) {
+      // The next connection reads the server's time again.
+      this.#connector.replaceConnection(problem.detail);
+    } else if (isFinalOutcome(problem)) {
       call.fail(problem);
     } else {
-      setTimeout(() => this.#sendCall(call), computeBackoffMs(call.retryCount++));
+      call.abandon(problem);
     }
   }
 

@@ -41,6 +41,15 @@ export function isRetryable({ code }) {
 }
 
 /**
+ * Returns whether `problem` holds for every attempt with the call ID. Other errors describe only one attempt.
+ *
+ * @param {Problem} problem
+ */
+export function isFinalOutcome({ code, retrySafe }) {
+  return !retrySafe && (code === "refused" || code === "script_error" || code === "call_id_conflict");
+}
+
+/**
  * @param {string} reason
  * @param {unknown} [details]
  * @returns {never}

@@ -23,7 +23,10 @@ export class PendingCall {
     this.resolve = resolve;
     this.#reject = reject;
   });
+  /** @type {Problem["code"] | undefined} The code with which `outcome` was rejected. */
+  failureCode;
   #request;
+  #mayReplaceCallId;
 
   /**
    * Copies `args`, so that later changes to it do not affect a retry. Limits are checked here
@@ -37,6 +40,7 @@ export class PendingCall {
   constructor(object, method, args, { callId, caller }) {
     const json = JSON.stringify(args, rejectLossyValue);
     this.#request = { object, method, callId, caller, args: JSON.parse(json) };
+    this.#mayReplaceCallId = callId === undefined;
     if (json.length > MAX_ARGUMENT_LENGTH) {
       throw createError({ code: "too_large", detail: `args exceed ${MAX_ARGUMENT_LENGTH} bytes` });
     }
@@ -65,8 +69,22 @@ export class PendingCall {
     return this.#request;
   }
 
+  /** Equal for a call and its repetitions by the application. */
+  get key() {
+    return `${this.#request.object} ${this.#request.callId}`;
+  }
+
+  /** Makes the next attempt generate a new ID, once, and only if no attempt can have used the generated one. */
+  tryDiscardCallId() {
+    if (!this.#mayReplaceCallId || this.possiblyExecuted) return false;
+    this.#mayReplaceCallId = false;
+    this.#request.callId = undefined;
+    return true;
+  }
+
   /** @param {Problem} problem */
   fail(problem) {
+    this.failureCode ??= problem.code;
     this.#reject(createError(problem, this.#request.callId));
   }
 

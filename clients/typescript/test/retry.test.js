@@ -13,21 +13,27 @@ const SERVER_TIME_MS = 0x0123_0000_0000;
  * Returns a client with two URLs, both of which reach a server that answers with `createResponse`.
  *
  * @param {TestContext} context
- * @param {(attemptNumber: number) => object} createResponse
+ * @param {(attemptNumber: number) => object | undefined} createResponse Returns nothing to drop the connection.
  * @param {boolean} changesSubject Whether each connection authenticates as another player.
  */
 async function connectClient(context, createResponse, changesSubject = false) {
   const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
-  const observed = { connectionCount: 0, requests: /** @type {any[]} */ ([]) };
+  const observed = { serverTimeMs: SERVER_TIME_MS, connectionCount: 0, requests: /** @type {any[]} */ ([]) };
   server.on("connection", (socket) => {
     observed.connectionCount += 1;
     socket.on("message", (text) => {
       const request = JSON.parse(String(text));
       const isSessionRequest = request.op === "authenticate" || request.op === "ping";
       const response = isSessionRequest
-        ? { result: { serverTime: SERVER_TIME_MS, subject: `player/${changesSubject ? observed.connectionCount : 1}` } }
+        ? {
+            result: {
+              serverTime: observed.serverTimeMs,
+              subject: `player/${changesSubject ? observed.connectionCount : 1}`,
+            },
+          }
         : createResponse(observed.requests.push(request));
-      socket.send(JSON.stringify({ id: request.id, ...response }));
+      if (response) socket.send(JSON.stringify({ id: request.id, ...response }));
+      else socket.terminate();
     });
   });
   await once(server, "listening");
@@ -79,6 +85,37 @@ test("reports a failure before the handler as safe to retry, unless an attempt m
     }));
     await assert.rejects(client.call("orc/1", "hit"), { code, retrySafe: code === "script_error" });
   }
+});
+
+test("reports an unknown outcome after an unanswered attempt, also when the application repeats the call", async (context) => {
+  for (const error of [{ code: "script_error", retrySafe: true }, { code: "forbidden" }, { code: "not_found" }]) {
+    const responses = [undefined, { error }, { error }, { error: { code: "refused" } }, { error }];
+    const { client } = await connectClient(context, (attempt) => responses[attempt - 1]);
+    for (const code of ["outcome_unknown", "outcome_unknown", "refused", error.code]) {
+      await assert.rejects(client.call("orc/1", "hit", {}, { callId: "order-1" }), { code });
+    }
+  }
+});
+
+test("dates a call ID by the server after the device has slept", async (context) => {
+  const { client, observed } = await connectClient(context, () => ({ result: 7, version: 1 }));
+  await client.call("orc/1", "hit");
+  const wakeTimeMs = Date.now() + 2 ** 32;
+  context.mock.method(Date, "now", () => wakeTimeMs);
+  observed.serverTimeMs += 2 ** 32;
+  await client.call("orc/1", "hit");
+  assert.match(observed.requests[1].callId, /^0124/);
+});
+
+test("replaces a generated call ID that expired unused", async (context) => {
+  const { client, observed } = await connectClient(context, (attempt) => {
+    observed.serverTimeMs += 2 ** 32;
+    return attempt === 2 ? { result: 7, version: 1 } : { error: { code: "call_id_expired" } };
+  });
+  assert.equal((await client.call("orc/1", "hit")).result, 7);
+  assert.match(observed.requests[1].callId, /^0124/);
+  await assert.rejects(client.call("orc/1", "hit", {}, { callId: "own" }), { code: "call_id_expired" });
+  assert.equal(observed.requests.length, 3);
 });
 
 test("stops switching workers when all of them are unavailable", async (context) => {

@@ -21,6 +21,7 @@ internal static class ClientTest
     {
         await ReportsTypedErrors();
         await ReplacesRefusedToken();
+        await ReadsServerTimeAgainAfterSleep();
         await PreservesValuesAndReportsRevocation(args[0]);
         await HidesWorkerPause();
         await HidesWorkerKillAndKeepsSession(args[0]);
@@ -65,6 +66,26 @@ internal static class ClientTest
         }
     }
 
+    private static async Task ReadsServerTimeAgainAfterSleep()
+    {
+        int connectionCount = 0;
+        long sleptMs = 0;
+        Func<Task<string>> getToken = () =>
+        {
+            connectionCount++;
+            return Task.FromResult(AdminToken);
+        };
+        var options = new ClientOptions { GetWallTimeMs = () => DateTimeOffset.UtcNow.ToUnixTimeMilliseconds() + sleptMs };
+        using (var client = new LeaseholdClient(Urls, getToken, options))
+        {
+            await AssertResult(1, client.CallAsync("counter/cs-sleep", "add"));
+            int earlierCount = connectionCount;
+            sleptMs = 900000;
+            await AssertResult(2, client.CallAsync("counter/cs-sleep", "add"));
+            AssertEqual(true, connectionCount > earlierCount);
+        }
+    }
+
     private static async Task PreservesValuesAndReportsRevocation(string playerToken)
     {
         using (var client = new LeaseholdClient(Urls, playerToken, new ClientOptions { CallbackContext = null }))
@@ -88,6 +109,7 @@ internal static class ClientTest
         {
             await pinned.CallAsync("counter/cs-pinned", "add");
             Task timedOutCall = null;
+            Task missingMethodCall = null;
             try
             {
                 await CountAcrossFault("pause", new ClientOptions(), () =>
@@ -95,6 +117,7 @@ internal static class ClientTest
                     SignalFirstWorker("STOP");
                     var options = new CallOptions { Timeout = TimeSpan.FromMilliseconds(200) };
                     timedOutCall = pinned.CallAsync("counter/cs-pinned", "add", null, options);
+                    missingMethodCall = pinned.CallAsync("counter/cs-pinned", "missing", null, options);
                 });
             }
             finally
@@ -104,6 +127,8 @@ internal static class ClientTest
             LeaseholdException error = await AssertFails(ErrorCodes.OutcomeUnknown, timedOutCall);
             await AssertResult(2, pinned.CallAsync("counter/cs-pinned", "add", null, new CallOptions { CallId = error.CallId }));
             await AssertResult(2, pinned.CallAsync("counter/cs-pinned", "getCount"));
+            var repetition = new CallOptions { CallId = (await AssertFails(ErrorCodes.OutcomeUnknown, missingMethodCall)).CallId };
+            await AssertFails(ErrorCodes.OutcomeUnknown, pinned.CallAsync("counter/cs-pinned", "missing", null, repetition));
         }
     }
 

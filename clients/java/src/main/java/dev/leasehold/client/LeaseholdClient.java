@@ -32,7 +32,7 @@ public final class LeaseholdClient implements AutoCloseable {
   private final ScheduledThreadPoolExecutor executor;
   private final Session session;
 
-  LeaseholdClient(Builder builder, LongSupplier monotonicMillis) {
+  LeaseholdClient(Builder builder, LongSupplier monotonicMillis, LongSupplier wallMillis) {
     callTimeout = builder.callTimeout;
     httpClient = builder.httpClientBuilder.build();
     executor =
@@ -43,6 +43,7 @@ public final class LeaseholdClient implements AutoCloseable {
         new Session(
             new Connector.Settings(
                 builder.gateways, builder.tokenSupplier, builder.pingInterval, monotonicMillis),
+            new ServerClock(monotonicMillis, wallMillis),
             httpClient,
             executor);
     executor.execute(session::connect);
@@ -289,7 +290,8 @@ public final class LeaseholdClient implements AutoCloseable {
 
     /** Returns a client, which connects in the background. */
     public LeaseholdClient build() {
-      return new LeaseholdClient(this, () -> System.nanoTime() / 1_000_000);
+      return new LeaseholdClient(
+          this, () -> System.nanoTime() / 1_000_000, System::currentTimeMillis);
     }
 
     private static URI toWebSocketUri(URI gateway) {

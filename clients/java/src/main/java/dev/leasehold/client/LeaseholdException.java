@@ -36,6 +36,14 @@ public sealed class LeaseholdException extends RuntimeException permits RefusedE
     return problem.path("code").asText() + ": " + problem.path("detail").asText();
   }
 
+  /** Returns whether this holds for every attempt with the call ID, and not only for one. */
+  boolean isFinalOutcome() {
+    return !isRetrySafe
+        && (code == ErrorCode.REFUSED
+            || code == ErrorCode.SCRIPT_ERROR
+            || code == ErrorCode.CALL_ID_CONFLICT);
+  }
+
   public ErrorCode getCode() {
     return code;
   }

@@ -29,6 +29,7 @@ final class PendingCall {
 
   private final ObjectNode request;
   private @Nullable String callId;
+  private boolean mayReplaceCallId;
 
   /**
    * Serializes the call, so that later changes to {@code arguments} do not affect a retry. Sizes
@@ -36,6 +37,7 @@ final class PendingCall {
    */
   PendingCall(String objectId, String method, @Nullable Object arguments, CallOptions options) {
     callId = options.callId();
+    mayReplaceCallId = callId == null;
     for (String name : new String[] {objectId, method, "" + callId, "" + options.caller()}) {
       if (name.length() > MAX_NAME_LENGTH || !UTF_8.newEncoder().canEncode(name)) {
         throw createError(
@@ -63,6 +65,24 @@ final class PendingCall {
 
   @Nullable String getCallId() {
     return callId;
+  }
+
+  /** Returns a key that is equal for a call and its repetitions by the application. */
+  String getKey() {
+    return request.path("object").asText() + " " + callId;
+  }
+
+  /**
+   * Makes the next attempt generate a new ID, once, and only if no attempt can have used the
+   * generated one.
+   */
+  boolean tryDiscardCallId() {
+    if (!mayReplaceCallId || possiblyExecuted) {
+      return false;
+    }
+    mayReplaceCallId = false;
+    callId = null;
+    return true;
   }
 
   /** Fails the call with {@code code}, unless that would wrongly claim it was not executed. */

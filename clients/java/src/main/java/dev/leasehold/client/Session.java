@@ -14,7 +14,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.LongSupplier;
 
 /**
  * Keeps calls and subscriptions alive across the connections of a {@link Connector}.
@@ -22,7 +21,8 @@ import java.util.function.LongSupplier;
  */
 final class Session implements Connector.Listener {
   private final Connector connector;
-  private final LongSupplier monotonicMillis;
+  private final ServerClock serverClock;
+  private final UnresolvedCalls unresolvedCalls = new UnresolvedCalls();
   private final ScheduledExecutorService executor;
 
   /** In submission order, which is also the order of resending. */
@@ -33,12 +33,13 @@ final class Session implements Connector.Listener {
   /** The subject of the token that was accepted last. */
   private String subject = "";
 
-  /** The server's wall clock minus the local monotonic clock. */
-  private long serverClockOffsetMillis;
-
-  Session(Connector.Settings settings, HttpClient httpClient, ScheduledExecutorService executor) {
+  Session(
+      Connector.Settings settings,
+      ServerClock serverClock,
+      HttpClient httpClient,
+      ScheduledExecutorService executor) {
     connector = new Connector(settings, httpClient, executor, this);
-    monotonicMillis = settings.monotonicMillis();
+    this.serverClock = serverClock;
     this.executor = executor;
   }
 
@@ -47,6 +48,7 @@ final class Session implements Connector.Listener {
   }
 
   void submitCall(PendingCall call, Duration timeout) {
+    call.possiblyExecuted = unresolvedCalls.contains(call);
     calls.add(call);
     Future<?> timer =
         schedule(
@@ -62,6 +64,10 @@ final class Session implements Connector.Listener {
         (result, error) -> {
           timer.cancel(false);
           calls.remove(call);
+          unresolvedCalls.recordOutcome(
+              call,
+              error instanceof LeaseholdException failure
+                  && failure.getCode() == ErrorCode.OUTCOME_UNKNOWN);
         });
     sendCall(call, 0);
   }
@@ -137,7 +143,7 @@ final class Session implements Connector.Listener {
   @Override
   public void onConnected(JsonNode identity) {
     updateSubject(identity.path("subject").asText());
-    serverClockOffsetMillis = identity.path("serverTime").asLong() - monotonicMillis.getAsLong();
+    serverClock.synchronize(identity.path("serverTime").asLong());
     subscriptions.values().forEach(subscription -> sendSubscription(subscription, 0));
     calls.forEach(call -> sendCall(call, 0));
   }
@@ -159,9 +165,14 @@ final class Session implements Connector.Listener {
 
   private void sendCall(PendingCall call, int retryCount) {
     Connection connection = connector.getConnection();
-    if (connection != null && !call.inFlight && !call.outcome.isDone()) {
+    if (connection == null || call.inFlight || call.outcome.isDone()) {
+      return;
+    }
+    if (!serverClock.isSynchronized()) {
+      connector.replaceConnection("the local clock has stopped or was set");
+    } else {
       connection.sendRequest(
-          call.startAttempt(serverClockOffsetMillis + monotonicMillis.getAsLong()),
+          call.startAttempt(serverClock.getTimeMillis()),
           response -> handleCallResponse(call, retryCount, response));
     }
   }
@@ -185,9 +196,10 @@ final class Session implements Connector.Listener {
     }
     if (error.getCode().isRetryable()) {
       schedule(computeBackoffMillis(retryCount), () -> sendCall(call, retryCount + 1));
-
-    } else if (error.getCode() == ErrorCode.CALL_ID_EXPIRED
-        || (error.isRetrySafe() && call.possiblyExecuted)) {
+    } else if (error.getCode() == ErrorCode.CALL_ID_EXPIRED && call.tryDiscardCallId()) {
+      // The next connection reads the server's time again.
+      connector.replaceConnection(message);
+    } else if (call.possiblyExecuted && !error.isFinalOutcome()) {
       call.abandon(error.getCode(), message);
     } else {
       call.outcome.completeExceptionally(error);

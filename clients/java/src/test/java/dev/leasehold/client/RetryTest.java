@@ -53,6 +53,8 @@ class RetryTest {
       Json.MAPPER.createObjectNode().put("serverTime", SERVER_TIME_MILLIS).put("after", 0);
   private volatile boolean changesSubject;
   private volatile long monotonicMillis;
+  private volatile long sleptMillis;
+  private volatile boolean dropsNextCall;
   private volatile boolean silencesNextCall;
   private URI url;
   private LeaseholdClient client;
@@ -85,7 +87,8 @@ class RetryTest {
         new LeaseholdClient(
             LeaseholdClient.builder(List.of(url), () -> "token")
                 .pingInterval(Duration.ofSeconds(10)),
-            () -> monotonicMillis);
+            () -> monotonicMillis,
+            () -> monotonicMillis + sleptMillis);
   }
 
   @AfterEach
@@ -105,7 +108,7 @@ class RetryTest {
   @ParameterizedTest
   @CsvSource({"outcome_unknown, OUTCOME_UNKNOWN", "overloaded, CALL_ID_EXPIRED"})
   void reportsUnknownOutcomeOnlyIfAttemptMayHaveRun(String firstCode, ErrorCode expected) {
-    queueErrors(null, firstCode, "call_id_expired");
+    queueErrors(null, firstCode, "call_id_expired", "call_id_expired");
     assertThatThrownBy(() -> client.call("orc/1", "hit", null))
         .isInstanceOfSatisfying(
             LeaseholdException.class, error -> assertThat(error.getCode()).isEqualTo(expected));
@@ -124,6 +127,40 @@ class RetryTest {
               assertThat(error.getCode()).isEqualTo(expected);
               assertThat(error.isRetrySafe()).isEqualTo(expected == ErrorCode.SCRIPT_ERROR);
             });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"script_error, true", "forbidden, false", "not_found, false"})
+  void reportsUnknownOutcomeAfterUnansweredAttemptUntilCallHasFinalOne(
+      String code, boolean isRetrySafe) {
+    dropsNextCall = true;
+    ObjectNode problem =
+        Json.MAPPER.createObjectNode().put("code", code).put("retrySafe", isRetrySafe);
+    errors.addAll(
+        List.of(problem, problem, Json.MAPPER.createObjectNode().put("code", "refused"), problem));
+    for (String expectedCode : List.of("outcome_unknown", "outcome_unknown", "refused", code)) {
+      assertThatThrownBy(
+              () -> client.call("orc/1", "hit", null, CallOptions.DEFAULTS.withCallId("order-1")))
+          .isInstanceOfSatisfying(
+              LeaseholdException.class,
+              error -> assertThat(error.getCode()).isEqualTo(ErrorCode.parse(expectedCode)));
+    }
+  }
+
+  @Test
+  void datesCallIdByServerAfterLocalClocksHaveStopped() {
+    client.call("orc/1", "hit", null);
+    sleptMillis = 1L << 32;
+    result.put("serverTime", SERVER_TIME_MILLIS + sleptMillis);
+    client.call("orc/1", "hit", null);
+
+    // The wall clock stops too, so only the server's error reveals it.
+    result.put("serverTime", SERVER_TIME_MILLIS + 2 * sleptMillis);
+    queueErrors(null, "call_id_expired");
+    client.call("orc/1", "hit", null);
+    assertThat(callIds)
+        .map(id -> id.substring(0, 4))
+        .containsExactly("0123", "0124", "0124", "0125");
   }
 
   @Test
@@ -251,6 +288,10 @@ class RetryTest {
       } else if (silencesNextCall && request.has("callId")) {
         silencesNextCall = false;
         isSilent = true;
+      } else if (dropsNextCall && request.has("callId")) {
+        dropsNextCall = false;
+        context.close();
+        return;
       }
       if (isSilent) {
         return;
