@@ -200,8 +200,8 @@ rehearse_restore() {
   cp -R monday store-1/var && chown -R leasehold store-1/var/monday
   local restore=(exec_on_host store-1 leasehold restore /var/lib/monday --data-dir /var/lib/leasehold --keep-keys
     --name store-1 --stores "$(format_stores)" --json)
-  truncate -s -1 store-1/var/monday/shard-1.data && expect_failure damaged "${restore[@]}"
-  cp monday/shard-1.data store-1/var/monday
+  truncate -s -1 store-1/var/monday/shard-0.data && expect_failure damaged "${restore[@]}"
+  cp monday/shard-0.data store-1/var/monday
   cluster_id=$("${restore[@]}" | jq -r .clusterId)
   expect_failure "never overwritten" "${restore[@]}"
   mv credentials old-credentials

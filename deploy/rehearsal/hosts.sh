@@ -33,23 +33,30 @@ create_hosts() {
   done
 }
 
-# Copies ./credentials to the hosts, and writes their environment files from the variables of the caller.
+# Copies ./credentials to the hosts, and writes their environment files from those in docs/operations.md.
 configure_hosts() {
   local addresses
   addresses=$(format_stores)
   for name; do
     cp -R credentials "$name/etc"
     chown -R leasehold "$name/etc/credentials"
-    {
-      printf 'LEASEHOLD_%s\n' "NAME=$name" HOST=0.0.0.0 "STORES=$addresses" CREDENTIALS_DIR=/etc/leasehold/credentials \
-        "JAVA_OPTIONS=-Xmx512m -XX:TieredStopAtLevel=1"
-      if [[ $name == store-* ]]; then
-        printf 'LEASEHOLD_%s\n' "ZONE=zone-${name#*-}" "CLUSTER_ID=$cluster_id" SHARDS=2 ${bootstrap:+BOOTSTRAP=true}
-      else
-        echo "LEASEHOLD_ADVERTISED_URL=https://$name.example.com:7400"
-      fi
-    } >"$name/etc/environment"
+    read_documented_variables "$name" | sed -E \
+      -e "s/^(LEASEHOLD_NAME=).*/\1$name/" -e "s/^(LEASEHOLD_STORES=).*/\1$addresses/" \
+      -e "s/^(LEASEHOLD_CLUSTER_ID=).*/\1$cluster_id/" -e "s/=zone-1/=zone-${name#*-}/" -e "s|//worker-1|//$name|" \
+      >"$name/etc/environment"
+    [[ -n ${bootstrap:-} ]] || sed -i /LEASEHOLD_BOOTSTRAP/d "$name/etc/environment"
+    # All hosts share one machine's memory.
+    echo "LEASEHOLD_JAVA_OPTIONS=-Xmx512m -XX:TieredStopAtLevel=1" >>"$name/etc/environment"
   done
+}
+
+# Prints the lines of the documented environment file that apply to host $1.
+read_documented_variables() {
+  awk -v role="${1%-*}" '
+    /LEASEHOLD_NAME=/ { is_in_block = applies = 1 }
+    is_in_block && /```/ { exit }
+    is_in_block && $1 == "#" { applies = index(tolower($2), role); next }
+    applies { print $1 }' "$checkout/docs/operations.md"
 }
 
 format_stores() { for store in "${stores[@]}"; do echo "$store=$(get_address "$store"):7500"; done | paste -sd, -; }
