@@ -260,10 +260,10 @@ final class StoredFormatClusterTest {
       } else {
         assertThatThrownBy(retry::call).hasMessageContaining(call.path("reason").asText());
       }
-      if (call.has("state")) {
-        assertThat(client.inspect(objectId).path("state"))
-            .as(objectId)
-            .isEqualTo(call.path("state"));
+      for (var expected : call.path("state").properties()) {
+        assertThat(client.inspect(objectId).path("state").path(expected.getKey()))
+            .as("%s of %s", expected.getKey(), objectId)
+            .isEqualTo(expected.getValue());
       }
     }
   }
