@@ -224,10 +224,7 @@ public final class GatewayServer implements AutoCloseable {
             release ->
                 control
                     .fetchRelease(release.getBaseNumber())
-                    .thenApply(
-                        base ->
-                            new WorldView(
-                                settings, release.manifest(), release.canary(), base.manifest())))
+                    .thenApply(base -> new WorldView(settings, release, base.manifest())))
         .whenComplete(
             (world, failure) -> {
               if (failure == null) {

@@ -36,6 +36,11 @@ public interface ScriptHost {
 
   LedgerView getLedger();
 
+  /** Returns the IDs of {@code ctx.sessions}. */
+  default List<String> listSessionIds() {
+    return List.of();
+  }
+
   /**
    * Called at the end of a step that may have made the object larger. {@link
    * ScriptInstance#estimateHeapBytes} already includes its changes.

@@ -148,6 +148,8 @@ declare module "leasehold" {
     readonly holder: ObjectId | null;
     readonly inventory: Inventory;
     readonly balances: ReadonlyBalances;
+    /** The open sessions: with that of a running `onConnect`, without that of an `onDisconnect`. */
+    readonly sessions: readonly Session[];
     /** The running or latest tick, counted from 1. */
     readonly tickNumber: number;
     /** The time between that tick and the one before. */
@@ -195,6 +197,9 @@ declare module "leasehold" {
     readonly id: string;
   }
 
+  /** `true` allows the events since the player's first subscription, and `{history: true}` also earlier ones. */
+  export type Admission = boolean | { history: boolean };
+
   export interface ObjectDefinition<S> {
     /** Returns the first state, whose type `ctx.state` then has. Synchronous. */
     init?(ctx: Context<unknown>, args: any): S;
@@ -216,10 +221,10 @@ declare module "leasehold" {
     playerAccess?: Record<string, "any" | "self">;
     /** Runs on the object that is a player token's subject, before that client's calls. */
     onConnect?(ctx: Context<NoInfer<S>>, session: Session): unknown;
-    /** Runs once for each `onConnect`, when the client has had no connection for 10 s. */
+    /** Runs once after each `onConnect` has ended, when the client has had no connection for 10 s. */
     onDisconnect?(ctx: Context<NoInfer<S>>, session: Session): unknown;
-    /** Decides a player's subscription that `playerAccess.events` permits. Only `true` allows it. */
-    canSubscribe?(ctx: QueryContext<NoInfer<S>>, subject: ObjectId): boolean | Promise<boolean>;
+    /** Decides a player's subscription that `playerAccess.events` permits. */
+    canSubscribe?(ctx: QueryContext<NoInfer<S>>, subject: ObjectId): Admission | Promise<Admission>;
     /** Returning `false` refuses the exchange. */
     canGive?(ctx: QueryContext<NoInfer<S>>, leg: Leg): boolean | void;
     canReceive?(ctx: QueryContext<NoInfer<S>>, leg: Leg): boolean | void;

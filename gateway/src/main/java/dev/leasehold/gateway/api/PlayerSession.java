@@ -13,8 +13,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Attaches a WebSocket to a session if its subject's type has session hooks. Requests wait until
- * then, so that none runs before {@code onConnect}.
+ * Attaches a WebSocket to a session if its subject's type has session hooks. Requests wait while it
+ * is not attached, so that none runs before {@code onConnect} or after {@code onDisconnect}.
  */
 final class PlayerSession {
   private static final Pattern KEY = Pattern.compile("[\\w-]{1,64}");
@@ -28,7 +28,6 @@ final class PlayerSession {
   private int waitingBytes;
   private @Nullable String key;
   private SessionRegistry.@Nullable Attachment attachment;
-  private boolean admitsRequests;
   private boolean isClosed;
 
   PlayerSession(ObjectApi api) {
@@ -50,16 +49,13 @@ final class PlayerSession {
   void attachIfNeeded(Principal principal) {
     if (attachment == null && !isClosed) {
       attachment = api.attachConnection(principal, key, this::completeAttempt);
-      admitsRequests = attachment == null;
     }
   }
 
   /** Returns whether a request may run now. If not, pass it to {@link #deferRequest}. */
   boolean admitRequest(Principal principal) {
-    if (!admitsRequests) {
-      attachIfNeeded(principal);
-    }
-    return admitsRequests;
+    attachIfNeeded(principal);
+    return attachment == null || attachment.admitRequest();
   }
 
   void deferRequest(int byteCount, Runnable action, Consumer<ObjectReply.Failure> refusal) {
@@ -80,7 +76,6 @@ final class PlayerSession {
   }
 
   private void completeAttempt(ObjectReply.@Nullable Failure failure) {
-    admitsRequests |= failure == null;
     List<WaitingRequest> requests = List.copyOf(waitingRequests);
     waitingRequests.clear();
     waitingBytes = 0;

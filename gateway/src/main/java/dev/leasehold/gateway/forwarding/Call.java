@@ -1,7 +1,9 @@
 package dev.leasehold.gateway.forwarding;
 
 import dev.leasehold.gateway.json.Arguments;
+import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.auth.Role;
+import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.CallKey;
 import java.util.function.Function;
@@ -34,6 +36,12 @@ public record Call(
     this(objectId, key, digest, request, timeoutMillis, planner, false);
   }
 
+  static boolean isRetryable(ObjectReply.Failure failure) {
+    return failure.code() == ErrorCode.UNAVAILABLE
+        || failure.code() == ErrorCode.OVERLOADED
+        || failure.code() == ErrorCode.OUTCOME_UNKNOWN;
+  }
+
   /** Returns a call of a script's method or query by {@code key.caller()}, who has {@code role}. */
   public static Call createInvocation(
       Role role,
@@ -46,7 +54,7 @@ public record Call(
         objectId,
         key,
         arguments.computeDigest(method),
-        new ObjectRequest.Invoke(method, arguments.json(), key.caller()),
+        new ObjectRequest.Invoke(method, arguments.json(), key.caller(), role == Role.PLAYER),
         timeoutMillis,
         world -> world.planCall(role, key.caller(), objectId, method),
         role == Role.PLAYER);

@@ -157,17 +157,13 @@ public final class Forwarder implements Link.Listener {
     if (refusal != null) {
       subscription.fail(refusal);
     } else {
-      updateGuard(subscription);
+      subscription.followRelease();
     }
-  }
-
-  private void updateGuard(Subscription subscription) {
-    subscription.setGuarded(world.hasSubscriptionHook(subscription.objectId), this::submitCall);
   }
 
   private void addSubscription(Subscription subscription) {
     if (!subscription.isEnded()) {
-      updateGuard(subscription);
+      subscription.createGuard(loop, this);
       subscription.setNumberOffset(world.getEventNumberOffset());
       shardSubscriptions.get(getShardId(subscription.objectId)).addSubscription(subscription);
     }

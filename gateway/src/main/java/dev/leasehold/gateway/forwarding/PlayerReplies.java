@@ -2,6 +2,7 @@ package dev.leasehold.gateway.forwarding;
 
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.release.PlayerAccess;
 
 /**
  * Removes what a player must not see from a worker's reply. A message or details that the runtime
@@ -14,6 +15,10 @@ final class PlayerReplies {
   static ObjectReply redactReply(ObjectReply reply, String callId) {
     if (!(reply instanceof ObjectReply.Failure failure)) {
       return reply;
+    }
+    if (failure.code() == ErrorCode.FORBIDDEN
+        && PlayerAccess.REFUSAL_REASON.equals(failure.reason())) {
+      return failure;
     }
     String message =
         switch (failure.code()) {

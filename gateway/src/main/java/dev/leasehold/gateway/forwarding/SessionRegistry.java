@@ -32,13 +32,21 @@ import org.jspecify.annotations.Nullable;
 public final class SessionRegistry {
   private static final long RENEWAL_INTERVAL_NANOS = 1_000_000_000L;
   private static final long MIN_RETRY_DELAY_NANOS = 100_000_000L;
+
+  /** A session outlasts the latest renewal by 15 s, which leaves 5 s for a request to arrive. */
+  private static final long RENEWAL_VALIDITY_NANOS = 10_000_000_000L;
+
+  /** How long requests wait for an earlier session hook of their subject before they fail. */
+  private static final long HOOK_TIMEOUT_NANOS = Call.DEFAULT_TIMEOUT_MILLIS * 1_000_000L;
+
+  private static final long MIN_HOOK_POLL_NANOS = 20_000_000L;
+
   private static final int MAX_CONNECTIONS_PER_SUBJECT = 16;
 
   /** An object that refuses sessions is asked again after 1 s, doubling this many times. */
   private static final int MAX_REFUSAL_DOUBLINGS = 5;
 
   private static final String CALLER = "leasehold:gateway";
-  private static final byte[] JSON_TRUE = "true".getBytes(UTF_8);
 
   private final EventLoop loop;
   private final Forwarder forwarder;
@@ -51,6 +59,9 @@ public final class SessionRegistry {
 
   /** The gateway object; null while there is none. */
   private @Nullable String objectId;
+
+  /** When {@link #objectId} was chosen, or its latest successful renewal was first sent. */
+  private long renewalNanos;
 
   public SessionRegistry(EventLoop loop, Forwarder forwarder, RandomGenerator random) {
     this.loop = loop;
@@ -87,6 +98,7 @@ public final class SessionRegistry {
   private String getOrCreateObjectId() {
     if (objectId == null) {
       objectId = RuntimeTypes.GATEWAY.name() + "/" + createId();
+      renewalNanos = loop.getNanoTime();
       scheduleRenewal(objectId);
     }
     return objectId;
@@ -99,7 +111,14 @@ public final class SessionRegistry {
           if (attachments.isEmpty()) {
             abandonObject(target);
           } else {
-            sendUntilAnswered(createCall(target, "renew"), _ -> {}, _ -> scheduleRenewal(target));
+            long sendNanos = loop.getNanoTime();
+            sendUntilAnswered(
+                createCall(target, "renew"),
+                _ -> {},
+                _ -> {
+                  renewalNanos = sendNanos;
+                  scheduleRenewal(target);
+                });
           }
         });
   }
@@ -143,7 +162,7 @@ public final class SessionRegistry {
           }
           switch (reply) {
             case ObjectReply.Success success -> onResult.accept(success.result());
-            case ObjectReply.Failure failure when isRetryable(failure.code()) -> {
+            case ObjectReply.Failure failure when Call.isRetryable(failure) -> {
               loop.schedule(
                   drawRetryDelayNanos(), () -> sendUntilAnswered(call, onRetry, onResult));
               onRetry.accept(failure);
@@ -151,12 +170,6 @@ public final class SessionRegistry {
             case ObjectReply.Failure _ -> abandonObject(call.objectId());
           }
         });
-  }
-
-  private static boolean isRetryable(ErrorCode code) {
-    return code == ErrorCode.UNAVAILABLE
-        || code == ErrorCode.OVERLOADED
-        || code == ErrorCode.OUTCOME_UNKNOWN;
   }
 
   private long drawRetryDelayNanos() {
@@ -180,13 +193,29 @@ public final class SessionRegistry {
 
     private boolean isAttached;
     private boolean isClosed;
+
+    /** The number of consecutive attempts that the subject's object has refused. */
     private int refusalCount;
+
+    /** When the attempts began to find an earlier session hook running; otherwise null. */
+    private @Nullable Long hookWaitStartNanos;
 
     private Attachment(
         String subject, String sessionKey, Consumer<ObjectReply.@Nullable Failure> listener) {
       this.subject = subject;
       this.sessionKey = sessionKey;
       this.listener = listener;
+    }
+
+    /**
+     * Returns whether the session is known to be open, or the subject's object can have none. If
+     * not, requests must wait for the listener.
+     */
+    public boolean admitRequest() {
+      if (objectId != null && loop.getNanoTime() - renewalNanos > RENEWAL_VALIDITY_NANOS) {
+        abandonObject(objectId);
+      }
+      return isAttached || refusalCount > 0;
     }
 
     /** Detaches the connection; call it once. An unanswered {@code open} is completed first. */
@@ -209,24 +238,50 @@ public final class SessionRegistry {
       connectionId = createId();
       sendUntilAnswered(
           createCall(getOrCreateObjectId(), "open", connectionId, subject, sessionKey),
-          failure ->
-              listener.accept(
-                  new ObjectReply.Failure(
-                      ErrorCode.UNAVAILABLE,
-                      "the session of " + subject + " has not started yet",
-                      failure.reason(),
-                      null)),
-          result -> completeOpen(Arrays.equals(result, JSON_TRUE)));
+          failure -> reportDelay(failure.reason()),
+          result -> {
+            String json = new String(result, UTF_8);
+            if (json.equals("null")) {
+              awaitEarlierHook();
+            } else {
+              completeOpen(Boolean.parseBoolean(json));
+            }
+          });
+    }
+
+    private void reportDelay(@Nullable String reason) {
+      listener.accept(
+          new ObjectReply.Failure(
+              ErrorCode.UNAVAILABLE,
+              "the session of " + subject + " has not started yet",
+              reason,
+              null));
+    }
+
+    private void awaitEarlierHook() {
+      refusalCount = 0;
+      if (hookWaitStartNanos == null) {
+        hookWaitStartNanos = loop.getNanoTime();
+      }
+      long waitNanos = loop.getNanoTime() - hookWaitStartNanos;
+      scheduleOpen(Math.clamp(waitNanos / 2, MIN_HOOK_POLL_NANOS, RENEWAL_INTERVAL_NANOS));
+      if (waitNanos > HOOK_TIMEOUT_NANOS) {
+        reportDelay(null);
+      }
     }
 
     private void completeOpen(boolean isAccepted) {
       isAttached = isAccepted;
+      hookWaitStartNanos = null;
+      refusalCount = isAccepted ? 0 : refusalCount + 1;
       if (!isAccepted) {
-        scheduleOpen(RENEWAL_INTERVAL_NANOS << Math.min(refusalCount++, MAX_REFUSAL_DOUBLINGS));
+        scheduleOpen(RENEWAL_INTERVAL_NANOS << Math.min(refusalCount - 1, MAX_REFUSAL_DOUBLINGS));
       } else if (isClosed) {
         close();
       }
-      listener.accept(null);
+      if (admitRequest()) {
+        listener.accept(null);
+      }
     }
 
     private void scheduleOpen(long delayNanos) {

@@ -4,11 +4,10 @@ import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +45,13 @@ public final class Subscription {
   /** The highest number that the shard has reported; -1 before its first response. */
   private long receivedNumber = -1;
 
-  /** Null unless the subscriber is a player and the type has {@code canSubscribe}. */
+  /** The object's latest number at the shard's first response. */
+  private long startNumber;
+
+  /** Events up to this number precede the player's admission, and are reported as a gap. */
+  private long lastWithheldNumber;
+
+  /** Null unless the subscriber is a player. */
   private @Nullable SubscriptionGuard guard;
 
   /** Creates a subscription for {@link Forwarder#subscribe}, starting after {@code afterNumber}. */
@@ -89,19 +94,22 @@ public final class Subscription {
     return position;
   }
 
-  /**
-   * Follows the active release. One that adds {@code canSubscribe} also checks the existing
-   * subscriptions.
-   */
-  void setGuarded(boolean hasHook, BiConsumer<Call, Consumer<ObjectReply>> callSubmitter) {
-    if (guard == null && hasHook && role == Role.PLAYER) {
-      guard = new SubscriptionGuard(objectId, subject, callSubmitter, this::fail);
-      if (receivedNumber >= 0) {
-        guard.beginCheck();
-      }
-    } else if (guard != null && !hasHook && !guard.isChecking()) {
-      guard = null;
+  void createGuard(EventLoop loop, Forwarder forwarder) {
+    if (role == Role.PLAYER) {
+      guard = new SubscriptionGuard(loop, forwarder, this, subject);
     }
+  }
+
+  /** Checks the subscription again if another release has been activated for its object. */
+  void followRelease() {
+    if (guard != null && receivedNumber >= 0) {
+      guard.followRelease();
+    }
+  }
+
+  /** Withholds the events up to {@code shardNumber} that preceded the subscription. */
+  void limitReplay(long shardNumber) {
+    lastWithheldNumber = Math.min(shardNumber + numberOffset, startNumber);
   }
 
   boolean isEnded() {
@@ -134,6 +142,7 @@ public final class Subscription {
     long lastNumber = eventCount + numberOffset;
     if (phase == Phase.STARTING && receivedNumber < 0) {
       position = position == FROM_NOW ? lastNumber : position;
+      startNumber = lastNumber;
       checkUnseenEvents(lastNumber);
       runWhenPermitted(() -> reportStart(lastNumber));
     }
@@ -163,6 +172,9 @@ public final class Subscription {
     boolean isNew = number > receivedNumber;
     checkUnseenEvents(number - 1);
     receivedNumber = Math.max(receivedNumber, number);
+    if (guard != null) {
+      guard.requireRelease(event.guardRelease());
+    }
     boolean isVisible =
         switch (event.kind()) {
           case PUBLIC -> true;
@@ -190,7 +202,7 @@ public final class Subscription {
     if (number > receivedNumber) {
       receivedNumber = number;
       if (guard != null && phase != Phase.ENDED) {
-        guard.beginCheck();
+        guard.requireCheck();
       }
     }
   }
@@ -208,7 +220,8 @@ public final class Subscription {
       return;
     }
     latestNumber = Math.max(latestNumber, number);
-    if ((isVisible || position < number - 1) && subscriber.shouldSkipEvents()) {
+    if (number <= lastWithheldNumber
+        || ((isVisible || position < number - 1) && subscriber.shouldSkipEvents())) {
       return;
     }
     if (position < number - 1) {

@@ -6,6 +6,7 @@ import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.release.Canary;
 import dev.leasehold.protocol.release.PlayerAccess;
+import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.release.TypeManifest;
@@ -14,6 +15,7 @@ import dev.leasehold.protocol.shard.WorldSettings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The access rules of one version of the world's settings and its active release. Immutable. */
@@ -25,21 +27,19 @@ public final class WorldView {
   private final Map<String, TypeManifest> types;
   private final @Nullable Canary canary;
   private final Map<String, TypeManifest> baseTypes;
+  private final Set<String> reversedTypes;
 
   /** {@code manifest} belongs to the release that {@code settings} names. */
   public WorldView(WorldSettings settings, ReleaseManifest manifest) {
-    this(settings, manifest, null, manifest);
+    this(settings, new Release(settings.activeRelease(), Map.of(), manifest), manifest);
   }
 
-  /** Applies {@code baseManifest} to the objects outside {@code canary}. */
-  public WorldView(
-      WorldSettings settings,
-      ReleaseManifest manifest,
-      @Nullable Canary canary,
-      ReleaseManifest baseManifest) {
+  /** Applies {@code baseManifest} to the objects outside the canary of {@code release}. */
+  public WorldView(WorldSettings settings, Release release, ReleaseManifest baseManifest) {
     this.settings = settings;
-    this.canary = canary;
-    types = indexTypes(manifest);
+    canary = release.canary();
+    reversedTypes = Set.copyOf(release.reversals().keySet());
+    types = indexTypes(release.manifest());
     baseTypes = indexTypes(baseManifest);
   }
 
@@ -120,6 +120,12 @@ public final class WorldView {
     return type != null && type.hooks().contains(TypeManifest.CAN_SUBSCRIBE);
   }
 
+  /** Returns whether {@code objectId} may still run an earlier release, with other access rules. */
+  boolean mayAwaitMigration(String objectId) {
+    TypeManifest type = findType(objectId);
+    return type != null && (type.stateVersion() > 1 || reversedTypes.contains(type.name()));
+  }
+
   ObjectReply.@Nullable Failure findSubscriptionRefusal(
       Role role, String subject, String objectId) {
     TypeManifest type = findType(objectId);
@@ -133,9 +139,7 @@ public final class WorldView {
 
   private static boolean isPermitted(
       Role role, String subject, String objectId, @Nullable PlayerAccess access) {
-    return role != Role.PLAYER
-        || access == PlayerAccess.ANY
-        || (access == PlayerAccess.SELF && subject.equals(objectId));
+    return role != Role.PLAYER || PlayerAccess.isPermitted(access, subject, objectId);
   }
 
   private ObjectReply.Failure createUnknownTypeFailure(String objectId) {

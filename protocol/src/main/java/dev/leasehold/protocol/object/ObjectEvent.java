@@ -7,9 +7,16 @@ import java.util.List;
 /**
  * The payload of an event from {@code ctx.emit}; {@code data} is UTF-8 JSON. A revocation travels
  * as an event too, which orders it among the others.
+ *
+ * @param guardRelease the release whose {@code canSubscribe} must have allowed a player that
+ *     receives the event; 0 if the object's type has no such hook
  */
 public record ObjectEvent(
-    String name, byte[] data, @Added Kind kind, @Added List<String> subjects) {
+    String name,
+    byte[] data,
+    @Added Kind kind,
+    @Added List<String> subjects,
+    @Added int guardRelease) {
   public static final Codec<ObjectEvent> CODEC = Codec.of(ObjectEvent.class);
 
   /** What {@code subjects} means. */
@@ -24,6 +31,14 @@ public record ObjectEvent(
   /** Creates a public event. */
   public ObjectEvent(String name, byte[] data) {
     this(name, data, Kind.PUBLIC, List.of());
+  }
+
+  public ObjectEvent(String name, byte[] data, Kind kind, List<String> subjects) {
+    this(name, data, kind, subjects, 0);
+  }
+
+  public ObjectEvent withGuardRelease(int release) {
+    return new ObjectEvent(name, data, kind, subjects, release);
   }
 
   public static ObjectEvent createRevocation(String subject) {

@@ -1,5 +1,6 @@
 package dev.leasehold.protocol.object;
 
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +17,11 @@ public sealed interface ObjectRequest {
    *
    * @param arguments UTF-8 JSON
    * @param subject the value of {@code ctx.caller}
+   * @param isFromPlayer whether {@code playerAccess} applies
    */
   @Tag(0)
-  record Invoke(String method, byte[] arguments, @Nullable String subject)
+  record Invoke(
+      String method, byte[] arguments, @Nullable String subject, @Added boolean isFromPlayer)
       implements ObjectRequest {}
 
   /** Mode {@code READ}. The result is the body of {@code GET /v1/objects/{type}/{key}}. */
@@ -58,7 +61,8 @@ public sealed interface ObjectRequest {
 
   /**
    * A gateway's own call of a hook or of a runtime type's method. Unlike {@link Invoke}, it is not
-   * shed under load.
+   * shed under load. The only hook is {@code canSubscribe}, which the object need not define, and
+   * whose result is a {@link SubscriptionVerdict}.
    */
   @Tag(20)
   record InvokeForGateway(

@@ -45,6 +45,9 @@ public final class RuntimeTypes {
   /** The timers with this prefix hold an object's sessions, so scripts cannot name them. */
   public static final String SESSION_TIMER_PREFIX = "leasehold:session:";
 
+  /** Likewise, for the event number at which {@code canSubscribe} first allowed each player. */
+  public static final String ADMISSION_TIMER_PREFIX = "leasehold:admission:";
+
   private RuntimeTypes() {}
 
   /** Returns the runtime type with this name, or null. */

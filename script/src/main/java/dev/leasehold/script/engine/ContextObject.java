@@ -31,6 +31,7 @@ final class ContextObject {
   private static final byte[] EMPTY_OBJECT = "{}".getBytes(UTF_8);
   private static final PropertyKey WHEN_IDLE = new PropertyKey("whenIdle");
   private static final PropertyKey HOLDER = new PropertyKey("holder");
+  private static final PropertyKey ID = new PropertyKey("id");
   private static final PropertyKey TO = new PropertyKey("to");
 
   private ContextObject() {}
@@ -60,6 +61,7 @@ final class ContextObject {
         "version",
         () -> Values.fromLong(steps.get().hostAccess.observeNumber(ScriptHost::getObjectVersion)),
         null);
+    Realm.defineComputed(context, "sessions", () -> listSessions(realm, steps.get()), null);
     realm.defineFunction(context, "call", arguments -> beginCall(steps.get(), arguments));
     realm.defineFunction(context, "create", arguments -> beginCreation(steps.get(), arguments));
     realm.defineFunction(
@@ -81,6 +83,16 @@ final class ContextObject {
     QueueFunctions.define(realm, context, steps);
     realm.shareObject(context);
     return context;
+  }
+
+  private static Object listSessions(Realm realm, Step step) {
+    List<Object> sessions = new ArrayList<>();
+    for (String id : step.hostAccess.observeStrings(ScriptHost::listSessionIds)) {
+      Object session = realm.createObject();
+      Values.setProperty(session, ID, Values.fromString(id));
+      sessions.add(session);
+    }
+    return realm.createArray(sessions.toArray());
   }
 
   private static Object beginCall(Step step, NativeFunction.Arguments arguments) {
@@ -232,9 +244,11 @@ final class ContextObject {
 
   private static String requireTimerName(Object value) {
     String name = Values.requireName("name", value, MAX_NAME_LENGTH);
-    if (name.startsWith(RuntimeTypes.SESSION_TIMER_PREFIX)) {
+    if (name.startsWith(RuntimeTypes.SESSION_TIMER_PREFIX)
+        || name.startsWith(RuntimeTypes.ADMISSION_TIMER_PREFIX)) {
       throw Values.createTypeError(
-          "A timer's name must not begin with " + RuntimeTypes.SESSION_TIMER_PREFIX);
+          "A timer's name must not begin with %s or %s"
+              .formatted(RuntimeTypes.SESSION_TIMER_PREFIX, RuntimeTypes.ADMISSION_TIMER_PREFIX));
     }
     return name;
   }

@@ -79,12 +79,16 @@ final class HostAccess {
   }
 
   List<String> observeIds(Function<LedgerView, List<String>> getter) {
+    return observeStrings(target -> getter.apply(target.getLedger()));
+  }
+
+  List<String> observeStrings(Function<ScriptHost, List<String>> getter) {
     Observation observation;
     try {
       observation =
           host == null
               ? replayObservation()
-              : recordObservation(new Observation.Ids(getter.apply(host.getLedger())));
+              : recordObservation(new Observation.Ids(getter.apply(host)));
     } catch (IllegalArgumentException error) {
       observation =
           recordObservation(new Observation.InvalidArgument(String.valueOf(error.getMessage())));

@@ -394,11 +394,7 @@ public final class SimulatedCluster {
     if (settings.activeRelease() > 0) {
       Release active = world.getRelease(settings.activeRelease());
       WorldView view =
-          new WorldView(
-              settings,
-              active.manifest(),
-              active.canary(),
-              world.getRelease(active.getBaseNumber()).manifest());
+          new WorldView(settings, active, world.getRelease(active.getBaseNumber()).manifest());
       worker.process.schedule(
           random.nextLong(100 * Scheduler.MILLISECOND), () -> worker.forwarder.updateWorld(view));
     }

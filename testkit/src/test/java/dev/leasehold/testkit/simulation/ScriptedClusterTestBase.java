@@ -14,7 +14,7 @@ import org.junit.jupiter.api.AfterEach;
  * quotes.
  */
 abstract class ScriptedClusterTestBase {
-  private final SimulatedWorld world;
+  final SimulatedWorld world;
 
   /** A test of a restore replaces it. */
   SimulatedCluster cluster;

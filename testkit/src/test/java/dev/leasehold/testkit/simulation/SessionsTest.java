@@ -1,26 +1,17 @@
 package dev.leasehold.testkit.simulation;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.gateway.forwarding.SessionRegistry;
-import dev.leasehold.gateway.forwarding.Subscriber;
 import dev.leasehold.gateway.forwarding.Subscription;
 import dev.leasehold.protocol.auth.Role;
-import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.protocol.object.ObjectReply;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Session hooks and the privacy of events, across failures. */
-class SessionsTest extends ScriptedClusterTestBase {
-  private final Map<SimulatedWorker, SessionRegistry> registries = new HashMap<>();
-
+class SessionsTest extends SessionTestBase {
   SessionsTest() {
     super(
         """
@@ -35,7 +26,8 @@ class SessionsTest extends ScriptedClusterTestBase {
             await ctx.call("box/room", "say", { text: "left" });
             ctx.state.hooks.push(`-${ctx.state.sessionIds.indexOf(session.id)}`);
           },
-          canSubscribe: (ctx, subject) => ctx.state.members.includes(subject),
+          canSubscribe: (ctx, subject) =>
+            subject === "box/officer" ? { history: true } : ctx.state.members.includes(subject),
           methods: {
             join: (ctx, subject) => void ctx.state.members.push(subject),
             kick(ctx, { subject, floodCount = 0 }) {
@@ -102,6 +94,21 @@ class SessionsTest extends ScriptedClusterTestBase {
   }
 
   @Test
+  void admitsNoRequestAfterGatewayOutageUntilNewSessionHasBegun() {
+    SessionRegistry.Attachment attachment = attach("worker-0", "box/ann", "key");
+    cluster.startNode("worker-1");
+    cluster.runFor(Duration.ofSeconds(12));
+    assertThat(attachment.admitRequest()).isTrue();
+    cluster.pauseNode("worker-0");
+    cluster.runFor(Duration.ofSeconds(17));
+    cluster.resumeNode("worker-0");
+
+    assertThat(attachment.admitRequest()).isFalse();
+    cluster.runUntil("the connection is attached again", attachment::admitRequest);
+    assertThat(getHooks("box/ann")).isEqualTo("'+0-0+1'");
+  }
+
+  @Test
   void endsSessionWhoseConnectionClosedWhileItWasStarting() {
     SessionRegistry.Attachment attachment =
         getRegistry("worker-0").attachConnection("box/ann", null, _ -> {});
@@ -140,7 +147,30 @@ class SessionsTest extends ScriptedClusterTestBase {
     assertThat(ann).containsExactly("start", "1 before", "FORBIDDEN");
     assertThat(subscribe(Role.PLAYER, "box/ann", 1)).containsExactly("FORBIDDEN");
     callMethod("box/guild", "join", "'box/ann'");
-    assertThat(subscribe(Role.PLAYER, "box/ann", 1)).containsExactly("start", "3 after");
+    List<String> readmitted = subscribe(Role.PLAYER, "box/ann", 1);
+    callMethod("box/guild", "say", "{'text':'again'}");
+    assertThat(readmitted).containsExactly("start", "gap", "4 again");
+  }
+
+  @Test
+  void replaysOnlyEventsSinceAdmissionUnlessHookAllowsHistory() {
+    callMethod("box/guild", "say", "{'text':'earlier'}");
+    callMethod("box/guild", "join", "'box/ann'");
+    assertThat(subscribe(Role.PLAYER, "box/ann", 0)).containsExactly("start", "gap");
+    cluster.startNode("worker-1");
+    cluster.killNode("worker-0");
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.startNode("worker-0");
+    cluster.runFor(Duration.ofSeconds(3));
+    callMethod("box/guild", "say", "{'text':'missed'}");
+    callMethod("box/guild", "join", "'box/bob'");
+
+    assertThat(subscribe("worker-1", Role.PLAYER, "box/ann", 1))
+        .containsExactly("start", "2 missed");
+    assertThat(subscribe(Role.PLAYER, "box/ann", 0)).containsExactly("start", "gap", "2 missed");
+    assertThat(subscribe(Role.PLAYER, "box/bob", 0)).containsExactly("start", "gap");
+    assertThat(subscribe(Role.PLAYER, "box/officer", 0))
+        .containsExactly("start", "1 earlier", "2 missed");
   }
 
   @Test
@@ -171,61 +201,5 @@ class SessionsTest extends ScriptedClusterTestBase {
   private long getVersion(String objectId) {
     return ((ObjectReply.Success) cluster.waitFor(submitCall(objectId, "getHooks", "{}")))
         .version();
-  }
-
-  private SessionRegistry getRegistry(String workerName) {
-    return registries.computeIfAbsent(
-        cluster.workers.get(workerName),
-        worker -> new SessionRegistry(worker.process, worker.forwarder, cluster.random.split()));
-  }
-
-  private SessionRegistry.Attachment attach(String workerName, String subject, String sessionKey) {
-    CompletableFuture<Boolean> attached = new CompletableFuture<>();
-    SessionRegistry.Attachment attachment =
-        getRegistry(workerName)
-            .attachConnection(subject, sessionKey, failure -> attached.complete(failure == null));
-    assertThat(cluster.waitFor(attached)).isTrue();
-    return attachment;
-  }
-
-  private List<String> subscribe(Role role, String subject, long afterNumber) {
-    return subscribe("worker-0", role, subject, afterNumber);
-  }
-
-  /** Returns the growing list of what the subscriber to box/guild receives. */
-  private List<String> subscribe(String workerName, Role role, String subject, long afterNumber) {
-    List<String> received = new ArrayList<>();
-    Subscriber subscriber =
-        new Subscriber() {
-          @Override
-          public void onStarted(long startNumber) {
-            received.add("start");
-          }
-
-          @Override
-          public boolean shouldSkipEvents() {
-            return false;
-          }
-
-          @Override
-          public void onEvent(long number, ObjectEvent event) {
-            received.add(number + " " + SimulatedClient.parseJson(event.data()).asText());
-          }
-
-          @Override
-          public void onGap(long fromNumber, long toNumber) {
-            received.add("gap");
-          }
-
-          @Override
-          public void onFailure(ObjectReply.Failure failure) {
-            received.add(failure.code().name());
-          }
-        };
-    requireNonNull(cluster.workers.get(workerName))
-        .forwarder
-        .subscribe(new Subscription(role, subject, "box/guild", afterNumber, subscriber));
-    cluster.runUntil("the subscription has started or failed", () -> !received.isEmpty());
-    return received;
   }
 }

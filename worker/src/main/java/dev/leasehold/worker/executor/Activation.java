@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.object.schedule.Schedule;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
@@ -64,6 +65,7 @@ final class Activation extends SchedulerEntry {
   // The header as of the latest record, which may not be committed yet.
   private long recordVersion;
   private long tickNumber;
+  private long eventCount;
   private int releaseNumber;
   private Existence existence;
   private boolean isTicking;
@@ -86,6 +88,9 @@ final class Activation extends SchedulerEntry {
 
   /** Not null exactly if {@link #binding} is {@code AWAITING_MIGRATION}. */
   private @Nullable MigrationWait migrationWait;
+
+  /** True from the binding of a type with {@code onConnect} until every session has begun. */
+  private boolean mayHavePendingSession;
 
   private boolean isTickSuspended;
   private long tickNotBeforeNanos;
@@ -112,6 +117,7 @@ final class Activation extends SchedulerEntry {
     quarantine = header.quarantine();
     recordVersion = header.version();
     tickNumber = header.tickNumber();
+    eventCount = header.eventCount();
     storedStatusFlags = header.flags() & ObjectFlags.STATUS_MASK;
     storedWakeTimeMillis = header.wakeTimeMillis();
     releaseNumber = header.release();
@@ -296,6 +302,14 @@ final class Activation extends SchedulerEntry {
     return releaseNumber;
   }
 
+  long getEventCount() {
+    return eventCount;
+  }
+
+  void countEvent() {
+    eventCount++;
+  }
+
   int getStoredStatusFlags() {
     return storedStatusFlags;
   }
@@ -324,7 +338,7 @@ final class Activation extends SchedulerEntry {
     binding = activeType == null ? Binding.UNKNOWN_TYPE : Binding.READY;
     isBindingOutdated = false;
     boundReleaseNumber = activeReleaseNumber;
-    type = activeType;
+    setType(activeType);
     blockingFailure = null;
     migrationWait = null;
   }
@@ -344,8 +358,26 @@ final class Activation extends SchedulerEntry {
   void awaitMigration(@Nullable TypeBinding oldType, MigrationWait wait) {
     checkState(binding == Binding.READY && !canMigrate(), "await a migration");
     binding = Binding.AWAITING_MIGRATION;
-    type = oldType;
+    setType(oldType);
     migrationWait = wait;
+  }
+
+  private void setType(@Nullable TypeBinding newType) {
+    type = newType;
+    mayHavePendingSession = hasHook(TypeManifest.ON_CONNECT);
+  }
+
+  /** Returns whether the scripts that new handlers run define the hook. */
+  boolean hasHook(String name) {
+    return type != null && type.hasHook(name);
+  }
+
+  boolean mayHavePendingSession() {
+    return mayHavePendingSession;
+  }
+
+  void markSessionsBegun() {
+    mayHavePendingSession = false;
   }
 
   void blockScripts(Failure failure) {

@@ -323,9 +323,8 @@ final class HandlerRunner {
           turn.replyToCall(
               call.key(), new ObjectReply.Success(result, activation.getLog().advanceVersion()));
       case ReplyAddress.UnloggedQuery query ->
-          replyToQuery(query, new ObjectReply.Success(result, activation.getLog().getVersion()));
-      case ReplyAddress.ClientRead read ->
-          replyToRead(read, new ObjectReply.Success(result, activation.getLog().getVersion()));
+          replyToQuery(query, createReadReply(result, query.check()));
+      case ReplyAddress.ClientRead read -> replyToRead(read, createReadReply(result, read.check()));
       case ReplyAddress.None _,
           ReplyAddress.Tick _,
           ReplyAddress.OneWay _,
@@ -370,6 +369,13 @@ final class HandlerRunner {
             clock.getWallTimeMillis(),
             failure,
             isHook));
+  }
+
+  private ObjectReply createReadReply(byte[] result, @Nullable SubscriptionCheck check) {
+    Activation activation = turn.getActivation();
+    return new ObjectReply.Success(
+        check == null ? result : check.encodeVerdict(activation, result, clock.getWallTimeMillis()),
+        activation.getLog().getVersion());
   }
 
   private void replyToQuery(ReplyAddress.UnloggedQuery query, ObjectReply reply) {

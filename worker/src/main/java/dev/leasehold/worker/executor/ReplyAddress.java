@@ -1,6 +1,7 @@
 package dev.leasehold.worker.executor;
 
 import dev.leasehold.object.exchange.OperationId;
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Tag;
 import dev.leasehold.protocol.shard.CallKey;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +28,17 @@ sealed interface ReplyAddress {
    * Valid only on the link and under the epoch of the delivery; after that the read is sent again.
    */
   @Tag(3)
-  record ClientRead(long epoch, int linkNumber, long deliveryId) implements ReplyAddress {}
+  record ClientRead(
+      long epoch, int linkNumber, long deliveryId, @Added @Nullable SubscriptionCheck check)
+      implements ReplyAddress {}
 
   /**
    * The client, or the calling query's {@code operation} if that is not null. It is never stored.
    */
   @Tag(20)
-  record UnloggedQuery(long deliveryId, @Nullable OperationId operation) implements ReplyAddress {}
+  record UnloggedQuery(
+      long deliveryId, @Nullable OperationId operation, @Added @Nullable SubscriptionCheck check)
+      implements ReplyAddress {}
 
   @Tag(4)
   record ObjectCall(String caller, OperationId operation) implements ReplyAddress {}

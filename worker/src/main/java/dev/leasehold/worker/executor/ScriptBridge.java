@@ -145,6 +145,11 @@ final class ScriptBridge implements ScriptHost {
   }
 
   @Override
+  public List<String> listSessionIds() {
+    return SessionHooks.listSessionIds(turn.getActivation());
+  }
+
+  @Override
   public LedgerView getLedger() {
     return getAgent().getLedger().getScriptView();
   }

@@ -136,7 +136,7 @@ final class Turn {
   }
 
   void addEvent(ObjectEvent event) {
-    ObjectEvent.CODEC.write(scratch, event);
+    ObjectEvent.CODEC.write(scratch, SubscriberAdmissions.recordEvent(getActivation(), event));
     events.add(takeScratch());
   }
 

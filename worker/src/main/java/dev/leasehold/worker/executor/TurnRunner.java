@@ -13,6 +13,8 @@ import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.release.PlayerAccess;
+import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.protocol.shard.TurnInput;
@@ -84,6 +86,13 @@ final class TurnRunner {
       activation.mailbox.restoreHeld();
       handlers.cancelHandler(
           quarantine.handlerId(), requireNonNull(activation.getBlockingFailure()));
+      turn.finish();
+      return true;
+    }
+    StoredSession pendingSession = SessionHooks.findSessionToBegin(activation);
+    if (pendingSession != null) {
+      turn.begin(activation);
+      sessions.beginSession(pendingSession, handlers.createOwnChain());
       turn.finish();
       return true;
     }
@@ -195,13 +204,68 @@ final class TurnRunner {
     turn.setRoot(new ChainRoot("", ChainRoot.hashMethod(name)));
     Chain chain = handlers.createChain(callId);
     MethodBinding method = findFunction(name, isHook);
-    Failure failure = prepareHandler(name, method, caller, input.call() == null, chain);
+    // A missing method is reported as such, but a missing hook does not lift the access rules.
+    Failure failure =
+        method == null && !isHook ? null : checkRequest(turn.getActivation(), input.request());
+    if (failure == null) {
+      failure = prepareHandler(name, method, caller, input.call() == null, chain);
+    }
     if (failure == null) {
       handlers.startHandler(
           requireNonNull(method), arguments, caller, chain, consumeRequest(input));
     } else {
       turn.replyToRead(input.deliveryId(), failure.withRetrySafe(input.call() != null));
     }
+  }
+
+  /** Returns why {@code request} is not allowed, or null. */
+  private static @Nullable Failure checkRequest(Activation activation, ObjectRequest request) {
+    if (request instanceof ObjectRequest.Invoke invoke) {
+      return invoke.isFromPlayer()
+          ? checkPlayerAccess(activation, invoke.method(), invoke.subject())
+          : null;
+    } else if (request instanceof ObjectRequest.InvokeForGateway invoke && invoke.isHook()) {
+      return checkPlayerAccess(activation, TypeManifest.EVENTS, invoke.subject());
+    }
+    return request instanceof ObjectRequest.RetryDeadLetter retry
+        ? SessionHooks.checkRetry(activation, retry.letter())
+        : null;
+  }
+
+  /**
+   * The gateway has applied the rules of the release that was active then. The object runs an
+   * earlier one while its migration waits, and a later one if the request waited through a
+   * deployment.
+   */
+  private static @Nullable Failure checkPlayerAccess(
+      Activation activation, String member, @Nullable String subject) {
+    TypeBinding type = activation.getType();
+    if (type == null || type.permitsPlayer(member, subject, activation.objectId)) {
+      return null;
+    }
+    return new Failure(
+        ErrorCode.FORBIDDEN,
+        "playerAccess of release %d, which %s runs, does not allow %s to use %s"
+            .formatted(type.releaseNumber, activation.objectId, subject, member),
+        PlayerAccess.REFUSAL_REASON,
+        null);
+  }
+
+  /** Returns null unless {@code request} asks whether a player may subscribe. */
+  private @Nullable SubscriptionCheck createSubscriptionCheck(ObjectRequest request) {
+    return request instanceof ObjectRequest.InvokeForGateway invoke && invoke.isHook()
+        ? new SubscriptionCheck(
+            requireNonNull(invoke.subject()),
+            requireNonNull(turn.getActivation().getType()).releaseNumber)
+        : null;
+  }
+
+  private static boolean permitsWithoutHook(
+      Activation activation, ObjectRequest.InvokeForGateway invoke) {
+    return invoke.isHook()
+        && activation.getType() != null
+        && !activation.hasHook(invoke.function())
+        && checkRequest(activation, invoke) == null;
   }
 
   private @Nullable MethodBinding findFunction(String name, boolean isHook) {
@@ -389,7 +453,7 @@ final class TurnRunner {
             input.sender(),
             /* queryOnly= */ true,
             request.chain(),
-            new ReplyAddress.UnloggedQuery(input.deliveryId(), request.operation()));
+            new ReplyAddress.UnloggedQuery(input.deliveryId(), request.operation(), null));
       }
       case ObjectMessage.Result response ->
           handlers.resolveOperation(response.operation(), response.result());
@@ -411,6 +475,9 @@ final class TurnRunner {
               invoke.arguments(),
               invoke.subject(),
               input.key().callId());
+      case ObjectRequest.InvokeForGateway invoke when permitsWithoutHook(activation, invoke) ->
+          handlers.sendResult(
+              consumeRequest(input), SubscriptionCheck.ALLOW_HISTORY.getBytes(UTF_8));
       case ObjectRequest.InvokeForGateway invoke ->
           invokeForClient(
               input,
@@ -437,13 +504,17 @@ final class TurnRunner {
    */
   private ReplyAddress consumeRequest(Input.FromClient input) {
     if (!input.isLogged()) {
-      return new ReplyAddress.UnloggedQuery(input.deliveryId(), null);
+      return new ReplyAddress.UnloggedQuery(
+          input.deliveryId(), null, createSubscriptionCheck(input.request()));
     }
     TurnInput.Call call = input.call();
     if (call == null) {
       Activation activation = turn.getActivation();
       return new ReplyAddress.ClientRead(
-          activation.epoch, activation.registration.getLinkNumber(), input.deliveryId());
+          activation.epoch,
+          activation.registration.getLinkNumber(),
+          input.deliveryId(),
+          createSubscriptionCheck(input.request()));
     }
     turn.consumeInput(call);
     return new ReplyAddress.ClientCall(input.key());
@@ -453,6 +524,9 @@ final class TurnRunner {
    * Returns the time until a tick, timer, sleep or held input may run, or {@link TimerWheel#NEVER}.
    */
   long getScheduleDelayMillis(Activation activation) {
+    if (SessionHooks.findSessionToBegin(activation) != null) {
+      return 0;
+    }
     long delayMillis =
         Math.min(
             getSleepDelayMillis(activation),
@@ -566,13 +640,18 @@ final class TurnRunner {
     turn.begin(activation);
     activation.markInputConsumed();
     activation.getSchedule().removeTimer(timer.name());
-    invokeMethod(
-        timer.method(),
-        timer.arguments(),
-        null,
-        false,
-        handlers.createOwnChain(),
-        new ReplyAddress.OneWay(null, timer.arguments()));
+    StoredSession session = StoredSession.fromTimer(timer);
+    if (session != null) {
+      sessions.endSession(session);
+    } else if (!SubscriberAdmissions.isAdmission(timer)) {
+      invokeMethod(
+          timer.method(),
+          timer.arguments(),
+          null,
+          false,
+          handlers.createOwnChain(),
+          new ReplyAddress.OneWay(null, timer.arguments()));
+    }
     turn.finish();
     activation.markUsed(clock.getNanoTime());
   }

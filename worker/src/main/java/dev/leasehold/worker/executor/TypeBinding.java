@@ -1,5 +1,6 @@
 package dev.leasehold.worker.executor;
 
+import dev.leasehold.protocol.release.PlayerAccess;
 import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.script.HandlerKind;
@@ -65,6 +66,15 @@ final class TypeBinding {
 
   boolean hasTick() {
     return manifest.tickIntervalMillis() > 0;
+  }
+
+  boolean hasHook(String name) {
+    return hooks.containsKey(name);
+  }
+
+  /** {@code member} is a method, a query or {@link TypeManifest#EVENTS}. */
+  boolean permitsPlayer(String member, @Nullable String subject, String objectId) {
+    return PlayerAccess.isPermitted(manifest.playerAccess().get(member), subject, objectId);
   }
 
   @Nullable MethodBinding findMethodOrQuery(String name) {

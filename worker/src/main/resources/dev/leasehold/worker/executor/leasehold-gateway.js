@@ -1,7 +1,7 @@
 // The player connections of one gateway loop. Every attachment passes through this object, so it can
 // detach them all when the gateway stops renewing it.
 /** @import { Context } from "leasehold" */
-import { defineObject, SortedMap } from "leasehold";
+import { CallError, defineObject, SortedMap } from "leasehold";
 
 const TIMEOUT_MS = 5000;
 
@@ -28,16 +28,16 @@ export default defineObject({
   init: () => ({ connections: new SortedMap() }),
   methods: {
     renew,
-    /** Returns whether the subject's object has accepted the connection. */
+    /** Returns whether the subject's object has accepted the connection, or null if it cannot decide yet. */
     async open(ctx, /** @type {string[]} */ [connectionId, subject, sessionKey]) {
       renew(ctx);
       ctx.state.connections.set(connectionId, { subject, sessionKey });
       try {
         await ctx.call(subject, "leasehold:attach", [sessionKey, connectionId]);
         return true;
-      } catch {
+      } catch (error) {
         ctx.state.connections.delete(connectionId);
-        return false;
+        return error instanceof CallError && error.reason === "session_hook_running" ? null : false;
       }
     },
     close(ctx, /** @type {string[]} */ [connectionId]) {
