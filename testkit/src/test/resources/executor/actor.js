@@ -37,6 +37,26 @@ export default defineObject({
       return RELEASE;
     },
     fail: () => refuse("requested"),
+    async refuseWithFinally(ctx, { delayMs }) {
+      try {
+        await ctx.sleep(delayMs);
+        ctx.balances.mint("gold", 5);
+        refuse("requested");
+      } catch (error) {
+        ctx.state.entries.push("catch");
+        throw error;
+      } finally {
+        ctx.state.entries.push("finally");
+      }
+    },
+    rejectAfterReply(ctx) {
+      const sleep = ctx.sleep(10);
+      sleep.then(() => ctx.state.entries.push("sibling"));
+      sleep.then(() => {
+        ctx.state.entries.push("rejected");
+        refuse("requested");
+      });
+    },
     startTicks(ctx, options) {
       Object.assign(ctx.state, options);
       ctx.startTicks();

@@ -145,6 +145,26 @@ public interface ScriptInstance {
   /** Ends a handler without running script code. Returns null if it is gone. Needs no release. */
   @Nullable StepResult cancelHandler(long handlerId, Failure failure);
 
+  /**
+   * Like {@link #cancelHandler}, after a last step that runs each open {@code finally} and no other
+   * script code.
+   */
+  @Nullable StepResult unwindHandler(long handlerId, Failure failure, ScriptHost host);
+
+  /**
+   * Returns whether a failed step must run again with its handler's earlier local variables. The
+   * worker then saves the delta, loads the log anew and calls {@link #runDeferredStep}.
+   */
+  boolean needsReload();
+
+  /** Returns the ID of a handler with a deferred step, which should precede other steps, or 0. */
+  long findDeferredHandler();
+
+  /**
+   * Takes a result of {@link #findDeferredHandler}. Requires that {@link #needsReload} is false.
+   */
+  @Nullable StepResult runDeferredStep(long handlerId, ScriptHost host);
+
   boolean hasDelta();
 
   /** Returns whether the delta changes the state, and not only suspended handlers. */

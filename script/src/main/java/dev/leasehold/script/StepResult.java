@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     handler's undecided exchanges
  * @param finished whether the handler is gone; the worker then aborts its undecided exchanges too
  * @param limitExceeded whether the step was stopped by the CPU or allocation limit
+ * @param unhandledFailure an error that no reply reports, such as an unhandled rejection after it
  */
 public record StepResult(
     long handlerId,
@@ -21,7 +22,13 @@ public record StepResult(
     byte @Nullable [] result,
     @Nullable Failure failure,
     boolean finished,
-    boolean limitExceeded) {
+    boolean limitExceeded,
+    @Nullable Failure unhandledFailure) {
+  /** Returns the result of a handler that could not start. */
+  public static StepResult createFailed(Failure failure) {
+    return new StepResult(0, null, null, failure, true, false, null);
+  }
+
   public boolean hasReply() {
     return result != null || failure != null;
   }

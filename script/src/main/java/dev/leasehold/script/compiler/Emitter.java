@@ -59,6 +59,9 @@ final class Emitter {
   /** The value of {@link #LINE} at the current position, or -1 if it depends on the path. */
   private int lineOffset = -1;
 
+  /** The number of {@code await} expressions that are compiled so far. */
+  int awaitCount;
+
   private int nextSlot = FIRST_VARIABLE_SLOT;
   private int slotCount = FIRST_VARIABLE_SLOT;
 

@@ -200,7 +200,7 @@ final class FunctionCompiler {
         "suspend",
         Emitter.ASYNC_CALL,
         emitter.popToLocal(),
-        Operand.ofInt(resumptions.size()),
+        Operand.ofInt(emitter.awaitCount++),
         _ -> emitter.pushArray(resumption.locals));
     emitter.invoke(CompiledCode.class, "leaveCall", Operand.CODE);
     emitter.code.areturn();

@@ -33,6 +33,7 @@ import java.lang.classfile.Label;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles the statements of one function. */
@@ -309,36 +310,47 @@ final class StatementCompiler {
   }
 
   private void compileTry(TryNode node) {
-    Runnable cleanupEntry = trackCleanup();
     if (node.getFinallyBody() == null) {
-      compileTryCatch(node, cleanupEntry);
-      return;
+      compileTryCatch(node);
+    } else if (isAsync) {
+      emitter.invoke(CompiledCode.class, "createFinally", Operand.CODE);
+      Operand cleanup = emitter.popToLocal();
+      flow.withFinalizer(
+          () -> compileTryCatch(node), _ -> compileCleanup(node.getFinallyBody(), cleanup));
+    } else {
+      flow.withFinalizer(() -> compileTryCatch(node), _ -> compileBlock(node.getFinallyBody()));
     }
-    flow.withFinalizer(
-        () -> compileTryCatch(node, cleanupEntry),
-        _ -> {
-          cleanupEntry.run();
-          compileBlock(node.getFinallyBody());
-        });
   }
 
   /**
-   * Records the step in which a {@code try} begins. The result emits the start of its other blocks.
+   * Compiles a {@code catch} or {@code finally} block that can run in a later step than its {@code
+   * try}.
    */
-  private Runnable trackCleanup() {
-    if (!isAsync) {
-      return () -> {};
-    }
-    emitter.invoke(CompiledCode.class, "getStepToken", Operand.CODE);
-    Operand token = emitter.popToLocal();
-    return () -> emitter.invoke(CompiledCode.class, "enterCleanup", Operand.CODE, token);
+  private void compileCleanup(Block block, Operand cleanup) {
+    emitter.invoke(CompiledCode.class, "enterCleanup", Operand.CODE, cleanup);
+    flow.withFinalizer(
+        () -> compileBlock(block),
+        completion ->
+            emitter.invoke(CompiledCode.class, "exitCleanup", Operand.CODE, cleanup, completion));
   }
 
-  private void compileTryCatch(TryNode node, Runnable cleanupEntry) {
+  private void compileTryCatch(TryNode node) {
     if (node.getCatchBlocks().isEmpty()) {
       compileBlock(node.getBody());
       return;
     }
+    // The field is initialized after the body is compiled, when this value is known.
+    AtomicBoolean canSuspend = new AtomicBoolean();
+    Operand cleanup = Operand.NULL;
+    if (isAsync) {
+      emitter.invoke(
+          CompiledCode.class,
+          "createCatch",
+          Operand.CODE,
+          emitter.addField(Object.class, _ -> canSuspend.get()));
+      cleanup = emitter.popToLocal();
+    }
+    int earlierAwaitCount = emitter.awaitCount;
     Label end = code.newLabel();
     emitter.catchExceptions(
         () -> {
@@ -347,8 +359,13 @@ final class StatementCompiler {
         });
     emitter.checkStopped();
     emitter.invoke(Operators.class, "getThrownValue", Operand.STACK);
-    Operand thrown = emitter.popToLocal();
-    cleanupEntry.run();
+    Operand.Local thrown = emitter.popToLocal();
+    canSuspend.set(emitter.awaitCount > earlierAwaitCount);
+    if (canSuspend.get()) {
+      emitter.invoke(CompiledCode.class, "selectCaughtValue", Operand.CODE, cleanup, thrown);
+      code.astore(thrown.slot());
+    }
+    Operand trackedCleanup = canSuspend.get() ? cleanup : null;
     Block block = node.getCatchBlocks().getFirst();
     CatchNode clause = (CatchNode) block.getLastStatement();
     Expression parameter =
@@ -361,7 +378,11 @@ final class StatementCompiler {
           if (parameter != null) {
             expressions.assignments.evaluateTarget(parameter, true).writer().accept(thrown);
           }
-          compileBlock(clause.getBody());
+          if (trackedCleanup == null) {
+            compileBlock(clause.getBody());
+          } else {
+            compileCleanup(clause.getBody(), trackedCleanup);
+          }
         });
     emitter.bindLabel(end);
   }

@@ -2,9 +2,11 @@ package dev.leasehold.script.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.script.graal.Cleanup;
 import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.graal.ViewTable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Continuation {
   final GraalRelease release;
   final ViewTable views;
+  final Cleanup.Counts cleanups = new Cleanup.Counts();
 
   /** By operation index; null once completed. */
   final List<@Nullable Operation> operations = new ArrayList<>(0);
@@ -62,6 +65,23 @@ final class Continuation {
 
   @Nullable Operation findOperation(int index) {
     return index >= 0 && index < operations.size() ? operations.get(index) : null;
+  }
+
+  /** Lists the script values from which all others of the handler can be reached. */
+  List<Object> listRoots() {
+    List<Object> roots = new ArrayList<>();
+    int remainingCount = outstandingCount;
+    for (int index = operations.size() - 1; remainingCount > 0; index--) {
+      Operation operation = operations.get(index);
+      if (operation != null) {
+        remainingCount--;
+        roots.add(operation.promise);
+        if (operation.plan != null) {
+          Collections.addAll(roots, operation.plan, operation.latestTerms, operation.commitResult);
+        }
+      }
+    }
+    return roots;
   }
 
   Operation completeOperation(int index) {

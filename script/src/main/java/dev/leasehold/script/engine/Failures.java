@@ -19,9 +19,13 @@ final class Failures {
   private final Object createCallError;
   private final Object getCallErrorCode;
   private final Object formatValue;
+  private final Object encodeThrownValue;
+  private final Object decodeThrownValue;
 
   Failures(ScriptJson json, Object runtimeExports) {
     this.json = json;
+    encodeThrownValue = Values.getProperty(runtimeExports, new PropertyKey("encodeThrownValue"));
+    decodeThrownValue = Values.getProperty(runtimeExports, new PropertyKey("decodeThrownValue"));
     createCallError = Values.getProperty(runtimeExports, new PropertyKey("createCallError"));
     getCallErrorCode = Values.getProperty(runtimeExports, new PropertyKey("getCallErrorCode"));
     formatValue = Values.getProperty(runtimeExports, new PropertyKey("formatValue"));
@@ -74,6 +78,23 @@ final class Failures {
         message
             + (stack.isEmpty() ? step.describeLocation() : stack)
             + ScriptErrors.adviseOnRefusedWrite(step.release.realm, thrown, stackSource));
+  }
+
+  /**
+   * Returns JSON from which another realm of {@code release} can create a copy of {@code value}.
+   */
+  String encodeThrownValue(GraalRelease release, Object value) {
+    return Values.callFunction(encodeThrownValue, Values.UNDEFINED, value, listFunctions(release))
+        .toString();
+  }
+
+  Object decodeThrownValue(GraalRelease release, String text) {
+    return Values.callFunction(
+        decodeThrownValue, Values.UNDEFINED, Values.fromString(text), listFunctions(release));
+  }
+
+  private static Object listFunctions(GraalRelease release) {
+    return release.realm.createArray(release.sharedData.getFunctions().toArray());
   }
 
   String formatValue(Object value) {

@@ -13,6 +13,7 @@ import dev.leasehold.script.LoadedRelease;
 import dev.leasehold.script.compiler.ScriptCompiler;
 import dev.leasehold.script.graal.ContainerFunctions;
 import dev.leasehold.script.graal.Execution;
+import dev.leasehold.script.graal.LocalsChecksum;
 import dev.leasehold.script.graal.ModuleLoader;
 import dev.leasehold.script.graal.Promises;
 import dev.leasehold.script.graal.PropertyKey;
@@ -24,6 +25,7 @@ import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.graal.ViewFactory;
 import dev.leasehold.script.limits.HeapUsage;
 import dev.leasehold.script.limits.Watchdog;
+import dev.leasehold.script.replay.Observation;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -53,6 +55,8 @@ final class GraalRelease implements LoadedRelease {
   final ScriptCompiler compiler;
   final HandlerTable.Ring handlerRing = new HandlerTable.Ring();
   private final Release release;
+  private final Mode mode;
+  private final LocalsChecksum localsChecksum;
   private final @Nullable Watchdog watchdog;
   private final Consumer<GraalRelease> onClose;
   private final Map<String, ObjectType> types = new LinkedHashMap<>();
@@ -74,6 +78,7 @@ final class GraalRelease implements LoadedRelease {
   GraalRelease(
       Release release, Mode mode, @Nullable Watchdog watchdog, Consumer<GraalRelease> onClose) {
     this.release = release;
+    this.mode = mode;
     this.watchdog = watchdog;
     this.onClose = onClose;
     try {
@@ -81,6 +86,7 @@ final class GraalRelease implements LoadedRelease {
     } catch (ModuleLoader.ModuleException error) {
       throw new InvalidReleaseException(List.of(error.getError()));
     }
+    localsChecksum = new LocalsChecksum(realm);
     boolean loaded = false;
     realm.enter();
     try {
@@ -229,6 +235,13 @@ final class GraalRelease implements LoadedRelease {
     return legacyRelease;
   }
 
+  /** Compiled and interpreted functions hold different temporary values. */
+  Observation.Checksum computeChecksum(Continuation continuation) {
+    return new Observation.Checksum(
+        2 * LocalsChecksum.VERSION + (mode == Mode.COMPILED ? 1 : 0),
+        localsChecksum.computeChecksum(continuation.listRoots()));
+  }
+
   boolean isDeterministic() {
     return watchdog == null;
   }
@@ -266,6 +279,7 @@ final class GraalRelease implements LoadedRelease {
       sharedData.restore();
     }
     currentStep = null;
+    realm.cleanups.endStep();
     promises.endStep();
     realm.leave();
   }

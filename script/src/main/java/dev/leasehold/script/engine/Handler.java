@@ -8,6 +8,7 @@ import dev.leasehold.script.SuspendedHandler;
 import dev.leasehold.script.replay.LogEntry;
 import dev.leasehold.script.replay.Observation;
 import dev.leasehold.script.replay.StepInput;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,9 @@ final class Handler {
   /** Null before the first step, until replay after a load, and once stopped. */
   @Nullable Continuation continuation;
 
+  /** See {@link LogEntry.Deferral}. */
+  List<StepInput> deferredInputs = List.of();
+
   private @Nullable Failure stopReason;
 
   Handler(int releaseNumber, Invocation invocation) {
@@ -50,15 +54,29 @@ final class Handler {
   void countStep(LogEntry.HandlerStep step) {
     stepCount++;
     hasReplied = step.hasReplied();
+    StepInput input = step.input() instanceof StepInput.Rerun rerun ? rerun.input() : step.input();
     replayBytes +=
         step.changes().length
-            + (step.input() instanceof StepInput.Resolve resolve ? resolve.result().length : 0L);
+            + (input instanceof StepInput.Resolve resolve ? resolve.result().length : 0L);
     for (Observation observation : step.observations()) {
       replayBytes +=
           observation instanceof Observation.Ids ids
               ? ids.values().stream().mapToLong(String::length).sum()
               : Long.BYTES;
     }
+  }
+
+  @Nullable StepInput takeDeferredInput() {
+    if (deferredInputs.isEmpty()) {
+      return null;
+    }
+    StepInput first = deferredInputs.getFirst();
+    deferredInputs = List.copyOf(deferredInputs.subList(1, deferredInputs.size()));
+    return first;
+  }
+
+  boolean isStopped() {
+    return stopReason != null;
   }
 
   void stop(Failure reason) {

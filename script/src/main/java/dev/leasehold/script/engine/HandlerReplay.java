@@ -25,7 +25,7 @@ final class HandlerReplay {
    */
   static StateTree replayLog(LoggedInstance instance, SavedLog log, ScriptHost host) {
     for (Handler handler : instance.listAllHandlers()) {
-      if (handler.findStopReason() == null) {
+      if (!handler.isStopped()) {
         GraalRelease release = (GraalRelease) host.getRelease(handler.releaseNumber);
         handler.continuation =
             new Continuation(handler.isLegacy ? release.getLegacyRelease() : release);
@@ -45,6 +45,7 @@ final class HandlerReplay {
     step.wasUndoneWhenLogged = (entry.fingerprint() & Step.UNDONE_BIT) != 0;
     step.run();
     if (!step.isHandlerFinished()
+        && !step.hostAccess.hasChecksumMismatch()
         && step.getFingerprint() == entry.fingerprint()
         && Arrays.equals(step.changes, entry.changes())) {
       step.commit();

@@ -38,6 +38,7 @@ final class HostAccess {
   private long timerBytes;
   private int fingerprint;
   private int logLineCount;
+  private boolean hasChecksumMismatch;
   private @Nullable Long timeMillis;
 
   HostAccess(ScriptHost host) {
@@ -97,6 +98,25 @@ final class HostAccess {
       throw Values.createTypeError(invalid.message());
     }
     return ((Observation.Ids) observation).values();
+  }
+
+  /** Ends the step's observations. Version 0.2.0 logged no checksum. */
+  void observeChecksum(Observation.Checksum checksum) {
+    if (host != null) {
+      recordObservation(checksum);
+    } else if (!observations.isEmpty()
+        && observations.getLast() instanceof Observation.Checksum logged) {
+      hasChecksumMismatch =
+          logged.layout() == checksum.layout() && logged.value() != checksum.value();
+    }
+  }
+
+  boolean hasChecksumMismatch() {
+    return hasChecksumMismatch;
+  }
+
+  long getEffectCount() {
+    return effectCount;
   }
 
   private Observation replayObservation() {

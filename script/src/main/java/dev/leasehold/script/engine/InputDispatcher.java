@@ -5,12 +5,16 @@ import static java.util.Objects.requireNonNull;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.Invocation;
+import dev.leasehold.script.graal.CleanupTracker;
 import dev.leasehold.script.graal.Promises;
 import dev.leasehold.script.graal.PropertyKey;
 import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.replay.StepInput;
 import dev.leasehold.script.state.InvalidValueException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Passes the input of a {@link Step} to the script: calls the function that it names, or settles a
@@ -46,6 +50,43 @@ final class InputDispatcher {
       }
       case StepInput.Plan _ -> runPlan(step, step.getExchange());
       case StepInput.Commit _ -> runCommit(step, step.getExchange());
+      case StepInput.Rerun rerun -> {
+        planUnwinding(step, rerun);
+        dispatchInput(step, rerun.input());
+      }
+      case StepInput.Cancel(Failure cause) -> unwindHandler(step, cause);
+    }
+  }
+
+  private static void planUnwinding(Step step, StepInput.Rerun rerun) {
+    GraalRelease release = step.release;
+    Object error = release.failures.toScriptValue(rerun.failure());
+    Map<Integer, Object> caughtValues = new HashMap<>();
+    rerun
+        .caughtValues()
+        .forEach(
+            (catchNumber, text) ->
+                caughtValues.put(
+                    catchNumber,
+                    text.isEmpty() ? error : release.failures.decodeThrownValue(release, text)));
+    boolean failsReply = step.continuation.returnedValue != null;
+    release.realm.cleanups.planUnwinding(
+        new CleanupTracker.Unwinding(
+            error, Set.copyOf(rerun.segmentIds()), failsReply, caughtValues));
+    // The first run has written it.
+    step.hostAccess.suppressOutput();
+  }
+
+  /** Also rejects what a {@code finally} awaits, so that an enclosing one runs too. */
+  private static void unwindHandler(Step step, Failure cause) {
+    GraalRelease release = step.release;
+    Object error = release.failures.toScriptValue(cause);
+    for (int index = 0; index < step.continuation.operations.size(); index++) {
+      if (step.continuation.findOperation(index) != null) {
+        release.realm.cleanups.unwindAll(error);
+        release.promises.reject(step.continuation.completeOperation(index).promise, error);
+        release.promises.runJobs();
+      }
     }
   }
 

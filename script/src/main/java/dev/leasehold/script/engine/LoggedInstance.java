@@ -52,6 +52,10 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   private boolean hasDelta;
   private boolean hasStateDelta;
   private boolean hasLog;
+  private boolean needsReload;
+
+  /** False if no handler has {@link Handler#deferredInputs}. */
+  private boolean mayHaveDeferredInputs;
 
   /** The length of all entries that were loaded or appended. */
   private long entryBytes;
@@ -90,10 +94,18 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
             handler.stop(failure);
           }
         }
+        case LogEntry.Deferral(long handlerId, List<StepInput> inputs) -> {
+          Handler handler = findHandler(handlerId);
+          if (handler != null) {
+            handler.deferredInputs = inputs;
+            mayHaveDeferredInputs = true;
+          }
+        }
         case LogEntry.HandlerStep step -> {
           // Unknown if it began before the snapshot; it has finished then.
           Handler handler = findHandler(step.handlerId());
           if (handler != null) {
+            handler.takeDeferredInput();
             handler.countStep(step);
           }
         }
@@ -190,14 +202,14 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
           type == null
               ? "There is no type " + typeName
               : "The type " + typeName + " does not define " + invocation.name();
-      return new StepResult(
-          0, null, null, new Failure(ErrorCode.NOT_FOUND, message, null, null), true, false);
+      return StepResult.createFailed(new Failure(ErrorCode.NOT_FOUND, message, null, null));
     }
     restoreHandlers(host);
     Handler handler = new Handler(release.getRelease().number(), invocation);
     handler.id = handlerId;
     handler.continuation = new Continuation(release);
     Step step = runStep(handler, StepInput.START, host);
+    commitStep(step, host);
     if (!step.undone
         && (invocation.kind() == HandlerKind.INIT || invocation.kind() == HandlerKind.MIGRATION)) {
       setStateVersion(
@@ -251,21 +263,116 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   private @Nullable StepResult resumeHandler(
       long handlerId, int operationIndex, StepInput input, ScriptHost host) {
     Handler handler = findWaitingHandler(handlerId, operationIndex, host);
-    if (handler == null) {
-      return null;
+    return handler == null ? null : runOrDeferInput(handler, input, host);
+  }
+
+  private StepResult runOrDeferInput(Handler handler, StepInput input, ScriptHost host) {
+    if (handler.deferredInputs.isEmpty()) {
+      return runInput(handler, input, host);
     }
+    deferInput(handler, handler.deferredInputs.size(), input);
+    return createDeferredResult(handler, false);
+  }
+
+  private StepResult runInput(Handler handler, StepInput input, ScriptHost host) {
     boolean hadReplied = handler.hasReplied;
-    Failure stopReason = handler.findStopReason();
-    StepResult result =
-        stopReason == null
-            ? createResult(runStep(handler, input, host))
-            : finishHandler(handler, stopReason);
+    Failure stopReason =
+        input instanceof StepInput.Cancel cancel ? cancel.failure() : handler.findStopReason();
+    StepResult result;
+    if (stopReason != null
+        && (handler.continuation == null || !handler.continuation.cleanups.hasOpenFinally())) {
+      result = finishHandler(handler, stopReason);
+    } else {
+      Step step =
+          runStep(handler, stopReason == null ? input : new StepInput.Cancel(stopReason), host);
+      if (deferReplacement(step)) {
+        return createDeferredResult(handler, step.limitExceeded);
+      }
+      commitStep(step, host);
+      result = createResult(step);
+    }
     if (hadReplied && result.failure() != null) {
       host.log("script_error", "After the handler had returned: " + result.failure().message());
       return new StepResult(
-          handlerId, handler.attachment, null, null, result.finished(), result.limitExceeded());
+          handler.id,
+          handler.attachment,
+          null,
+          null,
+          result.finished(),
+          result.limitExceeded(),
+          result.failure());
     }
     return result;
+  }
+
+  /** Returns false if {@code step} has no replacement. */
+  private boolean deferReplacement(Step step) {
+    StepInput replacement = step.findReplacement();
+    if (replacement != null) {
+      step.handler.continuation = null;
+      needsReload = true;
+      deferInput(step.handler, 0, replacement);
+    }
+    return replacement != null;
+  }
+
+  private void deferInput(Handler handler, int index, StepInput input) {
+    List<StepInput> inputs = new ArrayList<>(handler.deferredInputs);
+    inputs.add(index, input);
+    handler.deferredInputs = inputs;
+    mayHaveDeferredInputs = true;
+    appendEntry(new LogEntry.Deferral(handler.id, inputs));
+  }
+
+  private static StepResult createDeferredResult(Handler handler, boolean limitExceeded) {
+    return new StepResult(handler.id, handler.attachment, null, null, false, limitExceeded, null);
+  }
+
+  @Override
+  public boolean needsReload() {
+    return needsReload;
+  }
+
+  @Override
+  public long findDeferredHandler() {
+    if (mayHaveDeferredInputs) {
+      for (Handler handler : listAllHandlers()) {
+        if (!handler.deferredInputs.isEmpty()) {
+          return handler.id;
+        }
+      }
+      mayHaveDeferredInputs = false;
+    }
+    return 0;
+  }
+
+  @Override
+  public @Nullable StepResult runDeferredStep(long handlerId, ScriptHost host) {
+    if (needsReload) {
+      throw new IllegalStateException(objectId + " must be loaded anew before a deferred step");
+    }
+    restoreHandlers(host);
+    Handler handler = requireNonNull(findHandler(handlerId));
+    StepInput input = requireNonNull(handler.takeDeferredInput());
+    boolean isAwaited =
+        switch (input) {
+          case StepInput.Resolve(int index, _) ->
+              findWaitingHandler(handlerId, index, host) != null;
+          case StepInput.Reject(int index, _) -> findWaitingHandler(handlerId, index, host) != null;
+          default -> true;
+        };
+    if (isAwaited) {
+      return runInput(handler, input, host);
+    }
+    appendEntry(new LogEntry.Deferral(handlerId, handler.deferredInputs));
+    return null;
+  }
+
+  @Override
+  public @Nullable StepResult unwindHandler(long handlerId, Failure failure, ScriptHost host) {
+    restoreHandlers(host);
+    Handler handler = findAnyHandler(handlerId);
+    return handler == null ? null : runOrDeferInput(handler, new StepInput.Cancel(failure), host);
   }
 
   private @Nullable Handler findWaitingHandler(
@@ -294,7 +401,7 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   private PlanResult runExchangeCallback(
       long handlerId, int operationIndex, StepInput input, ScriptHost host) {
     Handler handler = findWaitingHandler(handlerId, operationIndex, host);
-    if (handler == null) {
+    if (handler == null || !handler.deferredInputs.isEmpty()) {
       return new PlanResult(
           null, Failure.createScriptError("The handler that began the exchange has ended"));
     }
@@ -302,14 +409,13 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     if (stopReason != null) {
       return new PlanResult(null, stopReason);
     }
-    Step step = new Step(this, getTree(), handler, input, new HostAccess(host));
-    step.run();
-    if (step.aborted) {
+    Step step = runStep(handler, input, host);
+    if (!step.aborted) {
+      commitStep(step, host);
+    } else if (!deferReplacement(step)) {
       // The handler ends, and replies, when the worker rejects the exchange.
       handler.stop(requireNonNull(step.failure));
       appendEntry(new LogEntry.Stop(handlerId, step.failure));
-    } else {
-      commitStep(step, input, host);
     }
     return new PlanResult(step.legs, step.failure);
   }
@@ -317,11 +423,10 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   private Step runStep(Handler handler, StepInput input, ScriptHost host) {
     Step step = new Step(this, getTree(), handler, input, new HostAccess(host));
     step.run();
-    commitStep(step, input, host);
     return step;
   }
 
-  private void commitStep(Step step, StepInput input, ScriptHost host) {
+  private void commitStep(Step step, ScriptHost host) {
     Handler handler = step.handler;
     step.commit();
     hasStateDelta |= step.changes.length > 0;
@@ -347,7 +452,7 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
       var entry =
           new LogEntry.HandlerStep(
               handler.id,
-              input,
+              step.input,
               step.hostAccess.getObservations(),
               step.getFingerprint(),
               step.continuation.returnedValue == null,
@@ -367,7 +472,8 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
         step.result,
         step.failure,
         step.isHandlerFinished(),
-        step.limitExceeded);
+        step.limitExceeded,
+        step.unhandledFailure);
   }
 
   @Override
@@ -378,7 +484,7 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
 
   private StepResult finishHandler(Handler handler, @Nullable Failure failure) {
     removeHandler(handler);
-    return new StepResult(handler.id, handler.attachment, null, failure, true, false);
+    return new StepResult(handler.id, handler.attachment, null, failure, true, false, null);
   }
 
   private void removeHandler(Handler handler) {

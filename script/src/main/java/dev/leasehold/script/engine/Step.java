@@ -11,6 +11,7 @@ import dev.leasehold.script.graal.Execution;
 import dev.leasehold.script.graal.Promises;
 import dev.leasehold.script.graal.ScriptErrors;
 import dev.leasehold.script.graal.StateImporter;
+import dev.leasehold.script.graal.StepTrace;
 import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.limits.HeapUsage;
 import dev.leasehold.script.replay.StepInput;
@@ -40,8 +41,15 @@ final class Step {
   final Continuation continuation;
   final GraalRelease release;
   final HostAccess hostAccess;
+  final StepInput input;
+
+  /**
+   * Whether an earlier step had set up a {@code finally} that can make changes and had not ended.
+   */
+  final boolean hadOpenFinally;
+
+  private final boolean hadReplied;
   private final StateTree tree;
-  private final StepInput input;
   private final Transaction transaction;
   private final int firstOperationIndex;
   private final long startAllocatedBytes;
@@ -51,7 +59,7 @@ final class Step {
 
   List<Object> migrationResults = List.of();
 
-  /** Set in replay. Version 0.1.0 undid every step that threw. */
+  /** Set in replay, which follows the log, because each version has its own rule for a throw. */
   boolean wasUndoneWhenLogged;
 
   // The outcome. For a plan or commit, failure concerns the exchange; otherwise result or failure
@@ -59,12 +67,16 @@ final class Step {
   byte[] changes = Transaction.NO_CHANGES;
   byte @Nullable [] result;
   @Nullable Failure failure;
+  @Nullable Failure unhandledFailure;
   @Nullable Legs legs;
   boolean undone;
   boolean limitExceeded;
 
   /** Whether the handler must end although it has outstanding operations. */
   boolean aborted;
+
+  /** What must replace this undone step after a replay, or null. See {@link FailedSteps}. */
+  StepInput.@Nullable Rerun rerun;
 
   Step(
       LoggedInstance instance,
@@ -83,6 +95,9 @@ final class Step {
     firstOperationIndex = continuation.operations.size();
     startAllocatedBytes = release.getAllocatedBytes();
     Invocation invocation = handler.invocation;
+    hadOpenFinally =
+        continuation.cleanups.hasOpenFinally() && invocation.kind() != HandlerKind.QUERY;
+    hadReplied = continuation.returnedValue == null && !(input instanceof StepInput.Start);
     if (input instanceof StepInput.Plan) {
       readOnlyScope = "an exchange's plan";
     } else if (invocation.kind() == HandlerKind.QUERY) {
@@ -105,6 +120,7 @@ final class Step {
     try {
       continuation.views.beginStep(transaction, readOnlyScope);
       release.sharedData.setPatternIndexes(continuation.patternIndexes);
+      release.realm.cleanups.beginStep(continuation.cleanups, createTrace());
       runWatched();
     } catch (Execution.StoppedError error) {
       limitExceeded = true;
@@ -142,6 +158,29 @@ final class Step {
       continuation.views.endStep();
       release.leave();
     }
+  }
+
+  /** Returns null if no part of the step could outlast its failure. */
+  private @Nullable StepTrace createTrace() {
+    boolean isNeeded =
+        input instanceof StepInput.Rerun
+            || ((hadReplied || !continuation.cleanups.isEmpty())
+                && readOnlyScope == null
+                && !isExchangeCallback()
+                && !hostAccess.isReplay());
+    return isNeeded
+        ? new StepTrace(() -> continuation.views.computeChangeStamp() + hostAccess.getEffectCount())
+        : null;
+  }
+
+  /** Returns the input that must run after a replay in place of this step, or null. */
+  @Nullable StepInput findReplacement() {
+    if (rerun != null) {
+      return rerun;
+    }
+    return aborted && undone && hadOpenFinally && !(input instanceof StepInput.Cancel)
+        ? new StepInput.Cancel(requireNonNull(failure))
+        : null;
   }
 
   void commit() {
@@ -193,12 +232,35 @@ final class Step {
       InputDispatcher.dispatchInput(this, input);
       release.promises.runJobs();
       Execution.checkStopped(release.realm);
-      if (!isExchangeCallback()) {
-        takeReply();
+      if (release.realm.cleanups.hasUnwound()) {
+        completeUnwinding();
+      } else {
+        if (!isExchangeCallback()) {
+          takeReply();
+        }
+        checkRejections();
       }
-      checkRejections();
+      reportEarlierRejections();
     } catch (RuntimeException error) {
       failWithException(error);
+    }
+  }
+
+  /** The step's rejections come from the failure in its input, which is the only one to report. */
+  private void completeUnwinding() {
+    if (continuation.returnedValue != null) {
+      Promises.takeOutcome(continuation.returnedValue);
+      continuation.returnedValue = null;
+    }
+    if (input instanceof StepInput.Cancel cancel) {
+      failure = cancel.failure();
+      aborted = true;
+      Object error = release.realm.cleanups.getSuppressedError();
+      if (error != null) {
+        reportUnhandledRejection(error);
+      }
+    } else {
+      failure = ((StepInput.Rerun) input).failure();
     }
   }
 
@@ -208,7 +270,12 @@ final class Step {
     if (thrown == null) {
       throw error;
     }
-    fail(thrown, error);
+    if (hadReplied || release.realm.cleanups.hasUnwound()) {
+      recordFailure(thrown, error);
+      undo();
+    } else {
+      fail(thrown, error);
+    }
     // A handler cannot catch an error of its own end of step, so it must not continue.
     aborted = !isExchangeCallback();
   }
@@ -258,24 +325,30 @@ final class Step {
     if (!rejections.isEmpty() && failure == null) {
       if (continuation.returnedValue == null || isExchangeCallback()) {
         Object reason = Promises.takeOutcome(rejections.getFirst());
-        fail(reason, reason);
+        recordFailure(reason, reason);
+        undoFailedChanges(hadReplied ? rejections : List.of());
       } else if (continuation.unhandledRejections.isEmpty()) {
         continuation.unhandledRejections = new ArrayList<>(rejections);
       } else {
         continuation.unhandledRejections.addAll(rejections);
       }
     }
+  }
+
+  private void reportEarlierRejections() {
     for (int index = 0;
         isHandlerFinished() && index < continuation.unhandledRejections.size();
         index++) {
       Object promise = continuation.unhandledRejections.get(index);
       if (!Promises.isHandled(promise)) {
-        Object reason = Promises.takeOutcome(promise);
-        hostAccess.log(
-            "script_error",
-            "Unhandled rejection: " + release.failures.toFailure(this, reason, reason).message());
+        reportUnhandledRejection(Promises.takeOutcome(promise));
       }
     }
+  }
+
+  private void reportUnhandledRejection(Object reason) {
+    unhandledFailure = release.failures.toFailure(this, reason, reason);
+    hostAccess.log("script_error", "Unhandled rejection: " + unhandledFailure.message());
   }
 
   private void prepareChanges() {
@@ -293,6 +366,9 @@ final class Step {
     changes = transaction.prepare(new StateImporter(continuation.views));
     checkMemory(tree.estimateHeapBytes() - originalHeapBytes);
     checkMigrationResults();
+    if (release.realm.hasMutableModules() && !isHandlerFinished() && handler.id >= 0) {
+      hostAccess.observeChecksum(release.computeChecksum(continuation));
+    }
   }
 
   private void checkMigrationResults() {
@@ -342,19 +418,25 @@ final class Step {
     }
   }
 
-  /**
-   * Undoes the step because the script threw, unless it has cleaned up after an earlier step.
-   * {@code stackSource} is the value, or the exception that carried it.
-   */
+  /** Handles a throw of the script. */
   private void fail(Object thrown, Object stackSource) {
+    recordFailure(thrown, stackSource);
+    undoFailedChanges(List.of());
+  }
+
+  /** {@code stackSource} is the value, or the exception that carried it. */
+  private void recordFailure(Object thrown, Object stackSource) {
     failure = release.failures.toFailure(this, thrown, stackSource);
     if (isExchangeCallback()) {
       getExchange().thrownValue = thrown;
     }
     result = null;
-    if (isExchangeCallback()
-        || wasUndoneWhenLogged
-        || !release.realm.cleanups.hasEnteredCleanup()) {
+  }
+
+  private void undoFailedChanges(List<?> lateRejections) {
+    if (!hostAccess.isReplay()) {
+      FailedSteps.undoFailedChanges(this, lateRejections);
+    } else if (wasUndoneWhenLogged) {
       undo();
     }
   }

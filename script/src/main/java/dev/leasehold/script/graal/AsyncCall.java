@@ -1,6 +1,7 @@
 package dev.leasehold.script.graal;
 
 import com.oracle.truffle.js.runtime.builtins.JSPromiseObject;
+import com.oracle.truffle.js.runtime.objects.AsyncContext;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.Undefined;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ public final class AsyncCall {
   private Object[] locals = NO_LOCALS;
   private Object outcome = Undefined.instance;
   private boolean isFulfilled;
+
+  /** The context of the latest {@code await}. See {@link CleanupTracker#beginJob}. */
+  AsyncContext context = AsyncContext.empty();
 
   AsyncCall(Promises promises, FunctionCode code, Object function) {
     this.promises = promises;

@@ -1,141 +1,239 @@
 package dev.leasehold.script.graal;
 
-import com.oracle.truffle.api.exception.AbstractTruffleException;
-import com.oracle.truffle.api.frame.FrameDescriptor;
-import com.oracle.truffle.api.frame.VirtualFrame;
-import com.oracle.truffle.api.instrumentation.Tag;
-import com.oracle.truffle.js.nodes.JavaScriptNode;
-import com.oracle.truffle.js.nodes.control.ResumableNode;
-import com.oracle.truffle.js.nodes.control.YieldException;
-import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
+import static java.util.Objects.requireNonNull;
+
+import com.oracle.truffle.js.runtime.Strings;
+import com.oracle.truffle.js.runtime.Symbol;
+import com.oracle.truffle.js.runtime.objects.AsyncContext;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Notices when a step enters a {@code catch} or {@code finally}, as a block or a promise callback,
- * that an earlier step has set up. Such code compensates for changes that are already saved, so its
- * own must be saved even if the step then throws.
+ * Follows a step through each {@link Cleanup} that an earlier step has set up. Such code
+ * compensates for changes that are already saved, so its own must be saved even if the step fails.
+ *
+ * <p>A step, or a branch of its jobs, can be <b>unwinding</b>. It then runs no other script code:
+ * each {@code await} throws, {@code then} callbacks are skipped, and the end of each cleanup
+ * throws.
  */
+@SuppressWarnings("ReferenceEquality") // Script values have identity.
 public final class CleanupTracker {
+  /**
+   * Where and how a step unwinds.
+   *
+   * @param error what is thrown
+   * @param segmentIds the segments of the {@link StepTrace} at whose start unwinding begins
+   * @param coversAllBranches whether it then extends to all later jobs, or only to their
+   *     descendants
+   * @param caughtValues what each {@code catch} receives instead of {@code error}, by its number.
+   *     Any other {@code catch} is skipped
+   */
+  public record Unwinding(
+      Object error,
+      Set<Long> segmentIds,
+      boolean coversAllBranches,
+      Map<Integer, Object> caughtValues) {}
+
+  final CleanupNodes nodes = new CleanupNodes(this);
+
+  /** The queue of {@link Promises}. */
+  Collection<?> jobs = List.of();
+
+  private final Realm realm;
+  private final List<Cleanup> enteredCatches = new ArrayList<>();
   private long stepNumber;
-  private boolean hasEnteredCleanup;
+  private Cleanup.@Nullable Counts counts;
 
-  /** Wraps the methods of promises. {@code catch} calls {@code then}. */
-  void define(Realm realm) {
-    FunctionCode code =
-        new FunctionCode() {
-          @Override
-          public Object call(
-              Object function,
-              Object thisValue,
-              @Nullable Object first,
-              @Nullable Object second,
-              @Nullable Object third,
-              Object @Nullable [] others) {
-            enterCleanup(Closure.getCell(function, 0));
-            Object callback = Closure.getCell(function, 1);
-            return realm.getCode(callback).call(callback, thisValue, first, second, third, others);
-          }
-        };
-    JSFunctionObject template = code.createFunction(realm, "", 1);
-    FrameDescriptor descriptor = Closure.createDescriptor(code);
-    UnaryOperator<Object> track =
-        callback ->
-            isScriptCallback(realm, callback)
-                ? Closure.create(template, descriptor, new Object[] {getStepToken(), callback})
-                : callback;
-    Object prototype = realm.jsRealm.getPromisePrototype();
-    realm.wrapFunction(
-        prototype,
-        "then",
-        (builtIn, arguments) ->
-            FunctionCode.INTERPRETED.call(
-                builtIn,
-                arguments.thisValue(),
-                arguments.get(0),
-                track.apply(arguments.get(1)),
-                null,
-                null));
-    realm.wrapFunction(
-        prototype,
-        "finally",
-        (builtIn, arguments) ->
-            FunctionCode.INTERPRETED.call(
-                builtIn, arguments.thisValue(), track.apply(arguments.get(0)), null, null, null));
+  // The following fields have their default values unless the step is traced.
+  private @Nullable StepTrace trace;
+  private @Nullable Unwinding unwinding;
+  private boolean hasUnwound;
+  private boolean hasRunCleanup;
+  private @Nullable Object suppressedError;
+
+  /** Marks the reactions that a cleanup has registered in this step, whose jobs are part of it. */
+  private @Nullable AsyncContext cleanupContext;
+
+  CleanupTracker(Realm realm) {
+    this.realm = realm;
   }
 
-  /**
-   * Excludes the functions with which built-ins such as {@code Promise.all} forward a rejection.
-   */
-  private static boolean isScriptCallback(Realm realm, Object value) {
-    return value instanceof JSFunctionObject function
-        ? !function.getFunctionData().isBuiltin()
-            || function instanceof JSFunctionObject.Bound
-            || realm.isShared(function)
-        : Values.isFunction(value);
-  }
-
-  void beginStep() {
+  /** {@code stepTrace} is null if a failure undoes the whole step. */
+  public void beginStep(Cleanup.Counts handlerCounts, @Nullable StepTrace stepTrace) {
     stepNumber++;
-    hasEnteredCleanup = false;
+    counts = handlerCounts;
+    trace = stepTrace;
+    cleanupContext = null;
   }
 
-  /** Identifies the running step. */
-  public Object getStepToken() {
-    return stepNumber;
+  public void endStep() {
+    counts = null;
+    nodes.discardNextCleanup();
+    if (trace != null) {
+      trace = null;
+      unwinding = null;
+      hasUnwound = false;
+      hasRunCleanup = false;
+      suppressedError = null;
+      enteredCatches.clear();
+      realm.jsRealm.getAgent().asyncContextSwap(AsyncContext.empty());
+    }
+  }
+
+  public void planUnwinding(Unwinding plan) {
+    unwinding = plan;
+  }
+
+  /** Runs only {@code finally} from now on, also one that the step itself has set up so far. */
+  public void unwindAll(Object error) {
+    beginStep(requireNonNull(counts), new StepTrace(() -> 0));
+    unwinding = new Unwinding(error, Set.of(), true, Map.of());
+    hasUnwound = true;
+  }
+
+  public @Nullable StepTrace getTrace() {
+    return trace;
+  }
+
+  public boolean hasUnwound() {
+    return hasUnwound;
+  }
+
+  public boolean hasRunCleanup() {
+    return hasRunCleanup;
+  }
+
+  /** Returns what a {@code finally} threw during unwinding, or null. */
+  public @Nullable Object getSuppressedError() {
+    return suppressedError;
+  }
+
+  /** Returns what each {@code catch} of an earlier step has received in this one, by its number. */
+  public Map<Integer, Object> listCaughtValues() {
+    Map<Integer, Object> values = new TreeMap<>();
+    for (Cleanup cleanup : enteredCatches) {
+      values.put(cleanup.catchNumber, requireNonNull(cleanup.caughtValue));
+    }
+    return values;
+  }
+
+  /** Called when a {@code try} begins or a callback is registered. */
+  public Cleanup createCleanup(boolean isFinally) {
+    if (counts == null) {
+      return new Cleanup(0, stepNumber);
+    } else if (isFinally) {
+      counts.openFinallyCount++;
+    }
+    return new Cleanup(isFinally ? 0 : ++counts.catchCount, stepNumber);
+  }
+
+  /** Returns the value for the parameter of a {@code catch}. */
+  public Object selectCaughtValue(Cleanup cleanup, Object thrown) {
+    Object value =
+        unwinding != null && thrown == unwinding.error
+            ? unwinding.caughtValues.getOrDefault(cleanup.catchNumber, thrown)
+            : thrown;
+    cleanup.caughtValue = value;
+    return value;
+  }
+
+  /** Throws if unwinding skips {@code cleanup}, which is null if its {@code try} cannot suspend. */
+  public void enterCleanup(@Nullable Cleanup cleanup) {
+    if (cleanup == null) {
+      return;
+    }
+    cleanup.entryStep = stepNumber;
+    boolean isFromEarlierStep = cleanup.setupStep != stepNumber;
+    if (unwinding != null
+        && !(isFromEarlierStep
+            && (cleanup.isFinally() || unwinding.caughtValues.containsKey(cleanup.catchNumber)))) {
+      throwIfUnwinding();
+    }
+    if (trace != null && isFromEarlierStep && !trace.current.isCleanup) {
+      cleanup.ownsSegment = true;
+      hasRunCleanup = true;
+      if (cleanup.caughtValue != null) {
+        enteredCatches.add(cleanup);
+      }
+      trace.splitJob(jobs.size());
+      beginSegment(trace.current, true);
+    }
+  }
+
+  /** {@code completion} is the exception with which {@code cleanup} ends, or any other value. */
+  public void exitCleanup(Cleanup cleanup, @Nullable Object completion) {
+    if (counts != null && cleanup.isFinally()) {
+      counts.openFinallyCount--;
+    }
+    if (trace == null || (cleanup.entryStep == stepNumber && !cleanup.ownsSegment)) {
+      return;
+    }
+    Object thrown =
+        completion instanceof Throwable error ? ScriptErrors.getThrownValue(error) : null;
+    // A block that has awaited may be a fallback with a failure of its own, and not a compensation.
+    if (cleanup.entryStep != stepNumber && thrown == cleanup.caughtValue) {
+      hasRunCleanup = true;
+      trace.markAncestorsAsCleanup();
+    }
+    if (unwinding != null && cleanup.isFinally() && thrown != null && thrown != unwinding.error) {
+      suppressedError = thrown;
+    }
+    trace.splitJob(jobs.size());
+    beginSegment(trace.current, false);
+    throwIfUnwinding();
   }
 
   /**
-   * Takes the {@link #getStepToken} from when the {@code try} began or the callback was registered.
+   * Requires a traced step. Returns the error that the job must throw instead of continuing script
+   * code, or null.
+   *
+   * @param context from when the job's reaction was registered
    */
-  public void enterCleanup(Object setupToken) {
-    hasEnteredCleanup |= (Long) setupToken != stepNumber;
+  @Nullable Object beginJob(AsyncContext context) {
+    requireNonNull(trace).beginJob(jobs.size());
+    beginSegment(trace.current, context == cleanupContext);
+    return findUnwindingError();
   }
 
-  public boolean hasEnteredCleanup() {
-    return hasEnteredCleanup;
+  private void beginSegment(StepTrace.Segment segment, boolean isCleanup) {
+    segment.isCleanup = isCleanup;
+    if (isCleanup && cleanupContext == null) {
+      cleanupContext =
+          AsyncContext.empty().withMapping(Symbol.create(Strings.constant("cleanup")), true);
+    }
+    realm.jsRealm.getAgent().asyncContextSwap(isCleanup ? cleanupContext : AsyncContext.empty());
+    if (unwinding != null && unwinding.segmentIds.contains(segment.id)) {
+      segment.isUnwinding = true;
+      hasUnwound = true;
+    }
   }
 
-  /** The block after {@code try} in the interpreter. Only one that can suspend is resumed. */
-  final class ProtectedBlock extends JavaScriptNode implements ResumableNode.WithObjectState {
-    @Child private JavaScriptNode body;
-    private final boolean hasFinally;
-
-    ProtectedBlock(JavaScriptNode body, boolean hasFinally) {
-      this.body = body;
-      this.hasFinally = hasFinally;
+  private @Nullable Object findUnwindingError() {
+    if (!hasUnwound) {
+      return null;
     }
+    StepTrace.Segment segment = requireNonNull(trace).current;
+    Unwinding plan = requireNonNull(unwinding);
+    return !segment.isCleanup && (segment.isUnwinding || plan.coversAllBranches)
+        ? plan.error
+        : null;
+  }
 
-    @Override
-    public Object execute(VirtualFrame frame) {
-      return body.execute(frame);
+  private void throwIfUnwinding() {
+    Object error = findUnwindingError();
+    if (error != null) {
+      throw Values.createThrow(error);
     }
+  }
 
-    @Override
-    public Object resume(VirtualFrame frame, int stateSlot) {
-      Object token =
-          getStateAndReset(frame, stateSlot) instanceof Long saved ? saved : getStepToken();
-      boolean entersCleanup = hasFinally;
-      try {
-        return body.execute(frame);
-      } catch (YieldException suspension) {
-        setState(frame, stateSlot, token);
-        entersCleanup = false;
-        throw suspension;
-      } catch (AbstractTruffleException | StackOverflowError error) {
-        entersCleanup = true;
-        throw error;
-      } finally {
-        if (entersCleanup) {
-          enterCleanup(token);
-        }
-      }
-    }
-
-    @Override
-    protected JavaScriptNode copyUninitialized(Set<Class<? extends Tag>> materializedTags) {
-      return new ProtectedBlock(cloneUninitialized(body, materializedTags), hasFinally);
+  void recordRejection(Object promise) {
+    if (trace != null) {
+      trace.recordRejection(promise);
     }
   }
 }

@@ -37,6 +37,14 @@ class NodeView extends JSNonProxyObject {
 
   /** Returns the view behind a script value, or null if the value is not state. */
   static @Nullable NodeView findView(Object value) {
+    NodeView view = findViewOfAnyHandler(value);
+    if (view != null) {
+      view.views.requireRunning();
+    }
+    return view;
+  }
+
+  static @Nullable NodeView findViewOfAnyHandler(Object value) {
     Object candidate = value;
     if (value instanceof JSArrayObject array) {
       candidate = array.getArray();
@@ -45,11 +53,7 @@ class NodeView extends JSNonProxyObject {
     } else if (isHashTableObject(value)) {
       candidate = JSObjectUtil.getHiddenProperty((JSObject) value, AdoptedObject.TABLE_KEY);
     }
-    if (candidate instanceof NodeView view && view.scriptObject == value) {
-      view.views.requireRunning();
-      return view;
-    }
-    return null;
+    return candidate instanceof NodeView view && view.scriptObject == value ? view : null;
   }
 
   static boolean isHashTableObject(Object value) {

@@ -1,8 +1,11 @@
 package dev.leasehold.script.graal;
 
+import com.oracle.truffle.api.CallTarget;
 import com.oracle.truffle.api.object.HiddenKey;
 import com.oracle.truffle.api.object.Shape;
 import com.oracle.truffle.js.nodes.access.PropertyGetNode;
+import com.oracle.truffle.js.nodes.control.AbstractAwaitNode;
+import com.oracle.truffle.js.nodes.control.AwaitResumeNode;
 import com.oracle.truffle.js.nodes.promise.CreateResolvingFunctionNode;
 import com.oracle.truffle.js.nodes.promise.PromiseReactionJobNode;
 import com.oracle.truffle.js.nodes.promise.PromiseResolveNode;
@@ -33,6 +36,9 @@ public final class Promises {
       PrivateFields.findField(JSPromiseObject.class, "promiseFulfillReactions");
   private static final VarHandle REJECT_REACTIONS =
       PrivateFields.findField(JSPromiseObject.class, "promiseRejectReactions");
+  private static final HiddenKey ASYNC_TARGET = findAwaitKey("ASYNC_TARGET");
+  private static final HiddenKey ASYNC_CONTEXT = findAwaitKey("ASYNC_CONTEXT");
+  private static final HiddenKey ASYNC_GENERATOR = findAwaitKey("ASYNC_GENERATOR");
 
   private final Realm realm;
   private final Shape promiseShape;
@@ -40,6 +46,7 @@ public final class Promises {
   private final PromiseReactionJobNode jobFactory;
   private final PromiseResolveNode promiseConverter;
   private final CreateResolvingFunctionNode resolverFactory;
+  private final AwaitResumeNode awaitRejecter;
 
   private final PropertyGetNode reactionReader;
   private final PropertyGetNode argumentReader;
@@ -71,12 +78,14 @@ public final class Promises {
             PrivateFields.findField(JSAgent.class, "promiseJobsQueue")
                 .get(realm.jsRealm.getAgent());
     jobs = queue;
+    realm.cleanups.jobs = queue;
+    awaitRejecter = realm.adoptNode(AwaitResumeNode.create(true));
     realm.context.setPromiseRejectionTracker(
         realm.jsRealm.getAgent(),
         new PromiseRejectionTracker() {
           @Override
           public void promiseRejected(JSDynamicObject promise, Object value) {
-            rejections.add((JSPromiseObject) promise);
+            addRejection(promise);
           }
 
           @Override
@@ -94,6 +103,15 @@ public final class Promises {
     HiddenKey key =
         (HiddenKey) PrivateFields.findField(PromiseReactionJobNode.class, keyName).get();
     return realm.adoptNode(PropertyGetNode.createGetHidden(key, realm.context));
+  }
+
+  private static HiddenKey findAwaitKey(String name) {
+    return (HiddenKey) PrivateFields.findField(AbstractAwaitNode.class, name).get();
+  }
+
+  private void addRejection(Object promise) {
+    rejections.add((JSPromiseObject) promise);
+    realm.cleanups.recordRejection(promise);
   }
 
   public static boolean isPromise(Object value) {
@@ -151,7 +169,7 @@ public final class Promises {
 
   public void reject(Object promise, Object reason) {
     if (!isHandled(promise)) {
-      rejections.add((JSPromiseObject) promise);
+      addRejection(promise);
     }
     settlePromise((JSPromiseObject) promise, false, reason);
   }
@@ -185,6 +203,7 @@ public final class Promises {
             : (JSPromiseObject)
                 promiseConverter.execute(realm.jsRealm.getPromiseConstructor(), value);
     promise.setIsHandled(true);
+    call.context = realm.jsRealm.getAgent().getAsyncContextMapping();
     if (JSPromise.isPending(promise)) {
       JobCallback callback = new JobCallback(call, AsyncContext.empty());
       promise
@@ -225,6 +244,9 @@ public final class Promises {
   public void runJobs() {
     for (Object job = jobs.pollLast(); job != null; job = jobs.pollLast()) {
       AsyncCall call = job instanceof AsyncCall direct ? direct : unwrapJob(job);
+      if (realm.cleanups.getTrace() != null && !beginTracedJob(job, call)) {
+        continue;
+      }
       if (call != null) {
         // As in the interpreter, a resumption does not count as a call.
         realm.leaveCall();
@@ -234,6 +256,39 @@ public final class Promises {
         JSFunction.call(JSArguments.createZeroArg(Undefined.instance, job));
       }
     }
+  }
+
+  /** Returns false if unwinding has replaced {@code job} with a rejection. */
+  private boolean beginTracedJob(Object job, @Nullable AsyncCall call) {
+    if (call != null) {
+      Object error = realm.cleanups.beginJob(call.context);
+      if (error != null) {
+        call.setOutcome(false, error);
+      }
+      return true;
+    }
+    if (!(reactionReader.getValue(job) instanceof PromiseReactionRecord reaction)
+        || reaction.getHandler() == null) {
+      realm.cleanups.beginJob(AsyncContext.empty());
+      return true;
+    }
+    Object error = realm.cleanups.beginJob(reaction.getHandler().asyncContextSnapshot());
+    Object callback = reaction.getHandler().callback();
+    if (error == null) {
+      return true;
+    } else if (callback instanceof JSObject function
+        && JSDynamicObject.getOrNull(function, ASYNC_TARGET) instanceof CallTarget target) {
+      awaitRejecter.execute(
+          target,
+          JSDynamicObject.getOrNull(function, ASYNC_CONTEXT),
+          JSDynamicObject.getOrNull(function, ASYNC_GENERATOR),
+          error);
+      return false;
+    } else if (reaction.isFulfill() && CleanupCallbacks.isScriptCallback(realm, callback)) {
+      Values.callFunction(reaction.getCapability().getReject(), Undefined.instance, error);
+      return false;
+    }
+    return true;
   }
 
   /** Finds the call in a job that GraalJS created, when it settled an awaited promise itself. */

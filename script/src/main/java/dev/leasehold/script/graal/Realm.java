@@ -84,7 +84,7 @@ public final class Realm implements AutoCloseable {
   public final JSRealm jsRealm;
   public final JSContext context;
   public final PlainObjects plainObjects;
-  public final CleanupTracker cleanups = new CleanupTracker();
+  public final CleanupTracker cleanups = new CleanupTracker(this);
   public final ReleaseSources sources;
 
   /** See {@link LegacySemantics}. */
@@ -186,7 +186,7 @@ public final class Realm implements AutoCloseable {
   public void correctBuiltIns() {
     ArrayFunctions.define(this);
     PropertyWrites.define(this);
-    cleanups.define(this);
+    CleanupCallbacks.define(this);
     if (isLegacy) {
       LegacySemantics.define(this);
     } else {
@@ -200,7 +200,6 @@ public final class Realm implements AutoCloseable {
     outerContext = truffleContext.enter(null);
     // Version 0.1.0 had only the JVM's limit, which was below 20,000 calls.
     remainingCallDepth = isLegacy ? 3 * MAX_CALL_DEPTH : MAX_CALL_DEPTH;
-    cleanups.beginStep();
   }
 
   /** Begins a script's function. Unless this throws, {@link #leaveCall} must follow. */
@@ -278,6 +277,10 @@ public final class Realm implements AutoCloseable {
   /** Returns whether all handlers share {@code value}, so that a cache may refer to it. */
   public boolean isShared(Object value) {
     return value instanceof JSObject object && mayBeShared(object) && sharedValues.contains(value);
+  }
+
+  public boolean hasMutableModules() {
+    return hasMutableModules;
   }
 
   private boolean mayBeShared(JSObject object) {

@@ -134,6 +134,15 @@ public final class RecordView extends NodeView {
     return getShape() != expectedShape;
   }
 
+  /** Hashes the changes that {@link #flush} would move into the node. */
+  long hashKeyChanges() {
+    long hash = System.identityHashCode(getShape());
+    for (Object key : getShape().getKeyList()) {
+      hash = 31 * hash + System.identityHashCode(JSDynamicObject.getOrNull(this, key));
+    }
+    return hash;
+  }
+
   @Override
   void flush() {
     if (!hasKeyChanges()) {

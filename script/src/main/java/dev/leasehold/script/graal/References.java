@@ -111,7 +111,7 @@ final class References {
         : null;
   }
 
-  private static void addInternalValues(JSObject object, List<@Nullable Object> values) {
+  static void addInternalValues(JSObject object, List<@Nullable Object> values) {
     switch (object) {
       case JSFunctionObject.Bound bound -> {
         Collections.addAll(values, bound.getBoundTargetFunction(), bound.getBoundThis());

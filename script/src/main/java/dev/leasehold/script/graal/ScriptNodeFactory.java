@@ -61,8 +61,8 @@ class ScriptNodeFactory extends NodeFactory {
       JavaScriptNode condition) {
     return super.createTryCatch(
         context,
-        realm.cleanups.new ProtectedBlock(tryBlock, false),
-        createExprBlock(new StopCheck(), catchBlock),
+        realm.cleanups.nodes.new ProtectedBlock(tryBlock, false),
+        createExprBlock(new StopCheck(), realm.cleanups.nodes.new CleanupBlock(catchBlock, false)),
         writeErrorVariable,
         blockScope,
         destructuring,
@@ -72,11 +72,13 @@ class ScriptNodeFactory extends NodeFactory {
   @Override
   public JavaScriptNode createTryFinally(JavaScriptNode tryBlock, JavaScriptNode finallyBlock) {
     // Loops and patterns have finally blocks of their own, which are not in the source.
+    if (!finallyBlock.hasSourceSection()) {
+      return super.createTryFinally(tryBlock, createExprBlock(new StopCheck(), finallyBlock));
+    }
+    CleanupNodes nodes = realm.cleanups.nodes;
     return super.createTryFinally(
-        finallyBlock.hasSourceSection()
-            ? realm.cleanups.new ProtectedBlock(tryBlock, true)
-            : tryBlock,
-        createExprBlock(new StopCheck(), finallyBlock));
+        nodes.new ProtectedBlock(tryBlock, true),
+        createExprBlock(new StopCheck(), nodes.new CleanupBlock(finallyBlock, true)));
   }
 
   @Override

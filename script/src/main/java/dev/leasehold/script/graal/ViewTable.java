@@ -21,9 +21,14 @@ import org.jspecify.annotations.Nullable;
 public final class ViewTable {
   private static final NodeView[] NO_VIEWS = {};
 
+  /** Keeps the cost of {@link #computeChangeStamp} in one step from being quadratic. */
+  private static final int MAX_SCANNED_VIEW_COUNT = 200_000;
+
   final ViewFactory factory;
   private NodeView[] views = NO_VIEWS;
   private int viewCount;
+  private int writeCount;
+  private int scannedViewCount;
   private @Nullable Transaction transaction;
   private @Nullable String readOnlyScope;
   private AdoptedObject.@Nullable Lookup latestLookup;
@@ -38,6 +43,8 @@ public final class ViewTable {
   public void beginStep(Transaction stepTransaction, @Nullable String scope) {
     transaction = stepTransaction;
     readOnlyScope = scope;
+    writeCount = 0;
+    scannedViewCount = 0;
     for (int index = 0; index < viewCount; index++) {
       views[index].node.viewIndex = index;
       views[index].refresh();
@@ -54,6 +61,25 @@ public final class ViewTable {
         throw error.prependPath(views[index].node.findPath());
       }
     }
+  }
+
+  /**
+   * Returns 0 until the step writes, and then a value that differs if it may have written again.
+   */
+  public long computeChangeStamp() {
+    if (scannedViewCount > MAX_SCANNED_VIEW_COUNT + 16L * viewCount) {
+      return ++writeCount;
+    }
+    scannedViewCount += viewCount;
+    applyPendingWrite();
+    long stamp = writeCount;
+    for (int index = 0; index < viewCount; index++) {
+      if (views[index] instanceof RecordView view && view.hasKeyChanges()) {
+        stamp += view.hashKeyChanges();
+        scannedViewCount += view.getShape().getPropertyCount();
+      }
+    }
+    return stamp;
   }
 
   public int size() {
@@ -145,6 +171,9 @@ public final class ViewTable {
           new InvalidValueException("is read-only in " + readOnlyScope)
               .prependPath(node.findPath())
               .getMessage());
+    }
+    if (node.isSaved() || !(findView(node) instanceof NodeView view && view.isLocal())) {
+      writeCount++;
     }
     return requireNonNull(transaction);
   }

@@ -34,6 +34,11 @@ public sealed interface LogEntry {
       byte[] changes)
       implements LogEntry {}
 
+  /**
+   * Sets the inputs of the handler's next steps, which need a replay. Each step takes the first.
+   */
+  record Deferral(long handlerId, List<StepInput> inputs) implements LogEntry {}
+
   record Finish(long handlerId) implements LogEntry {}
 
   /** A plan or commit was aborted, so the handler fails when it is next resumed. */

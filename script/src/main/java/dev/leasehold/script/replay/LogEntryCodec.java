@@ -9,6 +9,8 @@ import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.Invocation;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,16 +30,20 @@ public final class LogEntryCodec {
   private static final int FINISH = 4;
   private static final int STOP = 5;
   private static final int SUSPENSION = 6;
+  private static final int DEFERRAL = 7;
 
   private static final int START = 0;
   private static final int RESOLVE = 1;
   private static final int REJECT = 2;
   private static final int PLAN = 3;
   private static final int COMMIT = 4;
+  private static final int RERUN = 5;
+  private static final int CANCEL = 6;
 
   private static final int NUMERIC = 0;
   private static final int IDS = 1;
   private static final int INVALID_ARGUMENT = 2;
+  private static final int CHECKSUM = 3;
 
   private LogEntryCodec() {}
 
@@ -55,6 +61,10 @@ public final class LogEntryCodec {
       writeStep(output, step);
     } else if (entry instanceof LogEntry.Finish finish) {
       writeHeader(output, FINISH, finish.handlerId());
+    } else if (entry instanceof LogEntry.Deferral deferral) {
+      writeHeader(output, DEFERRAL, deferral.handlerId());
+      output.writeInt(deferral.inputs().size());
+      deferral.inputs().forEach(input -> writeInput(output, input));
     } else if (entry instanceof LogEntry.Stop stop) {
       writeHeader(output, STOP, stop.handlerId());
       FAILURE_CODEC.write(output, stop.failure());
@@ -84,6 +94,10 @@ public final class LogEntryCodec {
               input.readBoolean(),
               input.readBytes());
       case FINISH -> new LogEntry.Finish(input.readLong());
+      case DEFERRAL ->
+          new LogEntry.Deferral(
+              input.readLong(),
+              Stream.generate(() -> readInput(input)).limit(input.readLength()).toList());
       case STOP -> new LogEntry.Stop(input.readLong(), FAILURE_CODEC.read(input));
       default -> throw new DecodingException("Unknown log entry type " + type);
     };
@@ -147,6 +161,11 @@ public final class LogEntryCodec {
     } else if (input instanceof StepInput.Reject reject) {
       writeHeader(output, REJECT, reject.operationIndex());
       FAILURE_CODEC.write(output, reject.failure());
+    } else if (input instanceof StepInput.Rerun rerun) {
+      writeRerun(output, rerun);
+    } else if (input instanceof StepInput.Cancel cancel) {
+      output.writeByte(CANCEL);
+      FAILURE_CODEC.write(output, cancel.failure());
     } else if (input instanceof StepInput.Plan plan) {
       writeHeader(output, PLAN, plan.operationIndex());
     } else {
@@ -154,13 +173,45 @@ public final class LogEntryCodec {
     }
   }
 
+  private static void writeRerun(ByteWriter output, StepInput.Rerun rerun) {
+    output.writeByte(RERUN);
+    writeInput(output, rerun.input());
+    FAILURE_CODEC.write(output, rerun.failure());
+    output.writeInt(rerun.segmentIds().size());
+    rerun.segmentIds().forEach(output::writeLong);
+    output.writeInt(rerun.caughtValues().size());
+    rerun
+        .caughtValues()
+        .forEach(
+            (catchNumber, json) -> {
+              output.writeInt(catchNumber);
+              output.writeString(json);
+            });
+  }
+
+  private static StepInput readRerun(ByteReader input) {
+    StepInput original = readSimpleInput(input, input.readByte());
+    Failure failure = FAILURE_CODEC.read(input);
+    List<Long> segmentIds = Stream.generate(input::readLong).limit(input.readLength()).toList();
+    Map<Integer, String> caughtValues = new TreeMap<>();
+    for (int count = input.readLength(); count > 0; count--) {
+      caughtValues.put(input.readInt(), input.readString());
+    }
+    return new StepInput.Rerun(original, failure, segmentIds, caughtValues);
+  }
+
   private static StepInput readInput(ByteReader input) {
     int type = input.readByte();
+    return type == RERUN ? readRerun(input) : readSimpleInput(input, type);
+  }
+
+  private static StepInput readSimpleInput(ByteReader input, int type) {
     return switch (type) {
       case START -> StepInput.START;
       case RESOLVE -> new StepInput.Resolve(input.readInt(), input.readBytes());
       case REJECT -> new StepInput.Reject(input.readInt(), FAILURE_CODEC.read(input));
       case PLAN -> new StepInput.Plan(input.readInt());
+      case CANCEL -> new StepInput.Cancel(FAILURE_CODEC.read(input));
       case COMMIT -> new StepInput.Commit(input.readInt());
       default -> throw new DecodingException("Unknown step input type " + type);
     };
@@ -169,6 +220,9 @@ public final class LogEntryCodec {
   private static void writeObservation(ByteWriter output, Observation observation) {
     if (observation instanceof Observation.Numeric number) {
       writeHeader(output, NUMERIC, number.value());
+    } else if (observation instanceof Observation.Checksum checksum) {
+      writeHeader(output, CHECKSUM, checksum.layout());
+      output.writeInt(checksum.value());
     } else if (observation instanceof Observation.Ids ids) {
       writeHeader(output, IDS, ids.values().size());
       ids.values().forEach(output::writeString);
@@ -188,6 +242,7 @@ public final class LogEntryCodec {
             case IDS ->
                 new Observation.Ids(
                     Stream.generate(input::readString).limit(input.readLength()).toList());
+            case CHECKSUM -> new Observation.Checksum(input.readInt(), input.readInt());
             case INVALID_ARGUMENT -> new Observation.InvalidArgument(input.readString());
             default -> throw new DecodingException("Unknown observation type " + type);
           };

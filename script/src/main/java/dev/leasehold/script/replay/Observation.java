@@ -8,6 +8,11 @@ public sealed interface Observation {
 
   record Ids(List<String> values) implements Observation {}
 
+  /**
+   * A hash of the handler's values at the end of the step, comparable within one {@code layout}.
+   */
+  record Checksum(int layout, int value) implements Observation {}
+
   /** The host refused the script's arguments. */
   record InvalidArgument(String message) implements Observation {}
 }

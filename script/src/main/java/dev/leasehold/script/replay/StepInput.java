@@ -1,6 +1,8 @@
 package dev.leasehold.script.replay;
 
 import dev.leasehold.protocol.object.ObjectReply.Failure;
+import java.util.List;
+import java.util.Map;
 
 /** What makes a handler run a step. */
 public sealed interface StepInput {
@@ -15,4 +17,18 @@ public sealed interface StepInput {
   record Plan(int operationIndex) implements StepInput {}
 
   record Commit(int operationIndex) implements StepInput {}
+
+  /**
+   * Repeats a step that ended with {@code failure}, and unwinds before the changes that must not
+   * stay.
+   *
+   * @param segmentIds where unwinding begins; see {@code StepTrace}
+   * @param caughtValues what each {@code catch} received, as JSON; empty if that was too long
+   */
+  record Rerun(
+      StepInput input, Failure failure, List<Long> segmentIds, Map<Integer, String> caughtValues)
+      implements StepInput {}
+
+  /** Runs each open {@code finally}, and ends the handler with {@code failure}. */
+  record Cancel(Failure failure) implements StepInput {}
 }

@@ -72,6 +72,10 @@ public abstract sealed class Node permits ObjectNode, ArrayNode, SortedMapNode, 
   /** Applies what {@link Change#encode} wrote. */
   abstract void applyOperations(Transaction transaction, ValueDecoder decoder);
 
+  public final long getId() {
+    return id;
+  }
+
   public final boolean isSaved() {
     return id != 0;
   }

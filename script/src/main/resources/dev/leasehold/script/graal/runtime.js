@@ -176,3 +176,43 @@ export function createCallError(code, message, reason, details) {
 export function getCallErrorCode(value) {
   return value instanceof CallError ? String(value.code) : null;
 }
+
+/** @param {Function[]} functions @param {string} name */
+const listFunctionsNamed = (functions, name) => functions.filter((candidate) => candidate.name === name);
+
+/** @param {unknown} value */
+function isSerializable(value) {
+  try {
+    return JSON.stringify(value) !== undefined;
+  } catch {
+    return false;
+  }
+}
+
+/**
+ * Keeps the nearest class among the top-level `functions`, and the properties that JSON can hold.
+ * @param {any} value @param {Function[]} functions
+ */
+export function encodeThrownValue(value, functions) {
+  if (typeof value !== "object" || value === null || Array.isArray(value)) {
+    return JSON.stringify(isSerializable(value) ? { value } : {});
+  }
+  let prototype = Object.getPrototypeOf(value);
+  while (prototype && !functions.includes(prototype.constructor)) prototype = Object.getPrototypeOf(prototype);
+  const type = prototype?.constructor ?? Object;
+  return JSON.stringify({
+    className: type.name,
+    classIndex: listFunctionsNamed(functions, type.name).indexOf(type),
+    properties: Object.entries(Object.getOwnPropertyDescriptors(value)).filter(([, descriptor]) =>
+      isSerializable(descriptor.value),
+    ),
+  });
+}
+
+/** @param {string} text @param {Function[]} functions */
+export function decodeThrownValue(text, functions) {
+  const { value, className, classIndex, properties } = JSON.parse(text);
+  if (properties === undefined) return value;
+  const type = listFunctionsNamed(functions, className)[classIndex] ?? Object;
+  return Object.create(type.prototype, Object.fromEntries(properties));
+}

@@ -125,22 +125,32 @@ final class TestObject {
               ? plan.failure()
               : saveStep(instance.runCommit(operation.handlerId(), operation.index(), host));
       if (failure != null) {
-        return saveStep(instance.reject(operation.handlerId(), operation.index(), failure, host));
+        return finishStep(instance.reject(operation.handlerId(), operation.index(), failure, host));
       }
       host.effects.add("exchange " + plan.legs());
       result = "{\"exchangeId\":\"x\"}".getBytes(UTF_8);
     }
-    return saveStep(instance.resolve(operation.handlerId(), operation.index(), result, host));
+    return finishStep(instance.resolve(operation.handlerId(), operation.index(), result, host));
   }
 
   StepResult rejectOperation(int queueIndex, Failure failure) {
     TestHost.Operation operation = host.operations.remove(queueIndex);
-    return saveStep(instance.reject(operation.handlerId(), operation.index(), failure, host));
+    return finishStep(instance.reject(operation.handlerId(), operation.index(), failure, host));
   }
 
   /** Returns the state as JSON, with single quotes. */
   String getState() {
     return new String(instance.getStateJson(), UTF_8).replace('"', '\'');
+  }
+
+  /** Saves a step and, as a worker does, runs the steps that were deferred in its place. */
+  private StepResult finishStep(StepResult firstResult) {
+    StepResult result = saveStep(firstResult);
+    while (instance.findDeferredHandler() != 0) {
+      reload();
+      result = saveStep(instance.runDeferredStep(instance.findDeferredHandler(), host));
+    }
+    return result;
   }
 
   <T> T saveStep(T result) {

@@ -42,10 +42,14 @@ function forEachInvalidEntry(container, visit, visited = new Set([container])) {
 /** @param {any} ctx */
 const repairState = (ctx) => forEachInvalidEntry(ctx.state, (container, key) => (container[key] = "repaired"));
 
+/** Makes the engine's rerun of a failed turn unwind from here, which the reference assumes. @param {any} ctx */
+const addEffect = (ctx) => ctx.cancelTimer?.("timer");
+
 /** Returns `value` in a later turn. @param {any} ctx @param {any} [value] */
 async function echo(ctx, value) {
   repairState(ctx);
   await ctx.call("echo/1", "echo");
+  addEffect(ctx);
   return value;
 }
 

@@ -1,6 +1,6 @@
 // Runs generated programs in Node.js, on plain data, with the documented rules for turns. Each input line is a
 // program in base64. Each output line has the result of each of its methods, and the state after it.
-/* global require, process, Buffer, setImmediate, TEMPLATE, show, forEachInvalidEntry */
+/* global require, process, Buffer, setImmediate, TEMPLATE, PATTERN, show, forEachInvalidEntry */
 
 /** A constant is copied when it is stored. */
 // eslint-disable-next-line no-unused-vars
@@ -15,30 +15,93 @@ function copyTree(value) {
   return copy;
 }
 
-/** @param {(ctx: object) => Promise<string>} method @param {object} savedState */
-async function runHandler(method, savedState) {
-  const resolvers = [];
-  let cleanupTurn = -1;
+/**
+ * @typedef {object} Unwinding How a turn that has failed runs again.
+ * @property {number[]} catchIds The `catch` blocks that may run.
+ * @property {number} exitId The cleanup at whose end unwinding begins, or 0 for the start of the turn.
+ * @property {boolean} isCancellation
+ */
+
+/**
+ * Runs `method` from its start. Returns null after it has changed `unwindings`, whose keys are turn numbers.
+ * @param {(ctx: object) => Promise<string>} method @param {object} savedState @param {Map<number, Unwinding>} unwindings
+ */
+async function runAttempt(method, savedState, unwindings) {
+  const operations = [];
+  let turn = 0;
+  let cleanupCount = 0;
+  let isUnwinding = false;
   let result;
+  /** @type {Unwinding | undefined} */
+  let planned;
+  /** @type {Unwinding} */
+  let observed = { catchIds: [], exitId: 0, isCancellation: false };
+
+  /** @param {boolean} isCatch */
+  function createCleanup(isCatch) {
+    const id = ++cleanupCount;
+    const setupTurn = turn;
+    let entryTurn;
+    return {
+      enter() {
+        entryTurn = turn;
+        if (!isCatch || setupTurn === turn) return;
+        if (isUnwinding && !planned.catchIds.includes(id)) throw new Error("unwinding");
+        observed.catchIds.push(id);
+      },
+      /** @param {boolean} isCompensation Whether this is a `finally`, or a `catch` that rethrows. */
+      exit(isCompensation) {
+        if (isCompensation && entryTurn !== turn) observed.exitId = id;
+        isUnwinding ||= planned?.exitId === id;
+        if (isUnwinding && setupTurn !== turn) throw new Error("unwinding");
+      },
+    };
+  }
+
   const ctx = {
     state: copyTree(savedState),
-    turn: 0,
-    call: () => new Promise((resolve) => resolvers.push(resolve)),
-    enterCleanup(setupTurn) {
-      if (setupTurn !== ctx.turn) cleanupTurn = ctx.turn;
-    },
+    call: () => new Promise((resolve, reject) => operations.push({ resolve, reject })),
+    createCatch: () => createCleanup(true),
+    createFinally: () => createCleanup(false),
   };
+  PATTERN.lastIndex = 0;
   method(ctx).then(
-    (value) => (result = value),
-    () => (result = "failed"),
+    (value) => (result ??= value),
+    () => (result ??= "failed"),
   );
-  for (; ; ctx.turn++, resolvers.shift()()) {
+  for (let hasReplied = false; ;) {
     await new Promise(setImmediate);
-    let isUndone = result === "failed" && cleanupTurn !== ctx.turn;
-    forEachInvalidEntry(ctx.state, () => (isUndone = true));
-    if (isUndone) return { result: "failed", state: savedState };
+    for (; planned?.isCancellation && operations.length > 0; await new Promise(setImmediate)) {
+      turn++;
+      operations.shift().reject(new Error("unwinding"));
+    }
+    let isInvalid = false;
+    forEachInvalidEntry(ctx.state, () => (isInvalid = true));
+    const hasThrown = result === "failed" && !hasReplied;
+    if (hasThrown || isInvalid) {
+      if (turn === 0 || planned?.isCancellation) return { result: "failed", state: savedState };
+      unwindings.set(turn, hasThrown ? observed : { catchIds: [], exitId: 0, isCancellation: true });
+      return null;
+    }
     savedState = copyTree(ctx.state);
-    if (result !== undefined) return { result, state: savedState };
+    if (operations.length === 0) return { result, state: savedState };
+
+    planned = unwindings.get(++turn);
+    observed = { catchIds: [], exitId: 0, isCancellation: false };
+    if (planned) [result, hasReplied] = ["failed", true];
+    isUnwinding = planned?.exitId === 0;
+    const { resolve, reject } = operations.shift();
+    if (isUnwinding) reject(new Error("unwinding"));
+    else resolve();
+  }
+}
+
+/** @param {(ctx: object) => Promise<string>} method @param {object} savedState */
+async function runHandler(method, savedState) {
+  const unwindings = new Map();
+  for (;;) {
+    const outcome = await runAttempt(method, savedState, unwindings);
+    if (outcome) return outcome;
   }
 }
 

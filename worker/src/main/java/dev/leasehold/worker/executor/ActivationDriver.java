@@ -124,7 +124,7 @@ final class ActivationDriver implements Scheduler.Tasks {
         return false;
       }
     }
-    if (activation.isDeactivationRequested()) {
+    if (activation.isDeactivationRequested() || activation.getScript().needsReload()) {
       if (!activationsInBackoff.contains(activation)) {
         deactivateObject(activation);
       }

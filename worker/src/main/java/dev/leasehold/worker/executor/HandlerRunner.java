@@ -1,5 +1,6 @@
 package dev.leasehold.worker.executor;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.object.exchange.ExchangeAgent;
@@ -22,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 /** Starts and resumes handlers in the current turn, and routes each handler's reply. */
 final class HandlerRunner {
   static final byte[] NO_ARGUMENTS = {};
+
+  /** The reason in the dead letter of a handler that has replied, and so must not be retried. */
+  static final String UNHANDLED_REASON = "unhandled_rejection";
+
+  static final Failure OPERATOR_CANCELLATION =
+      Failure.createScriptError("An operator cancelled the handler");
 
   private final ExecutorContext context;
   private final TurnClock clock;
@@ -125,7 +132,7 @@ final class HandlerRunner {
     StepResult result;
     Failure failure = method.overruns.checkBudget(activation.objectId, clock.getNanoTime());
     if (failure != null) {
-      result = new StepResult(0, null, null, failure, true, false);
+      result = StepResult.createFailed(failure);
     } else {
       Invocation invocation =
           new Invocation(
@@ -276,14 +283,27 @@ final class HandlerRunner {
     return failure;
   }
 
-  /** Fails a suspended handler without running script. Returns false if it is gone. */
+  /**
+   * Fails a suspended handler. Each open {@code finally} runs, unless the object's scripts are
+   * blocked. Returns false if the handler is gone.
+   */
   boolean cancelHandler(long handlerId, Failure failure) {
     HandlerContext handler = enterHandler(handlerId);
     if (handler != null) {
+      ScriptInstance script = turn.getActivation().getScript();
       completeResumedStep(
-          handler, turn.getActivation().getScript().cancelHandler(handlerId, failure));
+          handler,
+          turn.getActivation().canResumeHandlers()
+              ? script.unwindHandler(handlerId, failure, host)
+              : script.cancelHandler(handlerId, failure));
     }
     return handler != null;
+  }
+
+  /** See {@link ScriptInstance#runDeferredStep}. */
+  void runDeferredStep(long handlerId) {
+    HandlerContext handler = requireNonNull(enterHandler(handlerId));
+    completeResumedStep(handler, turn.getActivation().getScript().runDeferredStep(handlerId, host));
   }
 
   /**
@@ -301,7 +321,7 @@ final class HandlerRunner {
                     activation.objectId,
                     context.limits().maxRetainedLogBytes() >> 10));
     cancelHandler(oldest.id(), failure);
-    if (oldest.hasReplied()) {
+    if (oldest.hasReplied() && !activation.canResumeHandlers()) {
       host.log(ScriptLogEntry.SCRIPT_ERROR, failure.message());
     }
   }
@@ -459,6 +479,9 @@ final class HandlerRunner {
     } else if (result.result() != null) {
       sendResult(handler.replyAddress(), result.result());
     }
+    if (result.unhandledFailure() != null) {
+      reportUnhandledFailure(handler, result.unhandledFailure());
+    }
     if (handler.replyAddress() instanceof ReplyAddress.Tick) {
       activation.endTickStep(!result.finished());
     }
@@ -476,6 +499,25 @@ final class HandlerRunner {
     if (result.attachment() != null
         && (failure != null || (result.finished() && agent.hasOpenWork()))) {
       turn.defer(() -> agent.abortExchanges(exchanges, result.handlerId()));
+    }
+  }
+
+  private void reportUnhandledFailure(HandlerContext handler, Failure failure) {
+    boolean isQuery =
+        handler.replyAddress() instanceof ReplyAddress.UnloggedQuery
+            || handler.replyAddress() instanceof ReplyAddress.ClientRead;
+    if (!isQuery && !failure.equals(OPERATOR_CANCELLATION)) {
+      addDeadLetter(
+          null,
+          handler.method(),
+          "null".getBytes(UTF_8),
+          handler.chain().callId(),
+          new Failure(
+              ErrorCode.SCRIPT_ERROR,
+              "Unhandled after the handler had returned: " + failure.message(),
+              UNHANDLED_REASON,
+              failure.details()),
+          /* isHook= */ false);
     }
   }
 

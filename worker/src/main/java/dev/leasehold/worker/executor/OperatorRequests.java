@@ -97,8 +97,7 @@ final class OperatorRequests {
 
   private @Nullable Failure cancelHandler(Activation activation, long handlerId) {
     activation.mailbox.restoreHeld();
-    return handlers.cancelHandler(
-            handlerId, Failure.createScriptError("An operator cancelled the handler"))
+    return handlers.cancelHandler(handlerId, HandlerRunner.OPERATOR_CANCELLATION)
         ? null
         : RequestFailures.createNotFound(
             activation.objectId + " has no suspended handler " + handlerId);

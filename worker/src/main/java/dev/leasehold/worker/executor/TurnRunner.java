@@ -73,7 +73,14 @@ final class TurnRunner {
   /** Returns false if there was nothing to run. */
   boolean runTurn(Activation activation, boolean isForInputs) {
     advanceMigrationWait(activation);
-    if (logLimit.checkExceeded(activation)) {
+    long deferredHandlerId = activation.getScript().findDeferredHandler();
+    if (deferredHandlerId != 0 && activation.canResumeHandlers()) {
+      turn.begin(activation);
+      handlers.runDeferredStep(deferredHandlerId);
+      turn.finish();
+      return true;
+    }
+    if (logLimit.checkExceeded(activation) && !activation.isLocked()) {
       turn.begin(activation);
       handlers.expireOldestHandler();
       turn.finish();
@@ -384,7 +391,9 @@ final class TurnRunner {
     return switch (input) {
       case Input.FromQuery _ -> true;
       case Input.FromClient call ->
-          runsScript(call.request()) || call.request() instanceof ObjectRequest.Edit;
+          runsScript(call.request())
+              || call.request() instanceof ObjectRequest.Edit
+              || call.request() instanceof ObjectRequest.CancelHandler;
       case Input.FromObject message ->
           switch (message.message()) {
             case ObjectMessage.Request _ -> true;
@@ -486,6 +495,15 @@ final class TurnRunner {
               invoke.arguments(),
               invoke.subject(),
               null);
+      case ObjectRequest.RetryDeadLetter(DeadLetterContent letter)
+          when letter.failure().code() == ErrorCode.SCRIPT_ERROR
+              && HandlerRunner.UNHANDLED_REASON.equals(letter.failure().reason()) ->
+          turn.replyToRead(
+              input.deliveryId(),
+              RequestFailures.createRefusal(
+                  "not_retryable",
+                  letter.method()
+                      + " had already returned, so a retry would repeat its changes; discard the dead letter"));
       case ObjectRequest.RetryDeadLetter(DeadLetterContent letter) ->
           invokeForClient(
               input,

@@ -6,11 +6,13 @@ import com.oracle.truffle.js.runtime.JSRuntime;
 import com.oracle.truffle.js.runtime.builtins.JSErrorObject;
 import com.oracle.truffle.js.runtime.builtins.JSFunction;
 import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
+import dev.leasehold.script.graal.Cleanup;
 import dev.leasehold.script.graal.Execution;
 import dev.leasehold.script.graal.FunctionCode;
 import dev.leasehold.script.graal.Realm;
 import dev.leasehold.script.graal.ScriptErrors;
 import dev.leasehold.script.graal.Values;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The superclass of generated classes. A generated class depends on no realm; each instance holds
@@ -44,12 +46,25 @@ public abstract class CompiledCode extends FunctionCode {
     realm.leaveCall();
   }
 
-  public final Object getStepToken() {
-    return realm.cleanups.getStepToken();
+  /** Returns null unless {@code canSuspend} is true. */
+  public final @Nullable Object createCatch(Object canSuspend) {
+    return (Boolean) canSuspend ? realm.cleanups.createCleanup(false) : null;
   }
 
-  public final void enterCleanup(Object setupToken) {
-    realm.cleanups.enterCleanup(setupToken);
+  public final Object createFinally() {
+    return realm.cleanups.createCleanup(true);
+  }
+
+  public final Object selectCaughtValue(Cleanup cleanup, Object thrown) {
+    return realm.cleanups.selectCaughtValue(cleanup, thrown);
+  }
+
+  public final void enterCleanup(Cleanup cleanup) {
+    realm.cleanups.enterCleanup(cleanup);
+  }
+
+  public final void exitCleanup(Cleanup cleanup, Object completion) {
+    realm.cleanups.exitCleanup(cleanup, completion);
   }
 
   public final Object beginAsyncCall(Object function) {

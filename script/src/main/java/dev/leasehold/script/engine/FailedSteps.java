@@ -1,0 +1,65 @@
+package dev.leasehold.script.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.script.graal.CleanupTracker;
+import dev.leasehold.script.graal.StepTrace;
+import dev.leasehold.script.replay.StepInput;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Decides what remains of a step in which the script threw. The changes of an earlier step's {@code
+ * catch} and {@code finally} stay, and so do those of sibling callbacks after the reply. If other
+ * changes must go, so must their local variables, which only a replay can restore. The step is then
+ * undone, and becomes a {@link StepInput.Rerun}. See journal/failed-turns.md.
+ */
+final class FailedSteps {
+  private static final int MAX_CAUGHT_VALUES_LENGTH = 4 << 20;
+
+  private FailedSteps() {}
+
+  /**
+   * {@code lateRejections} is empty unless the failure is an unhandled rejection after the reply.
+   */
+  static void undoFailedChanges(Step step, List<?> lateRejections) {
+    CleanupTracker cleanups = step.release.realm.cleanups;
+    StepTrace trace = cleanups.getTrace();
+    if (trace == null) {
+      step.undo();
+      return;
+    }
+    List<Long> changes = trace.listChanges();
+    List<Long> failedChanges =
+        lateRejections.isEmpty() ? changes : trace.listChangesLeadingTo(lateRejections);
+    boolean hasPartToKeep = cleanups.hasRunCleanup() || failedChanges.size() < changes.size();
+    if (failedChanges.isEmpty() && hasPartToKeep) {
+      return;
+    }
+    if (!failedChanges.isEmpty() && (hasPartToKeep || step.hadOpenFinally)) {
+      step.rerun =
+          createRerun(step, lateRejections.isEmpty() ? changes.subList(0, 1) : failedChanges);
+    }
+    step.undo();
+  }
+
+  private static StepInput.Rerun createRerun(Step step, List<Long> segmentIds) {
+    StepInput input = step.input;
+    List<Long> allSegmentIds = new ArrayList<>(segmentIds);
+    // A rerun can take another path, because it sees another time and other random numbers.
+    if (input instanceof StepInput.Rerun previous) {
+      input = previous.input();
+      allSegmentIds.addAll(previous.segmentIds());
+    }
+    Map<Integer, String> caughtValues = new TreeMap<>();
+    long totalLength = 0;
+    for (var caught : step.release.realm.cleanups.listCaughtValues().entrySet()) {
+      String text = step.release.failures.encodeThrownValue(step.release, caught.getValue());
+      totalLength += text.length();
+      caughtValues.put(caught.getKey(), totalLength > MAX_CAUGHT_VALUES_LENGTH ? "" : text);
+    }
+    return new StepInput.Rerun(input, requireNonNull(step.failure), allSegmentIds, caughtValues);
+  }
+}

@@ -1,0 +1,43 @@
+package dev.leasehold.script.graal;
+
+import org.jspecify.annotations.Nullable;
+
+/** One execution of a {@code catch} or {@code finally}, as a block or a promise callback. */
+public final class Cleanup {
+  /** The cleanups of one handler. */
+  public static final class Counts {
+    /** Also numbers them. Compiled and interpreted code count the same ones. */
+    int catchCount;
+
+    int openFinallyCount;
+
+    public boolean isEmpty() {
+      return catchCount == 0 && openFinallyCount == 0;
+    }
+
+    /** Returns whether a {@code finally} is set up and has not ended. */
+    public boolean hasOpenFinally() {
+      return openFinallyCount > 0;
+    }
+  }
+
+  /** 0 for a {@code finally}. */
+  final int catchNumber;
+
+  final long setupStep;
+  long entryStep;
+
+  /** Whether its entry began a segment, which its exit must end. */
+  boolean ownsSegment;
+
+  @Nullable Object caughtValue;
+
+  Cleanup(int catchNumber, long setupStep) {
+    this.catchNumber = catchNumber;
+    this.setupStep = setupStep;
+  }
+
+  boolean isFinally() {
+    return catchNumber == 0;
+  }
+}

@@ -1,0 +1,150 @@
+package dev.leasehold.script.graal;
+
+import com.oracle.truffle.api.exception.AbstractTruffleException;
+import com.oracle.truffle.api.frame.VirtualFrame;
+import com.oracle.truffle.api.instrumentation.Tag;
+import com.oracle.truffle.api.nodes.ControlFlowException;
+import com.oracle.truffle.js.nodes.JavaScriptNode;
+import com.oracle.truffle.js.nodes.control.ResumableNode;
+import com.oracle.truffle.js.nodes.control.YieldException;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reports the interpreter's {@code try} statements to a {@link CleanupTracker}. GraalJS calls
+ * {@code resume} instead of {@code execute} on a node that can suspend, also the first time.
+ */
+@SuppressWarnings("ReferenceEquality") // Script values have identity.
+final class CleanupNodes {
+  private final CleanupTracker tracker;
+
+  /** Passed from a {@link ProtectedBlock} to the {@link CleanupBlock} that runs next. */
+  private @Nullable Cleanup nextCleanup;
+
+  CleanupNodes(CleanupTracker tracker) {
+    this.tracker = tracker;
+  }
+
+  void discardNextCleanup() {
+    nextCleanup = null;
+  }
+
+  private @Nullable Cleanup takeNextCleanup() {
+    Cleanup cleanup = nextCleanup;
+    nextCleanup = null;
+    return cleanup;
+  }
+
+  /** The block after {@code try}. */
+  final class ProtectedBlock extends JavaScriptNode implements ResumableNode.WithObjectState {
+    @Child private JavaScriptNode body;
+    private final boolean hasFinally;
+
+    ProtectedBlock(JavaScriptNode body, boolean hasFinally) {
+      this.body = body;
+      this.hasFinally = hasFinally;
+    }
+
+    @Override
+    public Object execute(VirtualFrame frame) {
+      return body.execute(frame);
+    }
+
+    @Override
+    public Object resume(VirtualFrame frame, int stateSlot) {
+      Cleanup cleanup =
+          getStateAndReset(frame, stateSlot) instanceof Cleanup saved
+              ? saved
+              : tracker.createCleanup(hasFinally);
+      boolean entersCleanup = hasFinally;
+      try {
+        return body.execute(frame);
+      } catch (YieldException suspension) {
+        setState(frame, stateSlot, cleanup);
+        entersCleanup = false;
+        throw suspension;
+      } catch (AbstractTruffleException | StackOverflowError error) {
+        entersCleanup = true;
+        Object thrown = hasFinally ? null : ScriptErrors.getThrownValue(error);
+        if (thrown == null) {
+          throw error;
+        }
+        Object caught = tracker.selectCaughtValue(cleanup, thrown);
+        if (caught != thrown) {
+          throw Values.createThrow(caught);
+        }
+        throw error;
+      } finally {
+        if (entersCleanup) {
+          nextCleanup = cleanup;
+        }
+      }
+    }
+
+    @Override
+    protected JavaScriptNode copyUninitialized(Set<Class<? extends Tag>> materializedTags) {
+      return new ProtectedBlock(cloneUninitialized(body, materializedTags), hasFinally);
+    }
+  }
+
+  /** The block after {@code catch} or {@code finally}. */
+  final class CleanupBlock extends JavaScriptNode implements ResumableNode.WithObjectState {
+    @Child private JavaScriptNode body;
+    private final boolean isFinally;
+
+    CleanupBlock(JavaScriptNode body, boolean isFinally) {
+      this.body = body;
+      this.isFinally = isFinally;
+    }
+
+    @Override
+    public Object execute(VirtualFrame frame) {
+      Cleanup cleanup = takeNextCleanup();
+      tracker.enterCleanup(cleanup);
+      return executeBody(frame, cleanup);
+    }
+
+    @Override
+    public Object resume(VirtualFrame frame, int stateSlot) {
+      Cleanup cleanup = takeNextCleanup();
+      if (getStateAndReset(frame, stateSlot) instanceof Cleanup saved) {
+        cleanup = saved;
+      } else {
+        if (cleanup == null && isFinally) {
+          cleanup = tracker.createCleanup(true);
+        }
+        tracker.enterCleanup(cleanup);
+      }
+      try {
+        return executeBody(frame, cleanup);
+      } catch (YieldException suspension) {
+        if (cleanup != null) {
+          setState(frame, stateSlot, cleanup);
+        }
+        throw suspension;
+      }
+    }
+
+    private Object executeBody(VirtualFrame frame, @Nullable Cleanup cleanup) {
+      if (cleanup == null) {
+        return body.execute(frame);
+      }
+      Object result;
+      try {
+        result = body.execute(frame);
+      } catch (YieldException suspension) {
+        throw suspension;
+      } catch (ControlFlowException | AbstractTruffleException completion) {
+        tracker.exitCleanup(cleanup, completion);
+        throw completion;
+      }
+      tracker.exitCleanup(cleanup, null);
+      return result;
+    }
+
+    @Override
+    protected JavaScriptNode copyUninitialized(Set<Class<? extends Tag>> materializedTags) {
+      return new CleanupBlock(cloneUninitialized(body, materializedTags), isFinally);
+    }
+  }
+}

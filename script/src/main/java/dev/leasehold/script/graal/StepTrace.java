@@ -1,0 +1,125 @@
+package dev.leasehold.script.graal;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records which parts of a step changed the state or had effects. A <b>segment</b> begins with each
+ * promise job, and at the entry and exit of an earlier step's {@link Cleanup}. Its parent is the
+ * segment that enqueued the job, or that precedes it in the job.
+ */
+public final class StepTrace {
+  static final class Segment {
+    private final @Nullable Segment parent;
+
+    /** A hash of the path from the root, so it does not depend on other branches. */
+    final long id;
+
+    private int childCount;
+    boolean isCleanup;
+    boolean isUnwinding;
+
+    private Segment(@Nullable Segment parent) {
+      this.parent = parent;
+      id = parent == null ? 0 : (parent.id + ++parent.childCount) * 0x9E3779B97F4A7C15L;
+      isUnwinding = parent != null && parent.isUnwinding;
+    }
+  }
+
+  private final LongSupplier changeStamps;
+  private long changeStamp;
+  Segment current = new Segment(null);
+  private final ArrayDeque<Segment> queuedJobs = new ArrayDeque<>(2);
+  private final List<Segment> changedSegments = new ArrayList<>(0);
+  private @Nullable Map<Object, Segment> segmentsByRejection;
+
+  /**
+   * {@code changeStamps} returns 0 at first, and another value after each state change or effect.
+   */
+  public StepTrace(LongSupplier changeStamps) {
+    this.changeStamps = changeStamps;
+  }
+
+  /** {@code queuedJobCount} excludes the job that begins. */
+  void beginJob(int queuedJobCount) {
+    endSegment(queuedJobCount + 1);
+    current = queuedJobs.removeFirst();
+  }
+
+  void splitJob(int queuedJobCount) {
+    endSegment(queuedJobCount);
+    current = new Segment(current);
+  }
+
+  private void endSegment(int queuedJobCount) {
+    while (queuedJobs.size() < queuedJobCount) {
+      queuedJobs.add(new Segment(current));
+    }
+    // The root only settles a promise.
+    long stamp = current.parent == null ? changeStamp : changeStamps.getAsLong();
+    if (stamp != changeStamp) {
+      changeStamp = stamp;
+      changedSegments.add(current);
+    }
+  }
+
+  /** Attributes the current segment and its ancestors to a cleanup that has awaited them. */
+  void markAncestorsAsCleanup() {
+    for (Segment segment = current; segment != null; segment = segment.parent) {
+      segment.isCleanup = true;
+    }
+  }
+
+  void recordRejection(Object promise) {
+    if (segmentsByRejection == null) {
+      segmentsByRejection = new IdentityHashMap<>(2);
+    }
+    segmentsByRejection.put(promise, current);
+  }
+
+  /** Lists the IDs of the segments outside cleanups that made changes, in order of execution. */
+  public List<Long> listChanges() {
+    return listOrdinaryChanges().stream().map(segment -> segment.id).toList();
+  }
+
+  /**
+   * Lists those of {@link #listChanges} that led to one of {@code rejectedPromises}, and to no
+   * change in another branch.
+   */
+  public List<Long> listChangesLeadingTo(List<?> rejectedPromises) {
+    Set<Segment> failed = new HashSet<>();
+    if (segmentsByRejection != null) {
+      for (Object promise : rejectedPromises) {
+        addAncestors(segmentsByRejection.get(promise), failed);
+      }
+    }
+    List<Segment> changes = listOrdinaryChanges();
+    Set<Segment> kept = new HashSet<>();
+    changes.stream()
+        .filter(segment -> !failed.contains(segment))
+        .forEach(segment -> addAncestors(segment, kept));
+    return changes.stream()
+        .filter(segment -> !kept.contains(segment))
+        .map(segment -> segment.id)
+        .toList();
+  }
+
+  private List<Segment> listOrdinaryChanges() {
+    endSegment(0);
+    return changedSegments.stream().filter(segment -> !segment.isCleanup).toList();
+  }
+
+  private static void addAncestors(@Nullable Segment first, Set<Segment> segments) {
+    Segment segment = first;
+    while (segment != null && segments.add(segment)) {
+      segment = segment.parent;
+    }
+  }
+}

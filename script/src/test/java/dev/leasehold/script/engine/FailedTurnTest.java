@@ -1,0 +1,105 @@
+package dev.leasehold.script.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.script.HandlerKind;
+import dev.leasehold.script.LoadedRelease;
+import dev.leasehold.script.StepResult;
+import java.util.Base64;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What remains of a turn that fails, and of a handler that is cancelled. */
+@ParameterizedClass
+@CsvSource({"true, NEVER", "true, FROM_SNAPSHOTS", "false, FROM_DELTAS"})
+class FailedTurnTest {
+  private static final String SOURCE = TestObject.readResource("failed-turns.js");
+  private static final LoadedRelease COMPILED =
+      TestObject.compile(new GraalEngine(null, true), SOURCE);
+  private static final LoadedRelease INTERPRETED =
+      TestObject.compile(new GraalEngine(null, false), SOURCE);
+
+  /** Version 0.2.0 has saved the whole failed turn of {@code failOneBranch}, with its mint. */
+  private static final String LOG_OF_0_2_0 =
+      "EAASAQMHAgABDmVudHJpZXMIAwAAAQEGAQECDWZhaWxPbmVCcmFuY2gCe30AAAEqAwEAAICmpR8AAAMBAQACe30BAOgHmYOIBgEQAwIAAQEABg5maW5hbGx5AA==";
+
+  private final TestObject object;
+
+  FailedTurnTest(boolean isCompiled, ReloadMode mode) {
+    object = new TestObject(isCompiled ? COMPILED : INTERPRETED, mode);
+  }
+
+  @AfterEach
+  void leavesNoHandler() {
+    object.reload();
+    assertThat(object.instance.listHandlers()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          finallyBlock              | 0  | 'finally'
+          finallyCallback           | 0  | 'finally'
+          refundUnderLocalFlag      | 10 | 'finally'
+          failAfterFinally          | 0  | true
+          failAfterCatch            | 0  | 'callee'
+          skipCatchOfSuccessfulCall | 0  | 'finally'
+          catchOwnClass             | 0  | 'sword 3'
+          awaitInCleanups           | 0  | 'catch','finally'
+          awaitLocalValueInFinally  | 0  | 'callback','finally'
+          failOneBranch             | 0  | 'finally','sibling'
+          """)
+  void savesOnlyCleanup(String method, long expectedBalance, String expectedEntries) {
+    Failure failure = object.run(HandlerKind.METHOD, method, "{}").failure();
+    assertThat(failure.reason()).as(failure.message()).isEqualTo("no");
+    assertThat(object.getState()).isEqualTo("{'entries':[" + expectedEntries + "]}");
+    assertThat(object.host.balance).isEqualTo(expectedBalance);
+    assertThat(object.host.logLines).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"leaveInvalidState, NaN", "awaitForever, nothing can settle"})
+  void runsFinallyOfHandlerThatRuntimeEnds(String method, String expectedMessage) {
+    assertThat(object.callExpectingFailure(method)).contains(expectedMessage);
+    assertThat(object.getState()).isEqualTo("{'entries':['finally']}");
+  }
+
+  @Test
+  void runsOnlyFinallyOfCancelledHandler() {
+    long handlerId = object.start("waitForCancellation").handlerId();
+    Failure cancellation = Failure.createScriptError("cancelled");
+    StepResult result =
+        object.saveStep(object.instance.unwindHandler(handlerId, cancellation, object.host));
+
+    assertThat(result.failure()).isEqualTo(cancellation);
+    assertThat(object.getState()).isEqualTo("{'entries':['finally callback','finally']}");
+    assertThat(object.host.operations.getLast().target()).isEqualTo("lock/1");
+    assertThat(object.host.balance).isZero();
+  }
+
+  @Test
+  void undoesOnlyRejectedCallbacksAfterReply() {
+    assertThat(object.start("rejectAfterReply").result()).isNotNull();
+    assertThat(object.completeOperation(0).unhandledFailure().reason()).isEqualTo("no");
+    assertThat(object.completeOperation(0).unhandledFailure()).isNull();
+    assertThat(object.getState()).isEqualTo("{'entries':['shared','finally']}");
+    assertThat(object.host.balance).isEqualTo(3);
+  }
+
+  @Test
+  void replaysFailedTurnThatEarlierVersionSaved() {
+    object.host.releases.put(1, COMPILED);
+    object.sections.clear();
+    object.sections.add(Base64.getDecoder().decode(LOG_OF_0_2_0));
+    object.reload();
+    object.saveStep(object.instance.resolve(1, 1, new byte[0], object.host));
+    assertThat(object.getState()).isEqualTo("{'entries':['finally','sibling']}");
+  }
+}

@@ -1,0 +1,68 @@
+package dev.leasehold.script.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.protocol.release.ModulePaths;
+import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.script.ScriptEngine;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MutableModuleReplayTest {
+  private static final Map<String, String> SOURCES =
+      Map.of(
+          ModulePaths.SETTINGS_FILE,
+          "{\"mutableModules\": [\"scripts/lib/cache.js\"]}",
+          "scripts/lib/cache.js",
+          """
+          let count = 0;
+          const paths = new Map();
+          export const getNext = () => ++count;
+          export const findPath = (goal) => paths.get(goal) ?? paths.set(goal, [0, goal]).get(goal);
+          """,
+          "scripts/test.js",
+          """
+          import { defineObject } from 'leasehold';
+          import { findPath, getNext } from './lib/cache.js';
+          const ITEMS = [{ price: 1 }, { price: 2 }];
+          const wait = (ctx) => ctx.call('echo/1', 'echo');
+          async function hold(ctx, value) { await wait(ctx); return value; }
+          export default defineObject({ methods: {
+            variable: (ctx) => hold(ctx, getNext()),
+            property: (ctx) => hold(ctx, { list: [new Map([['key', `${getNext()}`]])] }),
+            constant: (ctx) => hold(ctx, ITEMS[getNext() % 2]),
+            operand: async (ctx) => [getNext(), await wait(ctx)],
+            closure(ctx) { const value = getNext(); return wait(ctx).then(() => value); },
+            combinator: (ctx) => Promise.all([getNext(), wait(ctx)]),
+            async iterator(ctx) { for (const value of [0, getNext()]) await hold(ctx, value); },
+            async cache(ctx) {
+              const held = [findPath(7), (ctx.state.bag = { list: [] }), new Error('x'), new Date(), Math.random()];
+              for (const step of held[0]) await Promise.all([hold(ctx, step), wait(ctx).finally(() => {})]);
+              return held[0];
+            },
+          } });
+          """);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void failsHandlerOnlyIfReplayGivesItAnotherValue(boolean isCompiled) {
+    try (ScriptEngine engine = new GraalEngine(null, isCompiled)) {
+      TestObject object =
+          new TestObject(
+              engine.loadRelease(new Release(1, SOURCES, new ReleaseManifest(List.of()))),
+              ReloadMode.FROM_DELTAS);
+      for (String method :
+          List.of(
+              "variable", "property", "constant", "operand", "closure", "combinator", "iterator")) {
+        object.start(method);
+        assertThat(String.valueOf(object.completeOperation(0).failure()))
+            .as(method)
+            .contains("when it was replayed");
+      }
+      assertThat(object.call("cache")).isEqualTo("[0,7]");
+    }
+  }
+}

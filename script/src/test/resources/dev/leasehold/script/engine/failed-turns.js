@@ -1,0 +1,134 @@
+import { defineObject, refuse } from "leasehold";
+
+class SoldOutError extends Error {
+  price = 3;
+}
+
+const wait = (ctx) => ctx.call("echo/1", "echo");
+const failLater = (ctx) => wait(ctx).then(() => refuse("callee"));
+const mint = (ctx, amount = 5) => ctx.balances.mint("gold", amount);
+const record = (ctx, entry) => ctx.state.entries.push(entry);
+function mintAndRefuse(ctx) {
+  mint(ctx);
+  refuse("no");
+}
+async function runWithFinally(ctx, action) {
+  try {
+    return await action();
+  } finally {
+    record(ctx, "finally");
+  }
+}
+
+export default defineObject({
+  init: () => ({ entries: [] }),
+  methods: {
+    finallyBlock: (ctx) => runWithFinally(ctx, async () => mintAndRefuse(ctx, await wait(ctx))),
+    finallyCallback: (ctx) =>
+      wait(ctx)
+        .then(() => mintAndRefuse(ctx))
+        .finally(() => record(ctx, "finally")),
+    async refundUnderLocalFlag(ctx) {
+      mint(ctx, 10);
+      const payment = { isBurned: false };
+      try {
+        await wait(ctx);
+        payment.isBurned = true;
+        ctx.balances.burn("gold", 5);
+        refuse("no");
+      } finally {
+        if (payment.isBurned) mint(ctx);
+        record(ctx, "finally");
+      }
+    },
+    async failAfterFinally(ctx) {
+      let isDelivered = false;
+      try {
+        await wait(ctx);
+        isDelivered = true;
+      } finally {
+        record(ctx, isDelivered);
+      }
+      mintAndRefuse(ctx);
+    },
+    async failAfterCatch(ctx) {
+      try {
+        await failLater(ctx);
+      } catch (error) {
+        record(ctx, error.reason);
+      }
+      ctx.state.addedKey = 1;
+      refuse("no");
+    },
+    skipCatchOfSuccessfulCall: (ctx) =>
+      runWithFinally(ctx, async () => {
+        try {
+          await wait(ctx);
+        } catch {
+          record(ctx, "refund");
+        }
+        mintAndRefuse(ctx);
+      }),
+    async catchOwnClass(ctx) {
+      try {
+        await wait(ctx);
+        mint(ctx);
+        throw new SoldOutError("sword");
+      } catch (error) {
+        if (error instanceof SoldOutError) record(ctx, `${error.message} ${error.price}`);
+      }
+      mintAndRefuse(ctx);
+    },
+    async awaitInCleanups(ctx) {
+      try {
+        await wait(ctx);
+        refuse("no");
+      } catch (error) {
+        await wait(ctx);
+        record(ctx, "catch");
+        throw error;
+      } finally {
+        await wait(ctx);
+        record(ctx, "finally");
+      }
+    },
+    async awaitLocalValueInFinally(ctx) {
+      try {
+        mintAndRefuse(ctx, await wait(ctx));
+      } finally {
+        await Promise.resolve().then(() => record(ctx, "callback"));
+        record(ctx, "finally");
+      }
+    },
+    failOneBranch: (ctx) =>
+      runWithFinally(ctx, () =>
+        Promise.all([wait(ctx).then(() => mintAndRefuse(ctx)), wait(ctx).then(() => record(ctx, "sibling"))]),
+      ),
+
+    leaveInvalidState: (ctx) => runWithFinally(ctx, () => wait(ctx).then(() => record(ctx, NaN))),
+    awaitForever: (ctx) => runWithFinally(ctx, () => wait(ctx).then(() => new Promise(() => {}))),
+    waitForCancellation: (ctx) =>
+      runWithFinally(ctx, async () => {
+        try {
+          await Promise.allSettled([
+            wait(ctx).catch(() => record(ctx, "catch callback")),
+            wait(ctx).finally(() => record(ctx, "finally callback")),
+          ]);
+          mint(ctx);
+        } catch {
+          record(ctx, "catch");
+        } finally {
+          await ctx.call("lock/1", "release");
+          mint(ctx);
+        }
+      }),
+
+    rejectAfterReply(ctx) {
+      const response = wait(ctx).then(() => record(ctx, "shared"));
+      response.then(() => mint(ctx, 1));
+      response.then(() => mintAndRefuse(ctx)).finally(() => record(ctx, "finally"));
+      (async () => mintAndRefuse(ctx, await response))();
+      response.then(() => wait(ctx)).then(() => mint(ctx, 2));
+    },
+  },
+});
