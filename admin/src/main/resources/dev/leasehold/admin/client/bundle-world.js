@@ -25,7 +25,8 @@ const entryPoints = /** @type {string[]} */ (await json(process.stdin));
 const IMPORT = /^(?:import|export) (?:((?:[\w$*,{}\s\P{ASCII}]|"[^"\n]*")+?) from )?"([^"\n]+)"(?: with \{.*\})?;$/gmu;
 const NAME_LIST = /^(import|export) (?:\S+, )?\{([^}]*)\}/gm;
 const ENUM_MEMBER = /^( +)([^\s[]+)\[\2\[(".*?"|'.*?')\] = (?:(.*)\] = \3;$)?/gm;
-const FUNCTION_NAME = /\b(?:class|function\*?) ([^\s({]+)|([^\s({[.#]+) [?|&]*= (?:async\b|class\b|function\b|\()/g;
+const FUNCTION_NAME =
+  /\b(?:class|function\*?) ([\p{IDC}$]+)|([\p{IDC}$]+) [?|&]*= (?:async\b|class\b|function\b|\((?:.*=>|.*[{[(,]$|$))/gmu;
 
 const STAR_EXPORT = /\bexport\s*\*\s*from\s*["'](.+?)["']/g;
 const TYPE_SCRIPT_PATH = /\.m?ts$/;
@@ -143,7 +144,7 @@ async function compileModules() {
 
   // keepNames adds a call to the creation of every closure, so it applies only where esbuild has renamed a function.
   const renamedModules = modules.filter(({ path, code }) => {
-    const words = new Set(readFileSync(path, "utf8").match(/[\p{ID_Continue}$]+/gu));
+    const words = new Set(readFileSync(path, "utf8").match(/[\p{IDC}$]+/gu));
     return [...code.matchAll(FUNCTION_NAME)].some(([, declared, assigned]) => !words.has(declared ?? assigned));
   });
   const namedModules = await buildModules(
