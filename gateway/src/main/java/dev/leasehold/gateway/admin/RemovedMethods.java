@@ -2,6 +2,7 @@ package dev.leasehold.gateway.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.release.BundlerComments;
 import dev.leasehold.protocol.release.ModulePaths;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.release.TypeManifest;
@@ -17,8 +18,8 @@ import java.util.stream.Stream;
 
 /** The methods and queries that a release removes, and the search for code that names them. */
 record RemovedMethods(List<Method> methods) {
-  private static final Pattern RELATIVE_IMPORT =
-      Pattern.compile("\\b(?:from|import)\\s*[\"'](\\.[^\"'\\n]*)[\"']");
+  private static final Pattern IMPORT =
+      Pattern.compile("\\b(?:from|import)\\s*[\"']([^\"'\\n]+)[\"']");
 
   record Method(String typeName, String name) {
     @Override
@@ -48,7 +49,8 @@ record RemovedMethods(List<Method> methods) {
 
   /**
    * Returns a method whose name is a string literal in the script of {@code typeName}, or in a
-   * module of {@code sources} that it imports directly or indirectly.
+   * module of {@code sources} that it imports directly or indirectly. The strings of npm packages
+   * do not count.
    */
   Optional<Method> findNamedMethod(Map<String, String> sources, String typeName) {
     Collection<String> modules = collectModules(sources, typeName);
@@ -67,14 +69,15 @@ record RemovedMethods(List<Method> methods) {
       String path = paths.remove();
       String source = requireNonNull(sources.get(path));
       if (modules.put(path, source) == null) {
-        RELATIVE_IMPORT
+        IMPORT
             .matcher(source)
             .results()
             .flatMap(
                 match ->
-                    ModulePaths.listCandidates(path, match.group(1)).stream()
+                    BundlerComments.listImportCandidates(source, path, match.group(1)).stream()
                         .filter(sources::containsKey)
                         .limit(1))
+            .filter(importedPath -> !importedPath.startsWith(ModulePaths.PACKAGE_DIRECTORY))
             .forEach(paths::add);
       }
     }

@@ -25,7 +25,8 @@ class RemovedMethodsTest {
   void searchesOnlyModulesThatTheTypeImports() {
     Map<String, String> sources =
         Map.of(
-            "scripts/player.ts", "import { build } from './lib/index.js';",
+            "scripts/player.ts",
+                "import { build } from '#lib';\n//# leaseholdImports=%23lib:scripts/lib/index.ts",
             "scripts/lib/index.ts", "export*from\"./build.js\";",
             "scripts/lib/build.js",
                 "import './index.js'; export const build = (ctx) => ctx.send('town/1', 'addTower');",

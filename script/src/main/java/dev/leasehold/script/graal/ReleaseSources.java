@@ -3,6 +3,7 @@ package dev.leasehold.script.graal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.release.BundlerComments;
 import dev.leasehold.protocol.release.ModulePaths;
 import dev.leasehold.protocol.release.ReleaseError;
 import dev.leasehold.script.state.ArrayNode;
@@ -17,7 +18,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** The files of a release, with its settings and what the bundler has noted about their origin. */
 public final class ReleaseSources {
@@ -30,12 +30,6 @@ public final class ReleaseSources {
    * Precedes {@code generatedLine:originalLine:file} for each run of lines. An empty file repeats.
    */
   private static final String LINES_COMMENT = "\n//# leaseholdLines=";
-
-  /** Precedes {@code specifier:path} for each import that the bundler has resolved. */
-  private static final String IMPORTS_COMMENT = "\n//# leaseholdImports=";
-
-  private static final String ENCODED_TEXT = "((?:[^%:]|%\\p{XDigit}{2})*+)";
-  private static final Pattern RESOLVED_IMPORT = Pattern.compile(ENCODED_TEXT + ":" + ENCODED_TEXT);
 
   private static final int MAX_QUEUE_RETENTION_MIB = 16_384;
 
@@ -140,13 +134,8 @@ public final class ReleaseSources {
 
   /** Lists the paths that {@code specifier} can mean in the module {@code referrer}. */
   List<String> listImportCandidates(String referrer, String specifier) {
-    for (String resolvedImport : readComment(referrer, IMPORTS_COMMENT)) {
-      Matcher fields = RESOLVED_IMPORT.matcher(resolvedImport);
-      if (fields.matches() && URLDecoder.decode(fields.group(1), UTF_8).equals(specifier)) {
-        return List.of(URLDecoder.decode(fields.group(2), UTF_8));
-      }
-    }
-    return ModulePaths.listCandidates(referrer, specifier);
+    return BundlerComments.listImportCandidates(
+        texts.getOrDefault(referrer, ""), referrer, specifier);
   }
 
   /** Translates a line of a transpiled or bundled file. */
@@ -160,7 +149,7 @@ public final class ReleaseSources {
 
   void loadLineMap(String path) {
     NavigableMap<Integer, Position> lineMap = new TreeMap<>();
-    Pattern runPattern = Pattern.compile("(\\d{1,9}):(\\d{1,9}):" + ENCODED_TEXT);
+    Pattern runPattern = Pattern.compile("(\\d{1,9}):(\\d{1,9}):" + BundlerComments.ENCODED_TEXT);
     String file = path;
     for (String run : readComment(path, LINES_COMMENT)) {
       Matcher fields = runPattern.matcher(run);
@@ -175,15 +164,6 @@ public final class ReleaseSources {
   }
 
   private List<String> readComment(String path, String prefix) {
-    String text = texts.getOrDefault(path, "");
-    int start = text.lastIndexOf(prefix);
-    return start < 0
-        ? List.of()
-        : text.substring(start + prefix.length())
-            .lines()
-            .limit(1)
-            .flatMap(line -> Stream.of(line.split(" ")))
-            .filter(word -> !word.isEmpty())
-            .toList();
+    return BundlerComments.readComment(texts.getOrDefault(path, ""), prefix);
   }
 }
