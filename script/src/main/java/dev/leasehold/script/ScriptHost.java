@@ -55,6 +55,15 @@ public interface ScriptHost {
   }
 
   /**
+   * Called at the end of a step with the topics and services that it uses.
+   *
+   * @return the message with which the handler fails, or null
+   */
+  default @Nullable String admitQueueNames(List<String> names) {
+    return null;
+  }
+
+  /**
    * Returns what the worker must remember of the handler that is starting, such as its reply
    * address and call depth. Called once, and only if the first step suspends. The bytes are saved
    * with the handler.

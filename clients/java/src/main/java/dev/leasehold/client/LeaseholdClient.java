@@ -184,7 +184,7 @@ public final class LeaseholdClient implements AutoCloseable {
         .start();
   }
 
-  boolean isClosed() {
+  synchronized boolean isClosed() {
     return executor.isShutdown();
   }
 

@@ -32,6 +32,7 @@ final class HostAccess {
   private int replayedCount;
   private List<Consumer<ScriptHost>> effects = List.of();
   private @Nullable Map<String, Long> balanceChanges;
+  private @Nullable List<String> queueNames;
   private long effectCount;
   private long effectBytes;
   private int timerCount;
@@ -179,10 +180,22 @@ final class HostAccess {
     timerBytes += byteCount;
   }
 
+  void addQueueName(String name) {
+    if (queueNames == null) {
+      queueNames = new ArrayList<>(2);
+    }
+    queueNames.add(name);
+  }
+
   /**
-   * Returns why the object may not keep the state, timers and balances that the step adds, or null.
+   * Returns why the object may not keep the state, timers, balances and queues that the step adds,
+   * or null.
    */
   @Nullable String checkGrowth(long stateGrowthBytes) {
+    String violation = queueNames == null ? null : requireNonNull(host).admitQueueNames(queueNames);
+    if (violation != null) {
+      return violation;
+    }
     return stateGrowthBytes > 0 || timerCount > 0 || balanceChanges != null
         ? requireNonNull(host).checkGrowth(stateGrowthBytes, timerCount, timerBytes)
         : null;

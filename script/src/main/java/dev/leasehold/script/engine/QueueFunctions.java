@@ -54,6 +54,7 @@ final class QueueFunctions {
         ContextObject.computeHash(service.hashCode(), method, json),
         host -> host.callService(step.handler.id, index, call));
     step.hostAccess.countTimer(0);
+    step.hostAccess.addQueueName(service);
     return ContextObject.addOperation(step, null);
   }
 
@@ -70,6 +71,7 @@ final class QueueFunctions {
         json.length,
         ContextObject.computeHash(0, topic, json),
         host -> host.publish(topic, json));
+    step.hostAccess.addQueueName(topic);
     return Values.UNDEFINED;
   }
 

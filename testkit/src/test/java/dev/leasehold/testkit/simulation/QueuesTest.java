@@ -47,6 +47,9 @@ class QueuesTest extends ScriptedClusterTestBase {
               for (let index = 0; index < count; index++) ctx.publish("news", [first + index, '"'.repeat(length)]);
               if (fails) refuse("undone");
             },
+            spread(ctx, { first, count }) {
+              for (let index = 0; index < count; index++) ctx.publish(`topic${first + index}`, 0);
+            },
             grow: (ctx) => void (ctx.state = { text: "x".repeat(200_000) }),
             craft: (ctx, { item, fails }) => ctx.exchange(() => ({
               creates: [{ item, args: { gold: 7 }, holder: ctx.id }],
@@ -294,6 +297,16 @@ class QueuesTest extends ScriptedClusterTestBase {
     cluster.runFor(Duration.ofSeconds(90));
     assertThat(claimEntries(SERVICE, "default")).isEmpty();
     assertThat(callMethod("player/1", "getGems", "{}")).isEqualTo("10");
+  }
+
+  @Test
+  void failsTurnThatExceedsTopicLimitAndKeepsOtherTopics() {
+    assertThat(callMethod("box/1", "spread", "{'first':0,'count':2}")).isEqualTo("null");
+    assertThat(callMethod("box/2", "spread", "{'first':2,'count':999}"))
+        .contains("topic1000 exceeds the limit of 1000 topics");
+    assertThat(callMethod("box/2", "spread", "{'first':0,'count':3}")).isEqualTo("null");
+    cluster.waitUntilIdle();
+    assertThat(cluster.listObjects(ShardRequest.ObjectFilter.ALL)).hasSize(2 + 3);
   }
 
   @Test

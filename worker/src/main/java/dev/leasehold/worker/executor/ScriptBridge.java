@@ -173,6 +173,12 @@ final class ScriptBridge implements ScriptHost {
     return violation;
   }
 
+  @Override
+  public @Nullable String admitQueueNames(List<String> names) {
+    TypeBinding type = turn.getActivation().getType();
+    return type == null ? null : type.queueCountLimit.admitNames(names);
+  }
+
   private @Nullable String findMemoryViolation(
       Activation activation, long stateGrowthBytes, long addedTimerBytes) {
     if (addedTimerBytes > 0
