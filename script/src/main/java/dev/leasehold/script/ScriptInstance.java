@@ -50,6 +50,13 @@ public interface ScriptInstance {
   byte[] getStateJson();
 
   /**
+   * Returns null unless the log allows several readings of the state. The result continues a
+   * sentence that begins with the object's ID. No script or snapshot may use that state before
+   * {@link #setStateJson}.
+   */
+  @Nullable String findStateAmbiguity();
+
+  /**
    * Replaces the state, for import, {@code object edit} and destruction. The change is in the next
    * delta.
    *

@@ -4,6 +4,7 @@ import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.object.audit.AssetAudit;
 import dev.leasehold.object.audit.AuditReport;
 import dev.leasehold.object.log.ObjectLog;
+import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import java.io.IOException;
@@ -39,15 +40,28 @@ public final class Auditor {
               ObjectLog log = ObjectLog.load(header.objectId(), cursor.getCurrent().log());
               visitor.accept(header, log);
               synchronized (audit) {
-                audit.addObject(
-                    header.objectId(),
-                    (header.flags() & ObjectFlags.EXISTS) != 0,
-                    log.getExchanges());
+                addObject(audit, header, log);
               }
               progress.addCount(1);
             }
           });
     }
     return audit.createReport();
+  }
+
+  static void addObject(AssetAudit audit, ObjectHeader header, ObjectLog log) {
+    audit.addObject(
+        header.objectId(), (header.flags() & ObjectFlags.EXISTS) != 0, log.getExchanges());
+    try {
+      String ambiguity = log.getScript().findStateAmbiguity();
+      if (ambiguity != null) {
+        audit.addViolation("ambiguous_state", header.objectId(), ambiguity);
+      }
+    } catch (DecodingException error) {
+      audit.addViolation(
+          "unreadable_state",
+          header.objectId(),
+          "has state that cannot be decoded: " + error.getMessage());
+    }
   }
 }

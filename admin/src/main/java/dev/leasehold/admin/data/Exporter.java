@@ -9,6 +9,7 @@ import dev.leasehold.object.bulk.ObjectLineWriter;
 import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ObjectImage;
@@ -97,7 +98,7 @@ public final class Exporter {
     boolean exists = (image.header().flags() & ObjectFlags.EXISTS) != 0;
     ObjectLog log = ObjectLog.load(objectId, image.log());
     AssetLedger ledger = log.getExchanges().getLedger();
-    audit.addObject(objectId, exists, log.getExchanges());
+    Auditor.addObject(audit, image.header(), log);
     if (!exists && !log.getExchanges().isLocked()) {
       return;
     }
@@ -133,8 +134,14 @@ public final class Exporter {
 
   private void writeLine(ObjectHeader header, ObjectLog log, AssetLedger ledger)
       throws IOException {
-    byte[] line =
-        ObjectLineWriter.formatLine(ObjectLine.describeObject(header, log, ledger, isFirstLine));
+    byte[] line;
+    try {
+      line =
+          ObjectLineWriter.formatLine(ObjectLine.describeObject(header, log, ledger, isFirstLine));
+    } catch (DecodingException error) {
+      throw new IOException(
+          "the state of " + header.objectId() + " cannot be decoded: " + error.getMessage(), error);
+    }
     isFirstLine = false;
     output.write(line);
     LineReader.addToDigest(linesDigest, line);

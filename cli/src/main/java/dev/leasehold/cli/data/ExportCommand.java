@@ -6,6 +6,7 @@ import dev.leasehold.admin.data.Exporter;
 import dev.leasehold.admin.data.RuntimeFile;
 import dev.leasehold.cli.ClusterOptions;
 import dev.leasehold.cli.OutputOptions;
+import dev.leasehold.cli.Table;
 import dev.leasehold.object.audit.AuditReport;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
@@ -54,10 +55,15 @@ public final class ExportCommand implements Callable<Integer> {
 
     AuditReport report = CutRetries.runWithRetries(output, () -> writeFiles(client));
     if (!report.ok()) {
+      report
+          .violations()
+          .forEach(
+              violation ->
+                  errors.println("warning: " + Table.escapeControlCharacters(violation.message())));
       errors.println(
           "warning: the world has "
               + report.violationCount()
-              + " custody violations; run 'leasehold audit'.");
+              + " violations; run 'leasehold audit'.");
     }
     output.print(
         JsonNodeFactory.instance.objectNode().put("objectCount", report.objectCount()),

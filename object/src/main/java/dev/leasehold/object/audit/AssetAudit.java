@@ -215,7 +215,8 @@ public final class AssetAudit {
     }
   }
 
-  private void addViolation(String kind, String objectId, String predicate) {
+  /** {@code predicate} continues a sentence that begins with {@code objectId}. */
+  public void addViolation(String kind, String objectId, String predicate) {
     if (violationCount++ < MAX_LISTED_VIOLATION_COUNT) {
       violations.add(new Violation(kind, objectId, objectId + " " + predicate));
     }

@@ -293,7 +293,9 @@ public final class ObjectLog {
     }
     writeScriptDelta(output, scratch);
     int deltaBytes = output.size();
-    if (snapshot == null && (isSnapshotRequested || isSnapshotDue())) {
+    if (snapshot == null
+        && (isSnapshotRequested || isSnapshotDue())
+        && script.findStateAmbiguity() == null) {
       isSnapshotRequested = false;
       flags = ObjectFlags.BEGIN_SNAPSHOT;
       snapshot = new Snapshot();

@@ -4,7 +4,7 @@ import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.ScriptHost;
 import dev.leasehold.script.replay.LogEntry;
 import dev.leasehold.script.state.StateTree;
-import java.util.Arrays;
+import dev.leasehold.script.state.Transaction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +47,7 @@ final class HandlerReplay {
     if (!step.isHandlerFinished()
         && !step.hostAccess.hasChecksumMismatch()
         && step.getFingerprint() == entry.fingerprint()
-        && Arrays.equals(step.changes, entry.changes())) {
+        && Transaction.isSameDelta(step.changes, entry.changes())) {
       step.commit();
       return true;
     }

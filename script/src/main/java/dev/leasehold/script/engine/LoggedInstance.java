@@ -543,6 +543,13 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   }
 
   @Override
+  public @Nullable String findStateAmbiguity() {
+    return tree != null || (savedLog != null && savedLog.mayBeAmbiguous())
+        ? getTree().findAmbiguity()
+        : null;
+  }
+
+  @Override
   public byte[] getStateJson() {
     return StateJsonWriter.toJson(getTree().getState());
   }

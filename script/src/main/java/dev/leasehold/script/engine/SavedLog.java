@@ -1,5 +1,7 @@
 package dev.leasehold.script.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.DecodingException;
@@ -33,6 +35,7 @@ final class SavedLog {
 
   final List<LogEntry> entries = new ArrayList<>();
   final byte[] snapshot;
+  private final LegacyDeltas legacyDeltas;
   int stateVersion;
   long nextHandlerId = 1;
   long byteSize;
@@ -84,6 +87,7 @@ final class SavedLog {
     }
     snapshot =
         chunks.size() == chunks.getBuffer().length ? chunks.getBuffer() : chunks.toByteArray();
+    legacyDeltas = new LegacyDeltas(entries);
   }
 
   private void readEntry(ByteReader input) {
@@ -106,7 +110,7 @@ final class SavedLog {
     StateTree tree = prefixTree == null ? StateTree.beginLoad(snapshot) : prefixTree;
     int startIndex = prefixTree == null ? 0 : prefixEntryCount;
     prefixTree = null;
-    applyEntries(tree, entries.subList(startIndex, entries.size()), replayer);
+    applyEntries(tree, startIndex, entries.size(), replayer);
     tree.endLoad();
     return tree;
   }
@@ -120,20 +124,34 @@ final class SavedLog {
       count++;
     }
     StateTree tree = StateTree.beginLoad(snapshot);
-    applyEntries(tree, entries.subList(0, count), (_, _) -> false);
+    applyEntries(tree, 0, count, (_, _) -> false);
     prefixTree = tree;
     prefixEntryCount = count;
+  }
+
+  /** Rules out ambiguous keys where that takes no work which a replay would have to repeat. */
+  boolean mayBeAmbiguous() {
+    if (legacyDeltas.getEndIndex() == 0) {
+      return false;
+    }
+    if (prefixTree == null) {
+      buildPrefix();
+    }
+    return prefixEntryCount < legacyDeltas.getEndIndex()
+        || requireNonNull(prefixTree).hasLoadedAmbiguousDelta();
   }
 
   long estimateHeapBytes() {
     return byteSize + (prefixTree == null ? 0 : prefixTree.estimateHeapBytes());
   }
 
-  private static void applyEntries(
+  private void applyEntries(
       StateTree tree,
-      List<LogEntry> selected,
+      int startIndex,
+      int endIndex,
       BiPredicate<StateTree, LogEntry.HandlerStep> replayer) {
-    for (LogEntry entry : selected) {
+    for (int index = startIndex; index < endIndex; index++) {
+      LogEntry entry = legacyDeltas.repairEntry(tree, index);
       if (entry instanceof LogEntry.Change change) {
         tree.applyDelta(change.changes());
       } else if (entry instanceof LogEntry.HandlerStep step && !replayer.test(tree, step)) {

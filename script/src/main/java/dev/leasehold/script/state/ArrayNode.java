@@ -194,6 +194,17 @@ public final class ArrayNode extends Node {
   }
 
   @Override
+  boolean skipOperands(int code, ValueDecoder decoder) {
+    decoder.readInt();
+    if (code == INSERT || code == REMOVE) {
+      decoder.readInt();
+    } else if (code != SET) {
+      throw new DecodingException("Unknown array operation " + code);
+    }
+    return code == SET;
+  }
+
+  @Override
   void applyOperations(Transaction transaction, ValueDecoder decoder) {
     for (int code = decoder.readInt(); code != Change.END; code = decoder.readInt()) {
       switch (code) {

@@ -42,6 +42,13 @@ public final class BytesNode extends Node {
   }
 
   @Override
+  boolean skipOperands(int code, ValueDecoder decoder) {
+    decoder.readInt();
+    decoder.readBytes();
+    return false;
+  }
+
+  @Override
   void applyOperations(Transaction transaction, ValueDecoder decoder) {
     while (decoder.readInt() != Change.END) {
       write(transaction, decoder.readInt(), decoder.readBytes());

@@ -1,6 +1,7 @@
 package dev.leasehold.script.state;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,12 @@ import org.jspecify.annotations.Nullable;
  * the logical state and on what the script did, so replay can compare them.
  */
 final class DeltaEncoder extends ValueEncoder {
+  /**
+   * Has no effect on the state. It begins each delta that {@link KeyListRepair} could mistake for
+   * one of version 0.1.0.
+   */
+  private static final byte[] NUMBERING_MARKER = {0, NULL};
+
   private final StateTree tree;
   private final Linker linker;
   private final UnaryOperator<Object> importer;
@@ -25,6 +32,24 @@ final class DeltaEncoder extends ValueEncoder {
     this.linker = linker;
     this.importer = importer;
     this.firstNewId = tree.nextNodeId;
+  }
+
+  static boolean hasNumberingMarker(byte[] delta) {
+    int length = NUMBERING_MARKER.length;
+    return delta.length >= length && Arrays.equals(delta, 0, length, NUMBERING_MARKER, 0, length);
+  }
+
+  static int getContentOffset(byte[] delta) {
+    return hasNumberingMarker(delta) ? NUMBERING_MARKER.length : 0;
+  }
+
+  byte[] toByteArray() {
+    if (rewrittenIds == null || !hasKeyListReference) {
+      return output.toByteArray();
+    }
+    byte[] delta = Arrays.copyOf(NUMBERING_MARKER, NUMBERING_MARKER.length + output.size());
+    System.arraycopy(output.getBuffer(), 0, delta, NUMBERING_MARKER.length, output.size());
+    return delta;
   }
 
   void writeChange(Change change) {

@@ -76,6 +76,9 @@ public abstract sealed class Node permits ObjectNode, ArrayNode, SortedMapNode, 
     return id;
   }
 
+  /** Reads the operands of the operation {@code code}, and returns whether a value follows them. */
+  abstract boolean skipOperands(int code, ValueDecoder decoder);
+
   public final boolean isSaved() {
     return id != 0;
   }

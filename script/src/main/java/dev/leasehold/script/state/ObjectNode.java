@@ -2,6 +2,7 @@ package dev.leasehold.script.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.codec.DecodingException;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -181,6 +182,16 @@ public final class ObjectNode extends Node {
   @Override
   Change createChange() {
     return new ObjectChange();
+  }
+
+  @Override
+  boolean skipOperands(int code, ValueDecoder decoder) {
+    if (code == PUT || code == DELETE) {
+      decoder.readString();
+    } else if (code - SET_SLOT >= keys.getSlotCount()) {
+      throw new DecodingException("Unknown object operation " + code);
+    }
+    return code != DELETE;
   }
 
   @Override

@@ -115,6 +115,12 @@ public final class SortedMapNode extends Node {
   }
 
   @Override
+  boolean skipOperands(int code, ValueDecoder decoder) {
+    decoder.readString();
+    return code == PUT;
+  }
+
+  @Override
   void applyOperations(Transaction transaction, ValueDecoder decoder) {
     for (int code = decoder.readInt(); code != Change.END; code = decoder.readInt()) {
       put(transaction, decoder.readString(), code == PUT ? decoder.readValue() : null);

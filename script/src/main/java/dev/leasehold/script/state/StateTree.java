@@ -35,6 +35,7 @@ public final class StateTree {
   @Nullable Long2ObjectMap<Node> nodesById;
 
   @Nullable SnapshotWriter snapshot;
+  private @Nullable AmbiguousKeys ambiguousKeys;
 
   public StateTree() {
     root.id = Node.ROOT_ID;
@@ -104,7 +105,26 @@ public final class StateTree {
   }
 
   public void endLoad() {
+    if (ambiguousKeys != null) {
+      ambiguousKeys.resolveNodes(requireNonNull(nodesById));
+    }
     nodesById = null;
+  }
+
+  void addCandidateKeys(long nodeId, KeyTable keys) {
+    if (ambiguousKeys == null) {
+      ambiguousKeys = new AmbiguousKeys();
+    }
+    ambiguousKeys.addCandidate(nodeId, keys);
+  }
+
+  public boolean hasLoadedAmbiguousDelta() {
+    return ambiguousKeys != null;
+  }
+
+  /** Describes the objects in the loaded state whose keys are uncertain, or returns null. */
+  public @Nullable String findAmbiguity() {
+    return ambiguousKeys == null ? null : ambiguousKeys.describeAttachedNodes();
   }
 
   public Object getState() {

@@ -1,6 +1,7 @@
 package dev.leasehold.script.state;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +108,18 @@ public final class Transaction {
             .prependPath("state");
       }
     }
-    return encoder.output.toByteArray();
+    return encoder.toByteArray();
+  }
+
+  /** Compares two results of {@link #prepare}, which different versions may have returned. */
+  public static boolean isSameDelta(byte[] first, byte[] second) {
+    return Arrays.equals(
+        first,
+        DeltaEncoder.getContentOffset(first),
+        first.length,
+        second,
+        DeltaEncoder.getContentOffset(second),
+        second.length);
   }
 
   public void commit() {

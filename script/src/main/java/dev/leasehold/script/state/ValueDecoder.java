@@ -27,6 +27,10 @@ final class ValueDecoder {
     return input.hasRemaining();
   }
 
+  int getPosition() {
+    return input.getPosition();
+  }
+
   int readInt() {
     return input.readInt();
   }
@@ -62,7 +66,14 @@ final class ValueDecoder {
   }
 
   Object readValue() {
-    int tag = input.readByte();
+    return readPayload(readTag());
+  }
+
+  int readTag() {
+    return input.readByte();
+  }
+
+  Object readPayload(int tag) {
     if (tag >= ValueEncoder.SMALL_INTEGER) {
       return tag - ValueEncoder.SMALL_INTEGER;
     }
@@ -173,14 +184,18 @@ final class ValueDecoder {
     if (number > 0) {
       return keyTables.get(number - 1);
     }
-    String[] keys = new String[input.readLength()];
-    for (int index = 0; index < keys.length; index++) {
-      keys[index] = readString();
-    }
-    KeyTable table = KeyTable.create(keys);
+    KeyTable table = readKeyList();
     if (table.isShared()) {
       keyTables.add(table);
     }
     return table;
+  }
+
+  KeyTable readKeyList() {
+    String[] keys = new String[input.readLength()];
+    for (int index = 0; index < keys.length; index++) {
+      keys[index] = readString();
+    }
+    return KeyTable.create(keys);
   }
 }

@@ -41,6 +41,8 @@ class ValueEncoder {
   /** The numbers, from 1, of the shared key tables that were written. */
   private @Nullable Map<KeyTable, Integer> keyTableNumbers;
 
+  boolean hasKeyListReference;
+
   final void writeInt(int value) {
     output.writeInt(value);
   }
@@ -106,6 +108,7 @@ class ValueEncoder {
       }
       Integer number = keyTableNumbers.putIfAbsent(keys, keyTableCount + 1);
       if (number != null) {
+        hasKeyListReference = true;
         writeHeaderFields(tag, nodeId, number);
         return;
       }

@@ -9,7 +9,15 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.cluster.ClusterSize;
 import dev.leasehold.admin.cluster.LocalCluster;
+import dev.leasehold.object.log.ObjectLog;
+import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.machine.Polling;
+import dev.leasehold.transport.netty.NettyEventLoop;
+import dev.leasehold.transport.netty.NettyNetwork;
+import dev.leasehold.transport.netty.NodeCredentials;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -17,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -173,7 +182,57 @@ final class StoredFormatClusterTest {
       }
       verifySettledState(cluster, phases);
       verifyFeedEntries(client, Release.V0_2_0.checkpointPhase);
+      repairAmbiguousState(cluster);
     }
+  }
+
+  /** The log has the script sections of the case "ambiguous" of {@code KeyListRepairTest}. */
+  private static byte[] readAmbiguousLog() throws IOException {
+    return Base64.getMimeDecoder()
+        .decode(Files.readAllBytes(WORLD.resolve("ambiguous-log.base64")));
+  }
+
+  @Test
+  void beginsNoSnapshotOfAmbiguousStateBeforeItsEdit() throws IOException {
+    ObjectLog log = ObjectLog.load("gate/ambiguous", List.of(readAmbiguousLog()));
+    log.requestSnapshot();
+    assertThat(log.writeRecordData(new ByteWriter(), new ByteWriter(), true)).isZero();
+    log.getScript().setStateJson("{}".getBytes(ISO_8859_1), 1);
+    assertThat(log.writeRecordData(new ByteWriter(), new ByteWriter(), true))
+        .isEqualTo(ObjectFlags.BEGIN_SNAPSHOT | ObjectFlags.END_SNAPSHOT);
+  }
+
+  private void repairAmbiguousState(LocalCluster cluster) throws Exception {
+    String objectId = "gate/ambiguous";
+    AdminClient client = cluster.createAdminClient();
+    NettyNetwork network =
+        new NettyNetwork(NodeCredentials.load(cluster.getCredentialsDirectory()), false, Map.of());
+    try (NettyEventLoop loop = new NettyEventLoop("import");
+        ClusterRouter router =
+            new ClusterRouter(
+                loop, network, List.of(cluster.getStores().getFirst().formatAddress()))) {
+      router.start();
+      var object =
+          new ShardRequest.ImportedObject(objectId, ObjectFlags.EXISTS, 0, 0, readAmbiguousLog());
+      router
+          .sendShardRequest(
+              0, new ShardRequest.ImportObjects(List.of(object)), Duration.ofSeconds(30))
+          .join();
+    }
+
+    assertThat(runCommand(cluster, "audit").output()).contains("ambiguous_state", objectId);
+    CommandResult export =
+        runCommand(cluster, "export", directory.resolve("ambiguous.jsonl"), "--omit-open-work");
+    export.requireSuccess();
+    assertThat(export.error()).contains(objectId, "state.quest.rewards[1]");
+    assertCallFails(client, objectId, "echo", "before-edit", "quarantined");
+
+    long version = client.inspect(objectId).path("version").asLong();
+    runCommand(cluster, "object", "edit", objectId, "--expected-version=" + version, "{}")
+        .requireSuccess();
+    runCommand(cluster, "quarantine", "release", objectId).requireSuccess();
+    client.call(objectId, "echo", Map.of(), "after-edit");
+    runCommand(cluster, "audit").requireSuccess();
   }
 
   private void finishOpenWork(LocalCluster cluster, Release release) throws Exception {

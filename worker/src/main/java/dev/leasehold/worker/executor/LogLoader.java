@@ -1,6 +1,7 @@
 package dev.leasehold.worker.executor;
 
 import dev.leasehold.object.log.ObjectLog;
+import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.WorkerMessage;
@@ -125,7 +126,15 @@ final class LogLoader {
     if (log == null) {
       return ObjectLog.createEmpty(activation.objectId);
     }
-    return log.decoded != null ? log.decoded : ObjectLog.load(activation.objectId, log.encoded);
+    ObjectLog decoded =
+        log.decoded != null ? log.decoded : ObjectLog.load(activation.objectId, log.encoded);
+    String ambiguity =
+        log.header.quarantine() == null ? decoded.getScript().findStateAmbiguity() : null;
+    if (ambiguity != null) {
+      // This quarantines the object, which then loads, so that an operator can edit it.
+      throw new DecodingException(activation.objectId + " " + ambiguity);
+    }
+    return decoded;
   }
 
   void discardLog(Activation activation) {
