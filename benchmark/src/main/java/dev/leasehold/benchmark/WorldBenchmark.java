@@ -30,7 +30,7 @@ import java.util.function.Consumer;
  */
 public final class WorldBenchmark {
   private static final double MAX_HELD_DELAY_MILLIS = 1000;
-  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration EVENT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(3);
   private static final int TOKEN_CONCURRENCY = 64;
 
@@ -93,8 +93,11 @@ public final class WorldBenchmark {
         new PhaseSchedule(options, cluster, run, installer, injector, runner).runPhases();
         timeline.stopSampling();
         generator.drainCommands();
-        isOnSchedule = Polling.waitUntil(CATCH_UP_TIMEOUT, this::areTicksOnSchedule);
-        verifyWorld(before, run, tickWindow, isOnSchedule);
+        TickStatus tickStatus =
+            TickStatus.waitUntilOnSchedule(tickingObjects.size(), this::observeTickInterval);
+        progress.accept("Ticks after the load: " + tickStatus);
+        isOnSchedule = tickStatus == TickStatus.ON_SCHEDULE;
+        verifyWorld(before, run, tickWindow, tickStatus);
         idleChain = IdleChain.measureLatency(cluster, violations);
       } catch (IOException | RuntimeException e) {
         failure = e.toString();
@@ -148,7 +151,7 @@ public final class WorldBenchmark {
   }
 
   private void verifyWorld(
-      WorldSnapshot before, Workload.Run run, TickWindow tickWindow, boolean isOnSchedule)
+      WorldSnapshot before, Workload.Run run, TickWindow tickWindow, TickStatus tickStatus)
       throws IOException, InterruptedException {
     tickWindow.pauseTicks();
     Duration clockShift = tickWindow.measureClockShift();
@@ -164,22 +167,20 @@ public final class WorldBenchmark {
     var verifier = new SnapshotVerifier(before, after, violations);
     // Ticks that an overloaded cluster has yet to run are late, not lost.
     verifier.verifyTicks(
-        isOnSchedule ? tickWindow.getMinTickCount() : 1, tickWindow.getMaxTickCount());
+        tickStatus == TickStatus.CATCHING_UP ? 1 : tickWindow.getMinTickCount(),
+        tickWindow.getMaxTickCount());
     verifier.verifyMigrations(workload.getMigratedType(), installer.getStateVersion() - 1);
     verifier.verifyAssets(workload.getItemCount(), run.getMovedItems(), reader);
     injector.verifyProbes(reader);
-    Polling.waitUntil(CATCH_UP_TIMEOUT, () -> run.areEventsDelivered(after));
+    Polling.waitUntil(EVENT_TIMEOUT, () -> run.areEventsDelivered(after));
     run.verifyState(after, violations);
     progress.accept("Verified");
   }
 
-  /** Observes one tick interval, in which every object has a tick. */
-  private boolean areTicksOnSchedule() {
+  private LatencySummary observeTickInterval() {
     Sample start = sampler.takeSample();
     Polling.sleepFor(TickWindow.TICK_INTERVAL);
-    LatencySummary lateness =
-        ClusterUsage.computeBetween(start, sampler.takeSample()).tickLateness();
-    return lateness.maxMillis() <= MAX_HELD_DELAY_MILLIS;
+    return ClusterUsage.computeBetween(start, sampler.takeSample()).tickLateness();
   }
 
   private static boolean isLoadHeld(WorldReport.Phase phase) {

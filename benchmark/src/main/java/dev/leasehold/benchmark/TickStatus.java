@@ -1,0 +1,41 @@
+package dev.leasehold.benchmark;
+
+import dev.leasehold.benchmark.load.LatencySummary;
+import java.util.function.Supplier;
+
+/** What the ticks of one tick interval, in which every object has one, show about a cluster. */
+enum TickStatus {
+  ON_SCHEDULE,
+
+  /** Missed ticks are running. Pausing ticks now would skip the rest of them. */
+  CATCHING_UP,
+
+  /** Ticks are missing and none is late. Only later intervals show whether they are lost. */
+  STALLED;
+
+  private static final double MAX_LATENESS_MILLIS = 1000;
+
+  /** Allows for ticks whose lateness moves them past the end of the observed interval. */
+  private static final double MIN_TICK_FRACTION = 0.99;
+
+  private static final int MAX_CATCH_UP_INTERVAL_COUNT = 15;
+
+  /** 60 s, after which the runtime skips missed ticks. */
+  private static final int MAX_STALL_INTERVAL_COUNT = 30;
+
+  /** Calls {@code observeInterval} until ticks are on schedule or the wait has timed out. */
+  static TickStatus waitUntilOnSchedule(int objectCount, Supplier<LatencySummary> observeInterval) {
+    for (int intervalCount = 1; ; intervalCount++) {
+      LatencySummary lateness = observeInterval.get();
+      if (lateness.maxMillis() > MAX_LATENESS_MILLIS) {
+        if (intervalCount >= MAX_CATCH_UP_INTERVAL_COUNT) {
+          return CATCHING_UP;
+        }
+      } else if (lateness.count() >= MIN_TICK_FRACTION * objectCount) {
+        return ON_SCHEDULE;
+      } else if (intervalCount >= MAX_CATCH_UP_INTERVAL_COUNT + MAX_STALL_INTERVAL_COUNT) {
+        return STALLED;
+      }
+    }
+  }
+}
