@@ -2,8 +2,8 @@ package dev.leasehold.worker;
 
 import dev.leasehold.protocol.control.CostReport;
 import dev.leasehold.protocol.control.FunctionActivity;
+import dev.leasehold.protocol.control.NodeResult;
 import dev.leasehold.protocol.control.ScriptLogEntry;
-import dev.leasehold.protocol.control.TracedTurn;
 import dev.leasehold.script.ScriptEngine;
 import dev.leasehold.script.limits.HeapUsage;
 import dev.leasehold.transport.ClusterRouter;
@@ -20,8 +20,6 @@ import dev.leasehold.worker.executor.WorkerMetrics;
 import dev.leasehold.worker.lease.LeaseRenewer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -34,7 +32,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
@@ -53,7 +50,7 @@ public final class WorkerNode implements AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerNode.class);
 
-  /** 3.5 MiB, which a saturated executor fills in about a second. */
+  /** 10 MiB, which a saturated executor fills in about a second. */
   private static final int TURN_HISTORY_CAPACITY = 1 << 16;
 
   private record RunningExecutor(
@@ -78,8 +75,6 @@ public final class WorkerNode implements AutoCloseable {
 
   private final WorkerMemory memory =
       new WorkerMemory(HeapUsage.MAX_BYTES, HeapUsage::getRetainedBytes);
-
-  private final TraceStore traces = new TraceStore(this::takeTurns);
 
   // Guarded by this.
   private int startedExecutorCount;
@@ -163,8 +158,19 @@ public final class WorkerNode implements AutoCloseable {
     return streamExecutors().mapToInt(executor -> executor.getStatus().activeObjectCount()).sum();
   }
 
-  public TraceStore getTraces() {
-    return traces;
+  /** Returns each executor's turns of a call. See {@link TurnHistory#traceCall}. */
+  public CompletableFuture<List<NodeResult.TracePart>> traceCall(String callId) {
+    long wallOffsetNanos =
+        ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()) - System.nanoTime();
+    List<CompletableFuture<NodeResult.TracePart>> parts = new ArrayList<>();
+    for (RunningExecutor running : executors) {
+      parts.add(
+          CompletableFuture.supplyAsync(
+              () -> running.history().traceCall(callId, config.name(), wallOffsetNanos),
+              running.loop()));
+    }
+    return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> parts.stream().map(CompletableFuture::join).toList());
   }
 
   /** Returns what the functions of an active release did in the last 4 to 8 s. */
@@ -230,7 +236,7 @@ public final class WorkerNode implements AutoCloseable {
         ScriptEngine.create(config.scriptLimits(), objectId -> haltProcess(number, objectId));
     ClusterRouter router = new ClusterRouter(loop, network, config.storeAddresses());
     RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-    TurnHistory history = new TurnHistory(TURN_HISTORY_CAPACITY);
+    TurnHistory history = new TurnHistory(TURN_HISTORY_CAPACITY, System.nanoTime());
     ObjectExecutor executor =
         new ObjectExecutor(
             new ExecutorContext(
@@ -275,33 +281,6 @@ public final class WorkerNode implements AutoCloseable {
     } finally {
       Runtime.getRuntime().halt(1);
     }
-  }
-
-  private CompletableFuture<?> takeTurns(
-      LongSet hashes, boolean isForUncommitted, BiConsumer<Long, List<TracedTurn>> consumer) {
-    long wallOffsetNanos =
-        ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()) - System.nanoTime();
-    List<CompletableFuture<?>> readings = new ArrayList<>();
-    for (RunningExecutor running : executors) {
-      IntList slots = running.history().findSlots(hashes);
-      if (!slots.isEmpty()) {
-        readings.add(
-            CompletableFuture.supplyAsync(
-                    () ->
-                        running
-                            .history()
-                            .takeTurns(
-                                slots,
-                                hashes,
-                                TraceStore.MAX_TURNS_PER_TRACE,
-                                config.name(),
-                                wallOffsetNanos,
-                                isForUncommitted),
-                    running.loop())
-                .thenAcceptAsync(turns -> turns.forEach(consumer), background));
-      }
-    }
-    return CompletableFuture.allOf(readings.toArray(CompletableFuture[]::new));
   }
 
   private Optional<RunningExecutor> findExecutor(int number) {

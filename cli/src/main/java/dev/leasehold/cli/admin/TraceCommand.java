@@ -15,6 +15,9 @@ import picocli.CommandLine.Parameters;
     description = "Show the turns of a recent call, or list the slow, failed and sampled calls.",
     footer = "%nTraces are in the memory of the workers. 'call --trace' traces any call.")
 public final class TraceCommand extends AdminCommand {
+  private static final String INCOMPLETE_NOTICE =
+      "Turns may be missing: a worker has discarded turns of this age, started later, or did not answer.";
+
   @Parameters(arity = "0..1", paramLabel = "CALL_ID", description = "Default: list the traces.")
   private @Nullable String callId;
 
@@ -71,7 +74,9 @@ public final class TraceCommand extends AdminCommand {
             "queuedMillis",
             "runningMillis",
             "committingMillis",
-            "outcome")
+            "outcome",
+            "waitsFor")
+        + (trace.path("mayBeIncomplete").asBoolean() ? "\n" + INCOMPLETE_NOTICE : "")
         + (trace.path("truncated").asBoolean() ? "\nLater turns were not retained." : "");
   }
 }

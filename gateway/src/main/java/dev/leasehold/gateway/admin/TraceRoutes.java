@@ -18,13 +18,18 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Stream;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Requests and lists traces, and assembles one from the parts that the workers hold. */
 final class TraceRoutes {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Selects the slowest attempt, because a retry may only have fetched the saved reply. */
+  private static final BinaryOperator<TracedCall> SELECT_ATTEMPT =
+      BinaryOperator.maxBy(Comparator.comparingDouble(TracedCall::latencyMillis));
 
   private record TraceBody(@Nullable String callId) {}
 
@@ -60,7 +65,9 @@ final class TraceRoutes {
     ObjectNode report = createReport(answers);
     selectResults(answers, NodeResult.TracedCalls.class).stream()
         .flatMap(result -> result.calls().stream())
-        .distinct()
+        .collect(Collectors.toMap(TracedCall::callId, call -> call, SELECT_ATTEMPT))
+        .values()
+        .stream()
         .sorted(Comparator.comparingLong(TracedCall::startMicros).reversed())
         .limit(limit)
         .map(TraceRoutes::describeCall)
@@ -71,21 +78,28 @@ final class TraceRoutes {
   private RouteResponse readTrace(String callId) {
     ControlResponse.NodeResults answers =
         cluster.runOnNodes(null, new NodeCommand.ReadTrace(callId), READ_TIMEOUT);
-    List<NodeResult.Trace> parts = selectResults(answers, NodeResult.Trace.class);
+    List<NodeResult.Trace> traces = selectResults(answers, NodeResult.Trace.class);
+    List<NodeResult.TracePart> parts =
+        traces.stream().flatMap(trace -> trace.parts().stream()).toList();
     TracedCall call =
-        parts.stream()
-            .flatMap(part -> Stream.ofNullable(part.call()))
-            .max(Comparator.comparingDouble(TracedCall::latencyMillis))
+        traces.stream()
+            .flatMap(trace -> trace.attempts().stream())
+            .reduce(SELECT_ATTEMPT)
             .orElse(null);
     List<TracedTurn> turns =
         parts.stream()
             .flatMap(part -> part.turns().stream())
             .sorted(Comparator.comparingLong(TracedTurn::startMicros))
             .toList();
+    long startMicros = estimateStartMicros(callId, call, turns);
     ObjectNode report =
         createReport(answers)
             .put("callId", callId)
-            .put("truncated", parts.stream().anyMatch(NodeResult.Trace::isTruncated));
+            .put("truncated", parts.stream().anyMatch(NodeResult.TracePart::isTruncated));
+    report.put(
+        "mayBeIncomplete",
+        !report.path("silentWorkers").isEmpty()
+            || parts.stream().anyMatch(part -> part.completeSinceMicros() >= startMicros));
     report.set("call", call == null ? null : describeCall(call));
     ArrayNode rows = report.putArray("turns");
     for (TracedTurn turn : turns) {
@@ -95,6 +109,20 @@ final class TraceRoutes {
               .put("startMillis", (turn.startMicros() - originMicros) / 1e3));
     }
     return RouteResponse.json(report);
+  }
+
+  /** Returns the earliest evidence of the call, or 0 if there is none. */
+  private static long estimateStartMicros(
+      String callId, @Nullable TracedCall call, List<TracedTurn> turns) {
+    long idMillis = CallIds.getTimestampMillis(callId);
+    long micros = idMillis == CallIds.PERMANENT ? Long.MAX_VALUE : idMillis * 1000;
+    if (call != null) {
+      micros = Math.min(micros, call.startMicros());
+    }
+    if (!turns.isEmpty()) {
+      micros = Math.min(micros, turns.getFirst().startMicros());
+    }
+    return micros == Long.MAX_VALUE ? 0 : micros;
   }
 
   private static ObjectNode describeCall(TracedCall call) {

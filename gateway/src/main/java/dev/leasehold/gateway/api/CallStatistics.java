@@ -11,6 +11,7 @@ import dev.leasehold.protocol.control.TracedTurn;
 import dev.leasehold.protocol.object.ObjectReply;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The latency of one gateway loop's calls by function, and the selection of calls to trace. Each
- * function has its own candidates, so one that is slow by design hides no other. Thread-safe; the
+ * function has its own selection, so one that is slow by design hides no other. Thread-safe; the
  * lock is contended only by the occasional reader.
  */
 public final class CallStatistics {
@@ -35,11 +36,10 @@ public final class CallStatistics {
     final long[] bucketCounts = new long[BUCKET_COUNT];
     long errorCount;
     double maxMillis;
-    boolean hasSample;
   }
 
   private static final class FunctionStatistics {
-    final Map<Reason, TracedCall> candidates = new EnumMap<>(Reason.class);
+    final Map<Reason, SelectedCalls> selections = new EnumMap<>(Reason.class);
     Window current = new Window();
     Window previous = new Window();
     long windowNumber;
@@ -57,7 +57,7 @@ public final class CallStatistics {
 
   private final Map<String, FunctionStatistics> functions = new HashMap<>();
   private final LinkedHashSet<String> requestedIds = new LinkedHashSet<>();
-  private final List<TracedCall> requestedCalls = new ArrayList<>();
+  private final ArrayDeque<TracedCall> requestedCalls = new ArrayDeque<>();
 
   /** The calls during the latest canary, by the release of their object. */
   private final Map<Integer, CallStatistics> releases = new HashMap<>();
@@ -71,13 +71,11 @@ public final class CallStatistics {
     }
   }
 
-  /** Returns the calls that were selected since the previous call. */
-  public synchronized List<TracedCall> takeSelectedCalls() {
+  /** Returns the selected calls, in no order. */
+  public synchronized List<TracedCall> listSelectedCalls() {
     List<TracedCall> calls = new ArrayList<>(requestedCalls);
-    requestedCalls.clear();
     for (FunctionStatistics function : functions.values()) {
-      calls.addAll(function.candidates.values());
-      function.candidates.clear();
+      function.selections.values().stream().flatMap(SelectedCalls::readCalls).forEach(calls::add);
     }
     return calls;
   }
@@ -131,10 +129,7 @@ public final class CallStatistics {
       long startNanos,
       long endNanos) {
     ErrorCode code = reply instanceof ObjectReply.Failure failure ? failure.code() : null;
-    boolean isError =
-        code == ErrorCode.SCRIPT_ERROR
-            || code == ErrorCode.UNAVAILABLE
-            || code == ErrorCode.OUTCOME_UNKNOWN;
+    boolean isError = TracedTurn.isError(code);
     boolean isFromWorker =
         code == null || code == ErrorCode.REFUSED || code == ErrorCode.SCRIPT_ERROR;
     String name = ObjectIds.getType(objectId) + "." + method;
@@ -144,33 +139,37 @@ public final class CallStatistics {
             ? functions.computeIfAbsent(name, _ -> new FunctionStatistics())
             : isError ? functions.get(name) : null;
     double latencyMillis = (endNanos - startNanos) / 1e6;
-    Reason reason = function == null ? null : countCall(function, latencyMillis, isError, endNanos);
+    if (function != null) {
+      countCall(function, latencyMillis, isError, endNanos);
+    }
     if (!requestedIds.isEmpty() && requestedIds.remove(CallIds.normalize(callId))) {
       requestedCalls.add(
           describeCall(
               Reason.REQUESTED, objectId, method, callId, code, startNanos, latencyMillis));
-    } else if (function != null && reason != null) {
-      function.candidates.put(
-          reason, describeCall(reason, objectId, method, callId, code, startNanos, latencyMillis));
+      if (requestedCalls.size() > SelectedCalls.MAX_CALL_COUNT) {
+        requestedCalls.removeFirst();
+      }
+    } else if (function != null) {
+      Reason reason =
+          isError
+              ? Reason.FAILED
+              : latencyMillis >= SLOW_CALL_MILLIS ? Reason.SLOW : Reason.SAMPLED;
+      SelectedCalls selection = function.selections.computeIfAbsent(reason, SelectedCalls::new);
+      if (selection.acceptsCall(callId, latencyMillis, endNanos)) {
+        selection.addCall(
+            describeCall(reason, objectId, method, callId, code, startNanos, latencyMillis),
+            endNanos);
+      }
     }
   }
 
-  /** Returns why the call becomes a candidate, or null. */
-  private static @Nullable Reason countCall(
+  private static void countCall(
       FunctionStatistics function, double latencyMillis, boolean isError, long nowNanos) {
     function.advanceWindow(nowNanos);
     Window window = function.current;
     window.bucketCounts[LatencyBuckets.findBucket(latencyMillis)]++;
     window.errorCount += isError ? 1 : 0;
     window.maxMillis = Math.max(window.maxMillis, latencyMillis);
-    if (isError || latencyMillis >= SLOW_CALL_MILLIS) {
-      Reason reason = isError ? Reason.FAILED : Reason.SLOW;
-      TracedCall candidate = function.candidates.get(reason);
-      return candidate == null || candidate.latencyMillis() < latencyMillis ? reason : null;
-    }
-    boolean isFirst = !window.hasSample;
-    window.hasSample = true;
-    return isFirst ? Reason.SAMPLED : null;
   }
 
   private static TracedCall describeCall(

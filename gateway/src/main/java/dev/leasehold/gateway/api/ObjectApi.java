@@ -99,8 +99,9 @@ public final class ObjectApi {
       }
       PlayerQuotas.requireExpiringCallId(CallIds.normalize(callId), loop.getTimeMillis());
     }
+    boolean isPoll = LongPoll.isClaim(principal.role(), invocation.objectId(), invocation.method());
     forwardCall(
-        LongPoll.isClaim(principal.role(), invocation.objectId(), invocation.method()),
+        isPoll,
         Call.createInvocation(
             principal.role(),
             invocation.objectId(),
@@ -111,6 +112,11 @@ public final class ObjectApi {
         reply -> {
           long endNanos = loop.getNanoTime();
           metrics.recordReply(reply, endNanos - startNanos);
+          if (isPoll) {
+            // A consumer's poll waits by design, so it is no slow call.
+            replyConsumer.accept(reply);
+            return;
+          }
           statistics.recordReply(
               invocation.objectId(), invocation.method(), callId, reply, startNanos, endNanos);
           WorldView world = forwarder.getWorld();

@@ -1,7 +1,6 @@
 package dev.leasehold.protocol.control;
 
 import dev.leasehold.protocol.codec.Tag;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An idempotent operation that the control leader relays to nodes. */
@@ -31,10 +30,6 @@ public sealed interface NodeCommand {
   /** Retains the turns of a call that is about to be made. */
   @Tag(10)
   record RequestTrace(String callId) implements NodeCommand {}
-
-  /** Retains the past and future turns of calls that a gateway has selected. */
-  @Tag(11)
-  record RetainTraces(List<TracedCall> calls) implements NodeCommand {}
 
   /** Answered with {@link NodeResult.Trace}. */
   @Tag(12)

@@ -2,7 +2,6 @@ package dev.leasehold.protocol.control;
 
 import dev.leasehold.protocol.codec.Tag;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** One node's answer to a {@link NodeCommand}. */
 public sealed interface NodeResult {
@@ -24,10 +23,16 @@ public sealed interface NodeResult {
   @Tag(3)
   record Logs(List<NumberedEntry> entries) implements NodeResult {}
 
-  /** One worker's part of a chain. {@code call} is null unless a gateway has selected the call. */
+  /**
+   * One executor's turns of a call.
+   *
+   * @param completeSinceMicros turns that began until this wall-clock time may be missing
+   */
+  record TracePart(List<TracedTurn> turns, boolean isTruncated, long completeSinceMicros) {}
+
+  /** One worker's part of a chain, with the call's attempts that its gateway has selected. */
   @Tag(10)
-  record Trace(@Nullable TracedCall call, List<TracedTurn> turns, boolean isTruncated)
-      implements NodeResult {}
+  record Trace(List<TracedCall> attempts, List<TracePart> parts) implements NodeResult {}
 
   @Tag(11)
   record TracedCalls(List<TracedCall> calls) implements NodeResult {}

@@ -1,6 +1,6 @@
 package dev.leasehold.protocol.control;
 
-/** A call whose turns the workers retain, as its gateway saw it. */
+/** A call that was selected for tracing, as its gateway saw it. */
 public record TracedCall(
     String callId,
     Reason reason,

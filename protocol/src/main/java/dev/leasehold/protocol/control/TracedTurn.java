@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param queuedMillis from the input's arrival at the executor to the start of the turn
  * @param committingMillis from the end of the turn until the executor learned of its commit; null
  *     if the turn saved nothing or its commit is not confirmed
+ * @param waitsFor the service methods that the turn called, or null
  */
 public record TracedTurn(
     long startMicros,
@@ -20,7 +21,15 @@ public record TracedTurn(
     double queuedMillis,
     double runningMillis,
     @Nullable Double committingMillis,
-    String outcome) {
+    String outcome,
+    @Nullable String waitsFor) {
+  /** Returns whether {@code failureCode} makes a trace a failed one, which no refusal does. */
+  public static boolean isError(@Nullable ErrorCode failureCode) {
+    return failureCode == ErrorCode.SCRIPT_ERROR
+        || failureCode == ErrorCode.UNAVAILABLE
+        || failureCode == ErrorCode.OUTCOME_UNKNOWN;
+  }
+
   /** Returns {@code ok}, or the wire name of {@code failureCode}. */
   public static String describeOutcome(@Nullable ErrorCode failureCode) {
     return failureCode == null ? "ok" : failureCode.getWireName();

@@ -72,7 +72,7 @@ public final class ObjectExecutor implements AutoCloseable {
 
   /** Creates an executor whose turns cannot be traced. */
   public ObjectExecutor(ExecutorContext context) {
-    this(context, new TurnHistory(0));
+    this(context, new TurnHistory(0, 0));
   }
 
   public ObjectExecutor(ExecutorContext context, TurnHistory history) {

@@ -89,6 +89,7 @@ final class QueueBridge {
   }
 
   void sendRequest(long handlerId, int operationIndex, ServiceCall call) {
+    turn.history.addAwaitedService(call.service(), call.method());
     long deadlineMillis = clock.getWallTimeMillis() + call.timeoutMillis();
     String requestId =
         appendEntry(

@@ -3,51 +3,26 @@ package dev.leasehold.worker.executor;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.control.NodeResult;
+import dev.leasehold.protocol.control.TraceSample;
 import dev.leasehold.protocol.control.TracedTurn;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A ring of one executor's latest turns that have a call ID. Whether a call is slow or fails is
- * known only at its end, so all are recorded, and a few are taken out afterwards. Recording
- * allocates nothing, and keeps a hash in place of the call ID, which would otherwise survive
- * garbage collections. See journal/call-tracing.md.
- *
- * <p>Only {@link #findSlots} is callable outside the executor's thread.
+ * One executor's latest turns that have a call ID. Whether a call is slow or fails is known only at
+ * its end, so all are recorded. Recording allocates nothing, and keeps a hash in place of the call
+ * ID. See journal/call-tracing.md. Not thread-safe.
  */
 public final class TurnHistory {
-  // The offsets within a slot of the array numbers.
-  private static final int START_NANOS = 0;
-  private static final int QUEUED_NANOS = 1;
-  private static final int END_NANOS = 2;
+  static final int MAX_TURNS_PER_TRACE = 200;
 
-  /** The duration plus 1 once committed, the negated batch number before, or 0 without a commit. */
-  private static final int COMMIT = 3;
-
-  /** The release in the upper half, then 24 bits of shard ID, then 1 plus the failure's ordinal. */
-  private static final int ATTRIBUTES = 4;
-
-  private static final int NUMBERS_PER_SLOT = 5;
-  private static final List<ErrorCode> ERROR_CODES = List.of(ErrorCode.values());
-
-  private final int capacity;
-
-  /** 0 in an empty slot. */
-  private final long[] callHashes;
-
-  private final long[] numbers;
-
-  /** The object ID and the method of each slot. */
-  private final String[] names;
-
-  private long turnCount;
+  private final RetainedTurns retained;
+  private final TurnRing recent;
+  private final boolean isEnabled;
 
   // The running turn.
   private @Nullable String callId;
@@ -55,75 +30,52 @@ public final class TurnHistory {
   private int release;
   private @Nullable ErrorCode failureCode;
   private long queuedNanos;
+  private String awaitedServices = "";
 
-  /** {@code capacity} is a power of two, or 0 to record nothing. */
-  public TurnHistory(int capacity) {
-    this.capacity = capacity;
-    callHashes = new long[capacity];
-    numbers = new long[NUMBERS_PER_SLOT * capacity];
-    names = new String[2 * capacity];
-  }
-
-  /** Returns the 64-bit FNV-1a hash with its highest bit set, so never 0. */
-  public static long hashCallId(String callId) {
-    long hash = 0xcbf29ce484222325L;
-    for (int index = 0; index < callId.length(); index++) {
-      hash = (hash ^ callId.charAt(index)) * 0x100000001b3L;
-    }
-    return hash | Long.MIN_VALUE;
-  }
-
-  /** Scans without synchronization, so that no turn waits. {@link #takeTurns} checks the result. */
-  public IntList findSlots(LongSet hashes) {
-    IntList slots = new IntArrayList();
-    for (int slot = 0; slot < capacity; slot++) {
-      if (hashes.contains(callHashes[slot])) {
-        slots.add(slot);
-      }
-    }
-    return slots;
+  /** {@code capacity} is a power of two of at least 16, or 0 to record nothing. */
+  public TurnHistory(int capacity, long nowNanos) {
+    isEnabled = capacity > 0;
+    retained = new RetainedTurns(capacity / 16, nowNanos);
+    recent = new TurnRing(capacity, nowNanos, retained::offerTurn);
   }
 
   /**
-   * Returns the turns in {@code slots} by call hash, at most the oldest {@code limit} of each call.
+   * Returns the turns of a call, and retains them and its later ones.
    *
-   * @param isForUncommitted selects the turns that await their commit, which stay in the ring.
-   *     Otherwise the other turns are selected, and removed
    * @param wallOffsetNanos the wall-clock time minus the monotonic time
    */
-  public Map<Long, List<TracedTurn>> takeTurns(
-      IntList slots,
-      LongSet hashes,
-      int limit,
-      String workerName,
-      long wallOffsetNanos,
-      boolean isForUncommitted) {
-    Map<Long, List<TracedTurn>> turnsByHash = new HashMap<>();
-    int oldestIndex = 0;
-    while (oldestIndex < slots.size() && slots.getInt(oldestIndex) < getSlot(turnCount)) {
-      oldestIndex++;
+  public NodeResult.TracePart traceCall(
+      String tracedCallId, String workerName, long wallOffsetNanos) {
+    long hash = TraceSample.hashCallId(tracedCallId);
+    retained.requestCall(hash, recent.getCompleteSinceNanos());
+    List<TracedTurn> copies = new ArrayList<>();
+    for (TurnRing ring : retained.listRings()) {
+      ring.collectTurns(hash, MAX_TURNS_PER_TRACE + 1, workerName, wallOffsetNanos, copies);
     }
-    for (int index = 0; index < slots.size(); index++) {
-      int slot = slots.getInt((oldestIndex + index) % slots.size());
-      boolean isFinal = numbers[NUMBERS_PER_SLOT * slot + COMMIT] >= 0;
-      if (hashes.contains(callHashes[slot]) && isFinal != isForUncommitted) {
-        List<TracedTurn> turns =
-            turnsByHash.computeIfAbsent(callHashes[slot], _ -> new ArrayList<>());
-        if (turns.size() < limit) {
-          turns.add(describeTurn(slot, workerName, wallOffsetNanos));
-        }
-        if (isFinal) {
-          callHashes[slot] = 0;
-        }
-      }
-    }
-    return turnsByHash;
+    recent.collectTurns(hash, MAX_TURNS_PER_TRACE + 1, workerName, wallOffsetNanos, copies);
+    List<TracedTurn> turns =
+        copies.stream()
+            .distinct()
+            .sorted(Comparator.comparingLong(TracedTurn::startMicros))
+            .toList();
+    long completeSinceNanos = retained.getCompleteSinceNanos(hash, recent.getCompleteSinceNanos());
+    return new NodeResult.TracePart(
+        turns.stream().limit(MAX_TURNS_PER_TRACE).toList(),
+        turns.size() > MAX_TURNS_PER_TRACE,
+        (completeSinceNanos + wallOffsetNanos) / 1000);
   }
 
   void beginTurn() {
     callId = null;
     failureCode = null;
     queuedNanos = 0;
+    awaitedServices = "";
+  }
+
+  void addAwaitedService(String service, String serviceMethod) {
+    if (callId != null && awaitedServices.length() < TurnRing.MAX_NAME_LENGTH) {
+      awaitedServices += (awaitedServices.isEmpty() ? "" : ", ") + service + "." + serviceMethod;
+    }
   }
 
   void setQueuedNanos(long nanos) {
@@ -152,24 +104,15 @@ public final class TurnHistory {
   }
 
   boolean isRecordingTurn() {
-    return callId != null && capacity > 0;
+    return callId != null && isEnabled;
   }
 
   /** {@code batchNumber} is 0 if the turn has no record. */
   void endTurn(String objectId, long startNanos, long endNanos, int shardId, long batchNumber) {
-    int slot = getSlot(turnCount++);
-    callHashes[slot] = hashCallId(requireNonNull(callId));
-    names[2 * slot] = objectId;
-    names[2 * slot + 1] = method;
-    int base = NUMBERS_PER_SLOT * slot;
-    numbers[base + START_NANOS] = startNanos;
-    numbers[base + QUEUED_NANOS] = queuedNanos;
-    numbers[base + END_NANOS] = endNanos;
-    numbers[base + COMMIT] = -batchNumber;
-    numbers[base + ATTRIBUTES] =
-        ((long) release << 32)
-            | ((long) shardId << 8)
-            | (failureCode == null ? 0 : ERROR_CODES.indexOf(failureCode) + 1);
+    long hash = TraceSample.hashCallId(requireNonNull(callId));
+    int slot = recent.addTurn(hash, objectId, method, awaitedServices);
+    recent.setTimes(slot, queuedNanos, startNanos, endNanos);
+    recent.setResult(slot, release, failureCode, shardId, batchNumber);
   }
 
   /**
@@ -177,48 +120,11 @@ public final class TurnHistory {
    * cursor}. Returns the cursor for that shard's next call.
    */
   long markCommitted(long cursor, int shardId, long batchNumber, long nowNanos) {
-    for (cursor = Math.max(cursor, turnCount - capacity); cursor < turnCount; cursor++) {
-      int base = NUMBERS_PER_SLOT * getSlot(cursor);
-      if (isAwaitingCommit(base, shardId)) {
-        if (-numbers[base + COMMIT] > batchNumber) {
-          break;
-        }
-        numbers[base + COMMIT] = nowNanos - numbers[base + END_NANOS] + 1;
-      }
-    }
-    return cursor;
+    return recent.markCommitted(cursor, shardId, batchNumber, nowNanos);
   }
 
   /** The next registration reuses the batch numbers of an expired one. */
   void abandonCommits(int shardId) {
-    for (int base = 0; base < numbers.length; base += NUMBERS_PER_SLOT) {
-      if (isAwaitingCommit(base, shardId)) {
-        numbers[base + COMMIT] = 0;
-      }
-    }
-  }
-
-  private boolean isAwaitingCommit(int base, int shardId) {
-    return numbers[base + COMMIT] < 0 && ((int) numbers[base + ATTRIBUTES] >>> 8) == shardId;
-  }
-
-  private int getSlot(long turnNumber) {
-    return (int) turnNumber & (capacity - 1);
-  }
-
-  private TracedTurn describeTurn(int slot, String workerName, long wallOffsetNanos) {
-    int base = NUMBERS_PER_SLOT * slot;
-    long commit = numbers[base + COMMIT];
-    int failureNumber = (int) numbers[base + ATTRIBUTES] & 0xFF;
-    return new TracedTurn(
-        (numbers[base + START_NANOS] + wallOffsetNanos) / 1000,
-        names[2 * slot],
-        names[2 * slot + 1],
-        (int) (numbers[base + ATTRIBUTES] >>> 32),
-        workerName,
-        numbers[base + QUEUED_NANOS] / 1e6,
-        (numbers[base + END_NANOS] - numbers[base + START_NANOS]) / 1e6,
-        commit > 0 ? (commit - 1) / 1e6 : null,
-        TracedTurn.describeOutcome(failureNumber == 0 ? null : ERROR_CODES.get(failureNumber - 1)));
+    recent.abandonCommits(shardId);
   }
 }

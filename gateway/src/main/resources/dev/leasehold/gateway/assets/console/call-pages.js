@@ -32,13 +32,13 @@ export function showCalls(page) {
  */
 export function showTrace(page, callId) {
   const query = `?callId=${encodeURIComponent(callId)}`;
-  page.pollJson(`/v1/admin/trace${query}`, 3000, ({ call, turns, truncated, silentWorkers }) => {
+  page.pollJson(`/v1/admin/trace${query}`, 3000, ({ call, turns, truncated, mayBeIncomplete, silentWorkers }) => {
     page.setError("workers", silentWorkers.length > 0 ? `No answer from ${silentWorkers.join(", ")}` : undefined);
     renderDescriptionList(page.findElement("#trace-summary"), {
       Call: callId,
       "Latency ms": call?.latencyMillis,
       Outcome: call?.outcome,
-      Turns: truncated ? `${turns.length} or more` : turns.length,
+      Turns: truncated || mayBeIncomplete ? `${turns.length}; others may be missing` : turns.length,
     });
     renderTable(page.findElement("#trace-turns"), turns, {
       "Start ms": (turn) => turn.startMillis,
@@ -50,6 +50,7 @@ export function showTrace(page, callId) {
       "Running ms": (turn) => turn.runningMillis,
       "Committing ms": (turn) => turn.committingMillis,
       Outcome: (turn) => turn.outcome,
+      "Waits for": (turn) => turn.waitsFor,
     });
   });
   page.pollJson(`/v1/admin/logs${query}`, 3000, ({ entries }) => {
