@@ -42,7 +42,8 @@ import picocli.CommandLine.Option;
       CounterBenchCommand.class,
       FeatureBenchCommand.class,
       PlotCommand.class,
-      RelayCommand.class
+      RelayCommand.class,
+      StoreBenchCommand.class
     })
 public final class BenchCommand implements ExtensionCommand {
   /** The value of --workload. */

@@ -1,5 +1,7 @@
 package dev.leasehold.benchmark.measure;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.measure.ProcFiles.ThreadTime;
 import java.util.Collection;
@@ -26,6 +28,15 @@ public final class ThreadSample {
 
   ThreadSample(Map<TargetCluster.Node, Map<String, ThreadTime>> timesByNode) {
     this.timesByNode = timesByNode;
+  }
+
+  /** Samples {@code nodes}, which must run on this machine. */
+  public static ThreadSample readProcesses(List<TargetCluster.Node> nodes) {
+    Map<TargetCluster.Node, Map<String, ThreadTime>> timesByNode = new HashMap<>();
+    for (TargetCluster.Node node : nodes) {
+      timesByNode.put(node, ProcFiles.readThreadTimes(requireNonNull(node.process()).pid()));
+    }
+    return new ThreadSample(timesByNode);
   }
 
   /**

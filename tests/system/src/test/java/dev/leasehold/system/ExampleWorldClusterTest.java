@@ -90,6 +90,31 @@ class ExampleWorldClusterTest {
   }
 
   @Test
+  void benchStoreDeliversEachMessageOnceAcrossShardsAndABacklog() throws Exception {
+    JsonNode report =
+        CommandResult.execute(
+                "bench",
+                "store",
+                "--stores=1",
+                "--shards=2",
+                "--workers=3",
+                "--objects=500",
+                "--batch-records=8",
+                "--open-calls=500",
+                "--backlog=0.01",
+                "--warm-up=0.1",
+                "--duration=1",
+                "--json")
+            .requireJson();
+
+    assertThat(report.get("violations")).isEmpty();
+    assertThat(report.at("/measurements/1/backlogMessageCount").intValue()).isEqualTo(4000);
+    assertThat(report.get("measurements"))
+        .anyMatch(row -> row.get("recordsPerSecond").doubleValue() > 0);
+    assertThat(report.at("/measurements/0/threadUsage/leader")).isNotEmpty();
+  }
+
+  @Test
   void demoServesPlayableGame() throws Exception {
     String home = System.getProperty("leasehold.home");
     Path outputFile = directory.resolve("game.log");

@@ -1,0 +1,99 @@
+package dev.leasehold.benchmark.store;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.benchmark.load.Parallel;
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.transport.ClusterRouter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Blocking administrative requests to the shards' leaders, which need no gateway. */
+final class ShardClient {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+  private static final int OBJECTS_PER_IMPORT = (1 << 20) / SyntheticWorld.STATE_BYTES;
+  private static final int IMPORT_CONCURRENCY = 4;
+
+  private final ClusterRouter router;
+  private final int shardCount;
+
+  /** Starts {@code router}, and waits for a leader. */
+  ShardClient(ClusterRouter router) {
+    this.router = router;
+    router.start();
+    sendRequest(0, new ShardRequest.GetStatus());
+    shardCount = requireNonNull(router.getCluster()).shardCount();
+  }
+
+  int getShardCount() {
+    return shardCount;
+  }
+
+  long sumStatuses(ToLongFunction<ShardResponse.Status> value) {
+    return IntStream.range(0, shardCount)
+        .mapToObj(
+            shardId -> (ShardResponse.Status) sendRequest(shardId, new ShardRequest.GetStatus()))
+        .mapToLong(value)
+        .sum();
+  }
+
+  /** Returns the distinct addresses of the nodes that lead a shard. */
+  List<String> listLeaderAddresses() {
+    return CompletableFuture.supplyAsync(
+            () ->
+                IntStream.range(0, shardCount)
+                    .mapToObj(shardId -> Objects.toString(router.getLeaderAddress(shardId)))
+                    .distinct()
+                    .toList(),
+            router.getLoop())
+        .join();
+  }
+
+  /** Creates those of the world's objects that do not exist. */
+  void importWorld(SyntheticWorld world) {
+    world.getObjectIds().stream()
+        .collect(Collectors.groupingBy(id -> ObjectIds.getShardId(id, shardCount)))
+        .forEach(
+            (shardId, ids) ->
+                Parallel.forEachIndex(
+                    Math.ceilDiv(ids.size(), OBJECTS_PER_IMPORT),
+                    IMPORT_CONCURRENCY,
+                    index ->
+                        importObjects(
+                            shardId,
+                            world,
+                            ids.subList(
+                                index * OBJECTS_PER_IMPORT,
+                                Math.min(ids.size(), (index + 1) * OBJECTS_PER_IMPORT)))));
+  }
+
+  private void importObjects(int shardId, SyntheticWorld world, List<String> objectIds) {
+    var random = new SplittableRandom(objectIds.hashCode());
+    List<ShardRequest.ImportedObject> objects = new ArrayList<>();
+    for (String objectId : objectIds) {
+      byte[] state = world.generateBytes(SyntheticWorld.STATE_BYTES, random);
+      objects.add(
+          new ShardRequest.ImportedObject(objectId, SyntheticWorld.STATUS_FLAGS, 0, 0, state));
+    }
+    sendRequest(shardId, new ShardRequest.ImportObjects(objects));
+  }
+
+  private ShardResponse sendRequest(int shardId, ShardRequest request) {
+    ShardResponse response = router.sendShardRequest(shardId, request, REQUEST_TIMEOUT).join();
+    if (response instanceof ShardResponse.Failure failure) {
+      throw new IllegalStateException(
+          "shard %d refused %s: %s"
+              .formatted(shardId, request.getClass().getSimpleName(), failure.message()));
+    }
+    return response;
+  }
+}

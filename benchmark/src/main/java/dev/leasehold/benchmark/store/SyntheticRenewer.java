@@ -1,0 +1,63 @@
+package dev.leasehold.benchmark.store;
+
+import dev.leasehold.protocol.shard.Message;
+import dev.leasehold.protocol.shard.WorkerMessage;
+import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.Link;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Renews the registrations of one synthetic worker, on connections that carry no data. */
+final class SyntheticRenewer implements Link.Listener {
+  private final ClusterRouter router;
+  private final Map<Integer, Link> linksByShard = new HashMap<>();
+  private final Map<Integer, Long> registrationIdsByShard = new HashMap<>();
+  private long leaseNanos = WorkerMessage.MIN_LEASE_NANOS;
+
+  SyntheticRenewer(ClusterRouter router) {
+    this.router = router;
+  }
+
+  void start() {
+    router.start(_ -> this);
+    router.getLoop().execute(this::renewLeases);
+  }
+
+  /** Callable from any thread. */
+  void addRegistration(int shardId, long registrationId) {
+    router.getLoop().execute(() -> registrationIdsByShard.put(shardId, registrationId));
+  }
+
+  @Override
+  public void onLinkOpened(int shardId, Link link) {
+    linksByShard.put(shardId, link);
+  }
+
+  @Override
+  public void onMessage(int shardId, Message message) {
+    if (message instanceof WorkerMessage.Renewed renewed) {
+      leaseNanos = renewed.durationNanos();
+    }
+  }
+
+  @Override
+  public void onLinkClosed(int shardId) {
+    linksByShard.remove(shardId);
+  }
+
+  private void renewLeases() {
+    registrationIdsByShard.forEach(
+        (shardId, registrationId) -> {
+          Link link = linksByShard.get(shardId);
+          if (link != null) {
+            link.send(
+                new WorkerMessage.Renew(
+                    registrationId,
+                    System.nanoTime(),
+                    /* requestedNanos= */ 0,
+                    /* loadPermille= */ 0));
+          }
+        });
+    router.getLoop().schedule(leaseNanos / WorkerMessage.RENEWALS_PER_LEASE, this::renewLeases);
+  }
+}
