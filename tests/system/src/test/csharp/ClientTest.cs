@@ -114,7 +114,7 @@ internal static class ClientTest
             {
                 await CountAcrossFault("pause", new ClientOptions(), () =>
                 {
-                    SignalFirstWorker("STOP");
+                    PauseFirstWorker();
                     var options = new CallOptions { Timeout = TimeSpan.FromMilliseconds(200) };
                     timedOutCall = pinned.CallAsync("counter/cs-pinned", "add", null, options);
                     missingMethodCall = pinned.CallAsync("counter/cs-pinned", "missing", null, options);
@@ -186,6 +186,27 @@ internal static class ClientTest
         OnGap = (firstEventId, lastEventId) => events.Enqueue($"gap {firstEventId} {lastEventId}"),
         OnError = error => events.Enqueue($"{error.Code} {error.Reason}"),
     };
+
+    /// <summary>Waits for every thread to stop, because one can still answer after <c>kill</c> has returned.</summary>
+    private static void PauseFirstWorker()
+    {
+        SignalFirstWorker("STOP");
+        string taskDirectory = $"/proc/{Environment.GetEnvironmentVariable("FIRST_WORKER_PID")}/task";
+        AssertEqual(true, SpinWait.SpinUntil(() => Directory.GetDirectories(taskDirectory).All(IsThreadStopped), 30000));
+    }
+
+    private static bool IsThreadStopped(string threadDirectory)
+    {
+        try
+        {
+            return File.ReadAllText(Path.Combine(threadDirectory, "status")).Contains("State:\tT");
+        }
+        catch (IOException)
+        {
+            // The thread has exited.
+            return true;
+        }
+    }
 
     private static void SignalFirstWorker(string signal)
     {
