@@ -12,3 +12,6 @@ All three clients already reported `outcome_unknown` for a `retrySafe` error aft
 without that flag which also describe only one attempt, and a repetition by the application, which began with no memory of
 the first call. Only `refused`, `script_error` and `call_id_conflict` without `retrySafe` now end the uncertainty, and a client
 remembers its last 10,000 unresolved calls.
+
+The C# test then failed twice on a cluster. A race with SIGSTOP and a compiler defect were wrong guesses: a late response to
+the timed-out call erased its entry. Such responses are now ignored.

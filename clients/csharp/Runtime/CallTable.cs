@@ -88,6 +88,8 @@ namespace Leasehold
 
         private void HandleResponse(PendingCall call, JObject response)
         {
+            // After a timeout, the outcome stays unknown to the application.
+            if (call.Outcome.Task.IsCompleted) return;
             call.IsInFlight = false;
             Problem problem = Problem.ReadError(response);
             if (problem == null)

@@ -127,7 +127,8 @@ internal static class ClientTest
             LeaseholdException error = await AssertFails(ErrorCodes.OutcomeUnknown, timedOutCall);
             await AssertResult(2, pinned.CallAsync("counter/cs-pinned", "add", null, new CallOptions { CallId = error.CallId }));
             await AssertResult(2, pinned.CallAsync("counter/cs-pinned", "getCount"));
-            var repetition = new CallOptions { CallId = (await AssertFails(ErrorCodes.OutcomeUnknown, missingMethodCall)).CallId };
+            error = await AssertFails(ErrorCodes.OutcomeUnknown, missingMethodCall);
+            var repetition = new CallOptions { CallId = error.CallId };
             await AssertFails(ErrorCodes.OutcomeUnknown, pinned.CallAsync("counter/cs-pinned", "missing", null, repetition));
         }
     }
