@@ -6,21 +6,25 @@ import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Link;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** Renews the registrations of one synthetic worker, on connections that carry no data. */
 final class SyntheticRenewer implements Link.Listener {
   private final ClusterRouter router;
   private final Map<Integer, Link> linksByShard = new HashMap<>();
   private final Map<Integer, Long> registrationIdsByShard = new HashMap<>();
+  private final CompletableFuture<Boolean> isConnected = new CompletableFuture<>();
   private long leaseNanos = WorkerMessage.MIN_LEASE_NANOS;
 
   SyntheticRenewer(ClusterRouter router) {
     this.router = router;
   }
 
-  void start() {
+  /** The result completes with true once a link is open. */
+  CompletableFuture<Boolean> start() {
     router.start(_ -> this);
     router.getLoop().execute(this::renewLeases);
+    return isConnected;
   }
 
   /** Callable from any thread. */
@@ -31,6 +35,7 @@ final class SyntheticRenewer implements Link.Listener {
   @Override
   public void onLinkOpened(int shardId, Link link) {
     linksByShard.put(shardId, link);
+    isConnected.complete(true);
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
@@ -18,6 +19,7 @@ import java.util.function.Function;
  */
 final class SyntheticWorker implements Link.Listener {
   private static final long FLUSH_INTERVAL_NANOS = 100_000_000L;
+  private static final int CONNECT_TIMEOUT_SECONDS = 30;
 
   private final String name;
   private final ClusterRouter dataRouter;
@@ -36,8 +38,17 @@ final class SyntheticWorker implements Link.Listener {
     this.registrationFactory = registrationFactory;
   }
 
+  /**
+   * Blocks until renewals can be sent, so that no lease expires behind other workers' handshakes.
+   */
   void start() {
-    renewer.start();
+    if (!renewer
+        .start()
+        .completeOnTimeout(false, CONNECT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join()) {
+      throw new IllegalStateException(
+          name + " reached no leader within " + CONNECT_TIMEOUT_SECONDS + " s");
+    }
     dataRouter.start(_ -> this);
     dataRouter.getLoop().execute(this::flushIdleRegistrations);
   }
