@@ -25,9 +25,13 @@ A slot holds a hash of the call ID and a copy of the names, in primitive arrays.
 into a long-lived array, which dirtied its cards for every young collection. The copies raise an executor's memory from
 3.5 to 10 MiB.
 
-**A wrong assumption.** Executors do not learn of commits promptly: a shard acknowledges with its next deliveries or by a
-timer, so an idle cluster would have shown that timer as commit time. `CommitTimer` uses the existing
-`RequestAcknowledgement` only below 100 batches a second.
+**A wrong assumption.** Executors did not learn of commits promptly: a shard acknowledged with its next deliveries or by a
+timer, so an idle cluster would have shown that timer as commit time. 0.2.0 requested an
+acknowledgement, but only below 100 batches a second.
+
+**Other periodic work** was read, not measured, and is linear in the workers: per worker, one heartbeat with statistics a second,
+one idle configuration poll in 8 s, and five probes a second to each store node. Only an operator's request is relayed to all
+nodes. The script watchdog's 50 wake-ups a second stay, because that interval bounds how long a script allocates unobserved.
 
 Exchange messages carry no call ID, and adding one would store bytes, so participants' turns are not traced.
 `TurnHistoryTest` checks that recording allocates nothing. The effect on throughput has not been measured.

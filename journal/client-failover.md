@@ -24,4 +24,13 @@ Single runs on loopback, with two workers:
 | TypeScript client; its worker gets SIGSTOP; a call to an object of each worker | Answered after 1,012 and 1,019 ms |
 | 600 KB through a 1 Mbit/s proxy | TypeScript 5.9 s, Java 17 5.1 s; one connection each |
 
+## From 1 s to 0.6 s
+
+Once objects recovered in about a second, the client's timeout set a command's longest wait. The ping interval fell from 250 to
+150 ms. That leaves 300 ms for a pong, which covers a 200 ms collector pause. An interval of 100 ms would not, and would add a ping
+to about half of all commands at a median latency of 145 ms. Two rules keep slow links connected:
+
+- The round trip is a maximum that decays by a quarter per response. The latest sample alone forgets jitter after one fast response.
+- Only the search starts sooner. An unanswered `authenticate` still gets over 1 s, and the old connection over 4 s.
+
 A worker that is cut off from the store but still answers pings is left only after 3 s, because it cannot tell that from an election.

@@ -33,6 +33,9 @@ namespace Leasehold
         private const int IdlePingAfterMs = 2000;
         private const int MaxRoundTripMs = 2000;
 
+        /// <summary>The round trip is a decaying maximum, so that one fast response does not hide a link's jitter.</summary>
+        private const double RoundTripDecay = 0.75;
+
         /// <summary>A ping waits behind the requests that were sent before it. This is 256 kbit/s.</summary>
         private const int MinUploadBytesPerMs = 32;
 
@@ -189,7 +192,8 @@ namespace Leasehold
             if (!requests.TryGetValue(id, out PendingRequest request)) return;
             requests.Remove(id);
             confirmedBytes = Math.Max(confirmedBytes, request.EndOffset);
-            roundTripMs = Math.Min(loop.NowMs - request.SentAtMs, request.IsImmediate ? MaxRoundTripMs : roundTripMs);
+            long peakMs = Math.Max(loop.NowMs - request.SentAtMs, (long)(RoundTripDecay * roundTripMs));
+            roundTripMs = Math.Min(peakMs, request.IsImmediate ? MaxRoundTripMs : roundTripMs);
             request.Handler?.Invoke(message);
         }
 

@@ -153,9 +153,9 @@ namespace Leasehold
 
         public void OnSilence(Connection connection, long intervalCount)
         {
-            bool isSuspected = connection == Current && isSearching;
-            int limit = SuspectAfterIntervals << suspicionCount;
-            if (intervalCount < (isSuspected ? 2 * limit : limit)) return;
+            // Closing a connection wastes its work, so it takes a longer silence than starting a search.
+            int factor = connection != Current ? 2 : isSearching ? 4 : 1;
+            if (intervalCount < factor * (SuspectAfterIntervals << suspicionCount)) return;
             suspicionCount = Math.Min(suspicionCount + 1, MaxSuspicionDoublings);
             suspectedAtMs = loop.NowMs;
             if (isSearching) OnFailure(connection, "no response");

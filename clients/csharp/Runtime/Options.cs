@@ -10,7 +10,7 @@ namespace Leasehold
         public TimeSpan Timeout { get; set; } = TimeSpan.FromSeconds(30);
 
         /// <summary>Another worker is tried once a response is due and four intervals pass in silence.</summary>
-        public TimeSpan PingInterval { get; set; } = TimeSpan.FromMilliseconds(250);
+        public TimeSpan PingInterval { get; set; } = TimeSpan.FromMilliseconds(150);
 
         /// <summary>
         /// Runs listeners and the token function, and must keep their order. The default is the creating thread's,

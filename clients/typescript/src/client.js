@@ -39,7 +39,7 @@ export class LeaseholdClient {
   #unresolvedCalls = new UnresolvedCalls();
 
   /** @param {ClientOptions} options */
-  constructor({ urls, token, timeoutMs = 30_000, pingIntervalMs = 250, onStatus }) {
+  constructor({ urls, token, timeoutMs = 30_000, pingIntervalMs = 150, onStatus }) {
     if (!Array.isArray(urls) || urls.length === 0 || !urls.every((url) => /^(http|ws)s?:\/\/[^?#]+$/.test(url))) {
       throw new TypeError(`urls (${urls}) must be a non-empty array of HTTP or HTTPS base URLs`);
     }

@@ -21,6 +21,8 @@
 const PING_AFTER_INTERVALS = 2;
 const IDLE_PING_AFTER_MS = 2000;
 const MAX_ROUND_TRIP_MS = 2000;
+/** The round trip is a decaying maximum, so that one fast response does not hide a link's jitter. */
+const ROUND_TRIP_DECAY = 0.75;
 /** A ping waits behind the requests that were sent before it. This is 256 kbit/s. */
 const MIN_UPLOAD_CHARACTERS_PER_MS = 32;
 /** A part may begin with U+FEFF, which is then data. */
@@ -123,7 +125,8 @@ export class Connection {
     this.#requests.delete(id);
     this.#confirmedLength = Math.max(this.#confirmedLength, request.endOffset);
     const maxRoundTripMs = request.isImmediate ? MAX_ROUND_TRIP_MS : this.#roundTripMs;
-    this.#roundTripMs = Math.min(performance.now() - request.sentAtMs, maxRoundTripMs);
+    const peakMs = Math.max(performance.now() - request.sentAtMs, ROUND_TRIP_DECAY * this.#roundTripMs);
+    this.#roundTripMs = Math.min(peakMs, maxRoundTripMs);
     request.handler?.(response);
   }
 

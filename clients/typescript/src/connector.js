@@ -197,9 +197,9 @@ export class Connector {
    * @param {number} intervalCount
    */
   #handleSilence(attempt, intervalCount) {
-    const isSuspected = attempt === this.#current && this.#isSearching;
-    const limit = SUSPECT_AFTER_INTERVALS << this.#suspicionCount;
-    if (intervalCount < (isSuspected ? 2 * limit : limit)) return;
+    // Closing a connection wastes its work, so it takes a longer silence than starting a search.
+    const factor = attempt !== this.#current ? 2 : this.#isSearching ? 4 : 1;
+    if (intervalCount < factor * (SUSPECT_AFTER_INTERVALS << this.#suspicionCount)) return;
     this.#suspicionCount = Math.min(this.#suspicionCount + 1, MAX_SUSPICION_DOUBLINGS);
     this.#suspectedAtMs = performance.now();
     if (this.#isSearching) this.#handleFailure(attempt, "no response");

@@ -45,7 +45,7 @@ export interface ClientOptions {
   token: string | (() => string | Promise<string>);
   /** The total time for all attempts of a call. Default 30,000. */
   timeoutMs?: number;
-  /** Another worker is tried once a response is due and four of these intervals pass in silence. Default 250. */
+  /** Another worker is tried once a response is due and four of these intervals pass in silence. Default 150. */
   pingIntervalMs?: number;
   /** Called when a connection has been authenticated, and when it is lost. */
   onStatus?: (status: { connected: boolean; url: string }) => void;

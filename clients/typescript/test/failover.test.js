@@ -11,7 +11,9 @@ const STEP_MS = 10;
 class FakeSocket {
   handshakeMs = STEP_MS;
   charactersPerMs = Infinity;
+  roundTripMs = 0;
   isSilent = false;
+  ignoresCalls = false;
   isClosed = false;
   /** @type {object} */
   callResponse = { result: 7, version: 1 };
@@ -24,13 +26,17 @@ class FakeSocket {
   /** @param {string} text */
   send(text) {
     const { id, op } = JSON.parse(text);
+    if (op === "call" && this.ignoresCalls) return;
     const response = op === "call" ? this.callResponse : { result: { subject: "player/1", serverTime: 0 } };
     this.idleAtMs = Math.max(this.idleAtMs, Date.now()) + text.length / this.charactersPerMs;
     const parts = JSON.stringify({ id, ...response }).match(/.{1,8192}/gs) ?? [];
     for (const [index, part] of parts.entries()) {
       this.idleAtMs += part.length / this.charactersPerMs;
       const data = index === parts.length - 1 ? part : new TextEncoder().encode(part).buffer;
-      setTimeout(() => this.isSilent || this.onmessage({ data }), Math.ceil(this.idleAtMs - Date.now()));
+      setTimeout(
+        () => this.isSilent || this.onmessage({ data }),
+        Math.ceil(this.idleAtMs - Date.now()) + this.roundTripMs,
+      );
     }
   }
 
@@ -77,23 +83,43 @@ function createFixture(context, configureSocket = () => ({})) {
     while (outcome === undefined) await advanceTime(STEP_MS);
     return { outcome, durationMs: Date.now() - startMs };
   }
-  return { sockets, advanceTime, measureCall };
+  return { client, sockets, advanceTime, measureCall };
 }
 
 const UNAVAILABLE = { callResponse: { error: { code: "unavailable", reason: "gateway_unavailable" } } };
 
-test("answers through another worker about 1 s after each silence", async (context) => {
+test("answers through another worker about 0.6 s after each silence", async (context) => {
   const { sockets, advanceTime, measureCall } = createFixture(context);
   for (let index = 0; index < 3; index++) {
     await advanceTime(8000);
     sockets[index].isSilent = true;
     const { outcome, durationMs } = await measureCall();
-    assert.ok(outcome === 7 && durationMs <= 1200, `${outcome} after ${durationMs} ms`);
+    assert.ok(outcome === 7 && durationMs <= 750, `${outcome} after ${durationMs} ms`);
   }
   assert.deepEqual(
     sockets.map((socket) => socket.isClosed),
     [true, true, true, false],
   );
+});
+
+test("opens no connection for a pause of 200 ms during a long call", async (context) => {
+  const { client, sockets, advanceTime } = createFixture(context, () => ({ roundTripMs: 70, ignoresCalls: true }));
+  client.call("orc/1", "hit").catch(() => {});
+  for (let index = 0; index < 20; index++) {
+    await advanceTime(1000 + STEP_MS * index);
+    sockets[0].idleAtMs = Date.now() + 200;
+  }
+  assert.equal(sockets.length, 1);
+});
+
+test("keeps one connection on a link whose round trip varies from 50 to 900 ms", async (context) => {
+  const { sockets, measureCall } = createFixture(context, () => ({ roundTripMs: 900 }));
+  await measureCall();
+  for (const roundTripMs of [50, 900, 100, 50, 800, 50, 700]) {
+    sockets[0].roundTripMs = roundTripMs;
+    assert.equal((await measureCall()).outcome, 7);
+  }
+  assert.equal(sockets.length, 1);
 });
 
 test("replaces a silent worker while idle", async (context) => {

@@ -154,6 +154,7 @@ final class ClientConnection {
       return;
     }
     call.pendingAttemptCount--;
+    link.recordCallResponse(call.arrival.dueNanos());
     if (GatewayLink.isRetryableError(message)) {
       handleRejection(call, message.path("error"));
     } else {

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import java.net.URI;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one client connected to a gateway that answers, and subscribed to its objects. */
@@ -12,9 +13,13 @@ final class GatewayLink {
   /** The interval of {@link #checkLiveness} while the generator itself keeps up. */
   static final long LIVENESS_INTERVAL_MILLIS = 100;
 
-  private static final int CHECKS_BEFORE_PING = 4;
-  private static final int CHECKS_BEFORE_DISCONNECT = 10;
-  private static final int MAX_TIMEOUT_SHIFT = 3;
+  // These follow the defaults of the client libraries.
+  private static final int CHECKS_BEFORE_PING = 3;
+  private static final int CHECKS_BEFORE_DISCONNECT = 6;
+  private static final int MAX_TIMEOUT_SHIFT = 4;
+  private static final long SUSPICION_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long MAX_ROUND_TRIP_MILLIS = 2000;
+  private static final double ROUND_TRIP_DECAY = 0.75;
 
   private enum State {
     WAITING,
@@ -30,6 +35,11 @@ final class GatewayLink {
   private @Nullable URI gatewayUrl;
   private int silentCheckCount;
   private int silentGatewayCount;
+  private long suspectedAtNanos;
+  private boolean isLeavingSilentGateway;
+  private boolean isPingPending;
+  private long pingSentNanos;
+  private long roundTripMillis;
   private int connectionCount;
 
   /** Connections and subscriptions that have failed since the last successful response. */
@@ -69,34 +79,49 @@ final class GatewayLink {
     if (!isConnected()) {
       return;
     }
-    // As in the client libraries, the timeout doubles while no gateway answers.
-    int maxCheckCount = CHECKS_BEFORE_DISCONNECT << Math.min(silentGatewayCount, MAX_TIMEOUT_SHIFT);
-    if (++silentCheckCount == CHECKS_BEFORE_PING) {
+    long maxCheckCount =
+        ((long) CHECKS_BEFORE_DISCONNECT << Math.min(silentGatewayCount, MAX_TIMEOUT_SHIFT))
+            + 2 * roundTripMillis / LIVENESS_INTERVAL_MILLIS;
+    if (++silentCheckCount >= CHECKS_BEFORE_PING && !isPingPending) {
+      isPingPending = true;
+      pingSentNanos = environment.getTimeNanos();
       sendText("{\"id\":\"ping\",\"op\":\"ping\"}");
-    } else if (silentCheckCount == maxCheckCount) {
+    } else if (silentCheckCount >= maxCheckCount) {
       silentGatewayCount++;
+      suspectedAtNanos = environment.getTimeNanos();
+      isLeavingSilentGateway = true;
       environment.currentStatistics().get().countOutcome(LoadGenerator.SILENT_GATEWAY);
       disconnect();
     }
   }
 
+  /** A call's latency includes the object's time, so it can only lower the round trip. */
+  void recordCallResponse(long dueNanos) {
+    updateRoundTrip(dueNanos, roundTripMillis);
+  }
+
   void onConnected() {
     changeState(State.CONNECTED);
     connectionCount++;
+    isPingPending = false;
     silentCheckCount = 0;
     client.getSubscriptions().forEach(subscription -> sendText(subscription.formatRequest()));
   }
 
   void onClosed() {
     changeState(State.WAITING);
-    environment.scheduleAction(
-        this::connect, Backoff.drawDelayMillis(failureCount++, environment.random()));
+    int backoffMillis = Backoff.drawDelayMillis(failureCount++, environment.random());
+    environment.scheduleAction(this::connect, isLeavingSilentGateway ? 0 : backoffMillis);
+    isLeavingSilentGateway = false;
   }
 
   /** Handles {@code message} unless it is the response to a call, and returns whether it did. */
   boolean handleMessage(JsonNode message) {
     silentCheckCount = 0;
-    silentGatewayCount = 0;
+    if (silentGatewayCount > 0
+        && environment.getTimeNanos() - suspectedAtNanos > SUSPICION_MEMORY_NANOS) {
+      silentGatewayCount = 0;
+    }
     if (message.has("result")) {
       failureCount = 0;
     }
@@ -104,6 +129,10 @@ final class GatewayLink {
       return false;
     }
     String object = message.path(message.has("id") ? "id" : "object").asText();
+    if (object.equals("ping")) {
+      isPingPending = false;
+      updateRoundTrip(pingSentNanos, MAX_ROUND_TRIP_MILLIS);
+    }
     Subscription subscription = findSubscription(object);
     if (subscription != null && message.path("error").path("code").asText().equals("overloaded")) {
       subscribeAfterBackoff(subscription);
@@ -123,6 +152,12 @@ final class GatewayLink {
       case "unavailable", "overloaded", "outcome_unknown" -> true;
       default -> false;
     };
+  }
+
+  private void updateRoundTrip(long sentNanos, long maxMillis) {
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(environment.getTimeNanos() - sentNanos);
+    roundTripMillis =
+        Math.min(Math.max(elapsedMillis, (long) (ROUND_TRIP_DECAY * roundTripMillis)), maxMillis);
   }
 
   private @Nullable Subscription findSubscription(String object) {

@@ -65,13 +65,13 @@ class ConnectionGroupTest {
   }
 
   @Test
-  void leavesSilentGatewayAfterOneSecondAndCountsThatInTheRecovery() {
+  void leavesSilentGatewayAfter600MillisAndCountsThatInTheRecovery() {
     sendCommand();
     statistics.getRecoveryMeter().markSignal("a worker", getTimeNanos());
-    advanceTime(800);
+    advanceTime(500);
     statistics.getRecoveryMeter().markAvailable("writes", getTimeNanos());
     assertThat(pool.connectedUrls).containsExactly(FIRST_URL);
-    advanceTime(300);
+    advanceTime(100);
     assertThat(pool.connectedUrls).containsExactly(FIRST_URL, SECOND_URL);
 
     group.onConnected(0);
@@ -79,7 +79,17 @@ class ConnectionGroupTest {
     answerCall(pool.calls.getLast(), "\"result\":1");
     assertThat(statistics.getRecoveryMeter().summarize())
         .isEqualTo(
-            new RecoveryMeter.Recovery(1.1, "a worker", Map.of("writes", 0.8, "reconnected", 1.1)));
+            new RecoveryMeter.Recovery(0.6, "a worker", Map.of("writes", 0.5, "reconnected", 0.6)));
+  }
+
+  @Test
+  void extendsTimeoutByMeasuredRoundTrip() {
+    sendCommand();
+    for (int roundTripMillis : List.of(200, 600, 100, 1000)) {
+      advanceTime(300 + roundTripMillis);
+      receiveMessage("{\"id\":\"ping\",\"result\":{}}");
+    }
+    assertThat(pool.connectedUrls).containsExactly(FIRST_URL);
   }
 
   @Test

@@ -31,6 +31,11 @@ final class Connection {
   private static final long IDLE_PING_AFTER_MILLIS = 2000;
   private static final long MAX_ROUND_TRIP_MILLIS = 2000;
 
+  /**
+   * The round trip is a decaying maximum, so that one fast response does not hide a link's jitter.
+   */
+  private static final double ROUND_TRIP_DECAY = 0.75;
+
   /** A ping waits behind the requests that were sent before it. This is 256 kbit/s. */
   private static final int MIN_UPLOAD_CHARACTERS_PER_MILLI = 32;
 
@@ -179,9 +184,10 @@ final class Connection {
       PendingRequest request = requests.remove(message.path("id").asLong());
       if (request != null) {
         confirmedLength = Math.max(confirmedLength, request.endOffset());
+        long elapsedMillis = NANOSECONDS.toMillis(System.nanoTime() - request.sentAtNanos());
         roundTripMillis =
             Math.min(
-                NANOSECONDS.toMillis(System.nanoTime() - request.sentAtNanos()),
+                Math.max(elapsedMillis, (long) (ROUND_TRIP_DECAY * roundTripMillis)),
                 request.isImmediate() ? MAX_ROUND_TRIP_MILLIS : roundTripMillis);
         request.handler().accept(message);
       }

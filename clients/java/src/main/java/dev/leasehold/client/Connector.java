@@ -188,9 +188,9 @@ final class Connector implements Connection.Listener {
 
   @Override
   public void onSilence(Connection connection, long intervalCount) {
-    boolean suspected = connection.equals(current) && searching;
-    int limit = SUSPECT_AFTER_INTERVALS << suspicionCount;
-    if (intervalCount < (suspected ? 2L * limit : limit)) {
+    // Closing a connection wastes its work, so it takes a longer silence than starting a search.
+    long factor = !connection.equals(current) ? 2 : searching ? 4 : 1;
+    if (intervalCount < (factor * SUSPECT_AFTER_INTERVALS) << suspicionCount) {
       return;
     }
     suspicionCount = Math.min(suspicionCount + 1, MAX_SUSPICION_DOUBLINGS);

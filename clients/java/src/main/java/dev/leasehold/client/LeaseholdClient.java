@@ -257,7 +257,7 @@ public final class LeaseholdClient implements AutoCloseable {
     private final Supplier<String> tokenSupplier;
     private final HttpClient.Builder httpClientBuilder = HttpClient.newBuilder();
     private Duration callTimeout = Duration.ofSeconds(30);
-    private Duration pingInterval = Duration.ofMillis(250);
+    private Duration pingInterval = Duration.ofMillis(150);
 
     private Builder(List<URI> gateways, Supplier<String> tokenSupplier) {
       if (gateways.isEmpty()) {
@@ -275,7 +275,7 @@ public final class LeaseholdClient implements AutoCloseable {
 
     /**
      * Sets the liveness interval: another gateway is tried once a response is due and four of them
-     * pass in silence. The default is 250 ms.
+     * pass in silence. The default is 150 ms.
      */
     public Builder pingInterval(Duration interval) {
       pingInterval = interval;
