@@ -33,4 +33,6 @@ to about half of all commands at a median latency of 145 ms. Two rules keep slow
 - The round trip is a maximum that decays by a quarter per response. The latest sample alone forgets jitter after one fast response.
 - Only the search starts sooner. An unanswered `authenticate` still gets over 1 s, and the old connection over 4 s.
 
+In one run on loopback, the TypeScript client's worker got SIGSTOP. Eight calls were answered after 0.64 to 1.02 s.
+
 A worker that is cut off from the store but still answers pings is left only after 3 s, because it cannot tell that from an election.

@@ -143,9 +143,31 @@ class ServicesClusterTest {
     assertThat(countVisits(service).path("staying+").asInt()).isEqualTo(PLAYERS_PER_GROUP);
     assertThat(countVisits(service).path("leaving+-").asInt()).isEqualTo(PLAYERS_PER_GROUP);
     waitUntilLedgerEqualsAudit(PURCHASE_COUNT + 2);
+    checkTraces(service);
     checkHungHandlerAndClose(service);
     service.close();
     checkRestore();
+  }
+
+  private void checkTraces(LeaseholdClient client) throws Exception {
+    client.call(
+        "member/first",
+        "sendMail",
+        Map.of("text", "traced", "timeoutMs", 100),
+        CallOptions.DEFAULTS.withCallId("traced"));
+    assertThat(
+            cluster
+                .createAdminClient()
+                .get("/v1/admin/trace?callId=traced")
+                .findValuesAsText("waitsFor"))
+        .contains("service mail.send");
+    assertThat(
+            cluster
+                .createAdminClient()
+                .get("/v1/admin/traces?limit=1000")
+                .findValuesAsText("method"))
+        .contains("sendMail")
+        .doesNotContain("claim");
   }
 
   private static void checkHungHandlerAndClose(LeaseholdClient client) throws Exception {
