@@ -52,6 +52,11 @@ public final class CredentialFiles {
    */
   public static void createCertificates(Path directory, List<String> hosts, int validityDays)
       throws IOException {
+    createCertificates(directory, hosts, validityDays, /* keyBitCount= */ 256);
+  }
+
+  static void createCertificates(
+      Path directory, List<String> hosts, int validityDays, int keyBitCount) throws IOException {
     if (hosts.isEmpty() || validityDays < 1) {
       throw new IllegalArgumentException(
           "hosts (%s) must not be empty and validityDays (%d) must be positive"
@@ -73,7 +78,7 @@ public final class CredentialFiles {
     createSecret(directory);
     try {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-      generator.initialize(256);
+      generator.initialize(keyBitCount);
       KeyPair authorityKeys = generator.generateKeyPair();
       KeyPair nodeKeys = generator.generateKeyPair();
       var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate());

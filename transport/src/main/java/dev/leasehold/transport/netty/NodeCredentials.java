@@ -4,7 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
-import java.io.File;
+import io.netty.handler.ssl.SslProvider;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,28 +64,46 @@ public final class NodeCredentials {
         .noneMatch(Files::exists)) {
       return new NodeCredentials(secret, null);
     }
-    var authority = requireFile(directory.resolve(AUTHORITY_FILE)).toFile();
+    Path authorityFile = requireFile(directory.resolve(AUTHORITY_FILE));
     return new NodeCredentials(
         secret,
         new ReloadingCertificate<>(
             requireFile(directory.resolve(CERTIFICATE_FILE)),
             requireFile(directory.resolve(KEY_FILE)),
-            pair -> createTlsContexts(pair, authority)));
+            authorityFile,
+            files -> createCheckedContexts(files, directory)));
   }
 
-  private static TlsContexts createTlsContexts(ReloadingCertificate.PemPair pair, File authority)
-      throws IOException {
+  private static TlsContexts createCheckedContexts(
+      ReloadingCertificate.PemFiles files, Path directory) throws IOException {
+    for (SslProvider provider : ReloadingCertificate.PROVIDERS) {
+      TlsContexts contexts = createTlsContexts(files, provider);
+      if (ReloadingCertificate.completesHandshake(contexts.client(), contexts.server())) {
+        return contexts;
+      }
+    }
+    throw new IOException(
+        "%s is not signed by an authority in %s, has expired, or is not valid for both clients and servers"
+            .formatted(directory.resolve(CERTIFICATE_FILE), directory.resolve(AUTHORITY_FILE)));
+  }
+
+  private static TlsContexts createTlsContexts(
+      ReloadingCertificate.PemFiles files, SslProvider provider) throws IOException {
     // The authority signs only this cluster's nodes, which are equally trusted. A host name check
     // would add nothing and would require new certificates whenever a node is added.
     SslContext client =
-        pair.createClientBuilder()
-            .trustManager(authority)
+        files
+            .createClientBuilder()
+            .sslProvider(provider)
+            .trustManager(new ByteArrayInputStream(files.authorities()))
             .endpointIdentificationAlgorithm(null)
             .protocols("TLSv1.3")
             .build();
     SslContext server =
-        pair.createServerBuilder()
-            .trustManager(authority)
+        files
+            .createServerBuilder()
+            .sslProvider(provider)
+            .trustManager(new ByteArrayInputStream(files.authorities()))
             .clientAuth(ClientAuth.REQUIRE)
             .protocols("TLSv1.3")
             .build();

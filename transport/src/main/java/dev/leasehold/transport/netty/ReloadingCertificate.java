@@ -6,26 +6,33 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * TLS contexts that follow a PEM certificate and key on disk. A changed pair is used once it has
- * completed a handshake, so a renewal may replace the two files one after the other. Thread-safe.
+ * TLS contexts that follow PEM files on disk. Changed files are used once they have completed a
+ * handshake together, so a renewal may replace them in any order. Thread-safe.
  */
 public final class ReloadingCertificate<T> implements Supplier<T> {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReloadingCertificate.class);
   private static final long CHECK_INTERVAL_NANOS = 1_000_000_000;
 
-  /** The content of both files. */
-  record PemPair(byte[] chain, byte[] key) {
+  /** In order of preference. BoringSSL can sign with a P-521 key, but not verify the signature. */
+  static final List<SslProvider> PROVIDERS =
+      List.of(SslContext.defaultClientProvider(), SslProvider.JDK);
+
+  /** The content of the files. {@code authorities} is empty if peers have no certificates. */
+  record PemFiles(byte[] chain, byte[] key, byte[] authorities) {
     SslContextBuilder createServerBuilder() {
       return SslContextBuilder.forServer(
           new ByteArrayInputStream(chain), new ByteArrayInputStream(key));
@@ -35,27 +42,36 @@ public final class ReloadingCertificate<T> implements Supplier<T> {
       return SslContextBuilder.forClient()
           .keyManager(new ByteArrayInputStream(chain), new ByteArrayInputStream(key));
     }
+
+    private boolean hasSameContent(PemFiles other) {
+      return Arrays.equals(chain, other.chain)
+          && Arrays.equals(key, other.key)
+          && Arrays.equals(authorities, other.authorities);
+    }
   }
 
   interface ContextFactory<T> {
-    T createContexts(PemPair pair) throws IOException;
+    T createContexts(PemFiles files) throws IOException;
   }
 
   private final Path certificateFile;
   private final Path keyFile;
+  private final @Nullable Path authorityFile;
   private final ContextFactory<T> factory;
-  private PemPair pair;
+  private PemFiles files;
   private T contexts;
   private long lastCheckNanos = System.nanoTime();
   private String lastError = "";
 
-  ReloadingCertificate(Path certificateFile, Path keyFile, ContextFactory<T> factory)
+  ReloadingCertificate(
+      Path certificateFile, Path keyFile, @Nullable Path authorityFile, ContextFactory<T> factory)
       throws IOException {
     this.certificateFile = certificateFile;
     this.keyFile = keyFile;
+    this.authorityFile = authorityFile;
     this.factory = factory;
-    pair = readPair();
-    contexts = createCheckedContexts(pair);
+    files = readFiles();
+    contexts = createCheckedContexts(files);
   }
 
   /**
@@ -66,7 +82,7 @@ public final class ReloadingCertificate<T> implements Supplier<T> {
   public static Supplier<SslContext> loadServerContext(Path certificateFile, Path keyFile)
       throws IOException {
     return new ReloadingCertificate<>(
-        certificateFile, keyFile, pair -> pair.createServerBuilder().build());
+        certificateFile, keyFile, null, files -> files.createServerBuilder().build());
   }
 
   /** Returns the contexts for a new connection. It reads the files at most once a second. */
@@ -81,11 +97,10 @@ public final class ReloadingCertificate<T> implements Supplier<T> {
 
   private void reloadIfChanged() {
     try {
-      PemPair current = readPair();
-      if (!Arrays.equals(current.chain(), pair.chain())
-          || !Arrays.equals(current.key(), pair.key())) {
+      PemFiles current = readFiles();
+      if (!current.hasSameContent(files)) {
         contexts = createCheckedContexts(current);
-        pair = current;
+        files = current;
         LOGGER.info("Loaded the new certificate in {}", certificateFile);
       }
       lastError = "";
@@ -97,13 +112,16 @@ public final class ReloadingCertificate<T> implements Supplier<T> {
     }
   }
 
-  private PemPair readPair() throws IOException {
-    return new PemPair(Files.readAllBytes(certificateFile), Files.readAllBytes(keyFile));
+  private PemFiles readFiles() throws IOException {
+    return new PemFiles(
+        Files.readAllBytes(certificateFile),
+        Files.readAllBytes(keyFile),
+        authorityFile == null ? new byte[0] : Files.readAllBytes(authorityFile));
   }
 
-  private T createCheckedContexts(PemPair candidate) throws IOException {
+  private T createCheckedContexts(PemFiles candidate) throws IOException {
     try {
-      if (!completesHandshake(candidate.createServerBuilder().build())) {
+      if (!hasMatchingKey(candidate.createServerBuilder().build())) {
         throw new IOException(
             "the key in %s does not match the first certificate in %s, or has a type that TLS cannot use"
                 .formatted(keyFile, certificateFile));
@@ -117,15 +135,25 @@ public final class ReloadingCertificate<T> implements Supplier<T> {
   }
 
   /** The in-memory client accepts any issuer, but verifies the signature of the server's key. */
-  private static boolean completesHandshake(SslContext serverContext) throws IOException {
-    SslHandler clientHandler =
-        SslContextBuilder.forClient()
-            .trustManager(InsecureTrustManagerFactory.INSTANCE)
-            .endpointIdentificationAlgorithm(null)
-            .build()
-            .newHandler(ByteBufAllocator.DEFAULT);
-    EmbeddedChannel server =
-        new EmbeddedChannel(serverContext.newHandler(ByteBufAllocator.DEFAULT));
+  private static boolean hasMatchingKey(SslContext serverContext) throws IOException {
+    for (SslProvider provider : PROVIDERS) {
+      SslContext clientContext =
+          SslContextBuilder.forClient()
+              .sslProvider(provider)
+              .trustManager(InsecureTrustManagerFactory.INSTANCE)
+              .endpointIdentificationAlgorithm(null)
+              .build();
+      if (completesHandshake(clientContext, serverContext)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static boolean completesHandshake(SslContext clientContext, SslContext serverContext) {
+    SslHandler clientHandler = clientContext.newHandler(ByteBufAllocator.DEFAULT);
+    SslHandler serverHandler = serverContext.newHandler(ByteBufAllocator.DEFAULT);
+    EmbeddedChannel server = new EmbeddedChannel(serverHandler);
     EmbeddedChannel client = new EmbeddedChannel(clientHandler);
     try {
       while (!client.outboundMessages().isEmpty()) {
@@ -134,7 +162,8 @@ public final class ReloadingCertificate<T> implements Supplier<T> {
           client.writeInbound((Object) server.readOutbound());
         }
       }
-      return clientHandler.handshakeFuture().isSuccess();
+      return clientHandler.handshakeFuture().isSuccess()
+          && serverHandler.handshakeFuture().isSuccess();
     } catch (DecoderException _) {
       return false;
     } finally {
