@@ -1,6 +1,7 @@
 package dev.leasehold.admin.cluster;
 
 import dev.leasehold.admin.PrivateFiles;
+import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.transport.machine.Polling;
 import java.io.File;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * The operating system process of one local node. It is found through a PID file, so it can be
@@ -70,11 +72,28 @@ final class NodeProcess {
             libraryDirectory == null
                 ? System.getProperty("java.class.path")
                 : libraryDirectory + "/*");
+    if (node.role() == NodeRole.STORE) {
+      // The last value of a tunable applies.
+      builder
+          .environment()
+          .merge(
+              "GLIBC_TUNABLES",
+              readStoreTunables(),
+              (inherited, defaults) -> defaults + ":" + inherited);
+    }
     Process process = builder.start();
     PrivateFiles.write(pidFile, Long.toString(process.pid()));
     // start() can return during exec, while the command line is empty and find() reports an exit.
     Polling.waitUntil(
         EXEC_TIMEOUT, Duration.ofMillis(1), () -> !process.isAlive() || find().isPresent());
+  }
+
+  private static String readStoreTunables() throws IOException {
+    return Files.readAllLines(
+            Path.of(System.getProperty("leasehold.home", ""), "bin", "store-malloc.options"))
+        .stream()
+        .filter(line -> line.startsWith("glibc"))
+        .collect(Collectors.joining(":"));
   }
 
   /** Returns the process if it is running or paused. */
