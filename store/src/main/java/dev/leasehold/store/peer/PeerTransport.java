@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Requests and status messages between store nodes. A node sends its requests, for all groups, over
- * one outbound connection per peer. Methods and callbacks run on the loop unless stated otherwise.
+ * one outbound connection per peer and {@link TrafficClass}. Methods and callbacks run on the loop
+ * unless stated otherwise.
  */
 public final class PeerTransport {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerTransport.class);
@@ -41,7 +42,7 @@ public final class PeerTransport {
   private final NettyEventLoop loop;
   private final NettyNetwork network;
   private final Handler handler;
-  private final Map<String, PeerConnection> outboundConnections = new ConcurrentHashMap<>();
+  private final Map<Route, PeerConnection> outboundConnections = new ConcurrentHashMap<>();
   private final Map<String, ReceivedStatus> statuses = new ConcurrentHashMap<>();
   private final AtomicLong lastRequestId = new AtomicLong();
 
@@ -60,7 +61,25 @@ public final class PeerTransport {
 
   private record ReceivedStatus(NodeStatus status, long receiveNanos, PeerConnection source) {}
 
-  private record PendingRequest(Consumer<Message> callback, long deadlineNanos) {}
+  private record Route(String peerName, TrafficClass trafficClass) {}
+
+  private static final class PendingRequest {
+    final Consumer<Message> callback;
+    final long timeoutNanos;
+
+    /** The size of this and all earlier requests on the connection. */
+    final long endOffset;
+
+    /** The timeout counts from this time, at which the request had not been written completely. */
+    long unsentNanos;
+
+    PendingRequest(Consumer<Message> callback, long timeoutNanos, long endOffset, long nowNanos) {
+      this.callback = callback;
+      this.timeoutNanos = timeoutNanos;
+      this.endOffset = endOffset;
+      unsentNanos = nowNanos;
+    }
+  }
 
   public PeerTransport(NettyEventLoop loop, NettyNetwork network, Handler handler) {
     this.loop = loop;
@@ -119,7 +138,7 @@ public final class PeerTransport {
 
   /** Returns whether the peer has recently answered on the connection to it. Thread-safe. */
   public boolean isReachable(String peerName) {
-    PeerConnection peer = outboundConnections.get(peerName);
+    PeerConnection peer = outboundConnections.get(new Route(peerName, TrafficClass.CONTROL));
     return peer != null && loop.getNanoTime() - peer.lastFrameNanos < REACHABILITY_TIMEOUT_NANOS;
   }
 
@@ -130,25 +149,31 @@ public final class PeerTransport {
   public void maintainConnections(Map<String, String> addressesByName) {
     addressesByName.forEach(
         (name, address) -> {
-          if (!outboundConnections.containsKey(name)) {
-            PeerConnection peer = new PeerConnection(name);
-            outboundConnections.put(name, peer);
-            network.connect(address, PeerMessage.SERVICE_ID, loop, peer);
+          for (TrafficClass trafficClass : TrafficClass.values()) {
+            Route route = new Route(name, trafficClass);
+            if (!outboundConnections.containsKey(route)) {
+              PeerConnection peer = new PeerConnection(name);
+              outboundConnections.put(route, peer);
+              network.connect(address, PeerMessage.SERVICE_ID, loop, peer);
+            }
           }
         });
     byte[] status = PeerMessage.CODEC.encode(handler.getLocalStatus());
-    long nowNanos = loop.getNanoTime();
-    for (PeerConnection peer : outboundConnections.values()) {
-      if (peer.connection != null) {
-        peer.connection.send(status);
-      }
-      peer.failRequests(request -> nowNanos - request.deadlineNanos() > 0, RaftError.ETIMEDOUT);
-    }
+    outboundConnections.forEach(
+        (route, peer) -> {
+          if (peer.connection != null) {
+            peer.expireRequests();
+            if (route.trafficClass() == TrafficClass.CONTROL) {
+              peer.connection.send(status);
+            }
+          }
+        });
   }
 
   /**
    * Sends {@code request}. {@code callback} gets the response or an {@link ErrorResponse}, never
-   * from within this call. Thread-safe; requests arrive in the order of the calls.
+   * from within this call. Thread-safe; requests of one {@link TrafficClass} arrive in the order of
+   * the calls.
    */
   public void sendRequest(
       String peerName, int groupId, Message request, Consumer<Message> callback) {
@@ -160,12 +185,15 @@ public final class PeerTransport {
         request instanceof InstallSnapshotRequest ? SNAPSHOT_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS;
     loop.execute(
         () -> {
-          PeerConnection peer = outboundConnections.get(peerName);
+          PeerConnection peer =
+              outboundConnections.get(new Route(peerName, TrafficClass.classifyRequest(request)));
           if (peer == null || peer.acceptedName == null) {
             callback.accept(createError(RaftError.EHOSTDOWN, "Not connected to " + peerName));
           } else {
+            peer.requestBytes += frame.length;
             peer.requests.put(
-                requestId, new PendingRequest(callback, loop.getNanoTime() + timeoutNanos));
+                requestId,
+                new PendingRequest(callback, timeoutNanos, peer.requestBytes, loop.getNanoTime()));
             requireNonNull(peer.connection).send(frame);
           }
         });
@@ -178,6 +206,7 @@ public final class PeerTransport {
     private final Map<Long, PendingRequest> requests = new LinkedHashMap<>();
     private @Nullable Connection connection;
     private @Nullable String acceptedName;
+    private long requestBytes;
     private volatile long lastFrameNanos = loop.getNanoTime() - REACHABILITY_TIMEOUT_NANOS;
 
     PeerConnection(@Nullable String expectedName) {
@@ -214,7 +243,7 @@ public final class PeerTransport {
             Message body = PeerFrames.decodeBody(response.bodyType(), frame, input.getPosition());
             PendingRequest request = requests.remove(response.requestId());
             if (request != null) {
-              request.callback().accept(body);
+              request.callback.accept(body);
             }
           }
         }
@@ -245,12 +274,24 @@ public final class PeerTransport {
       failRequests(_ -> true, RaftError.EHOSTDOWN);
     }
 
+    private void expireRequests() {
+      long nowNanos = loop.getNanoTime();
+      long writtenBytes = requestBytes - requireNonNull(connection).getUnsentBytes();
+      for (PendingRequest request : requests.values()) {
+        if (request.endOffset > writtenBytes) {
+          request.unsentNanos = nowNanos;
+        }
+      }
+      failRequests(
+          request -> nowNanos - request.unsentNanos > request.timeoutNanos, RaftError.ETIMEDOUT);
+    }
+
     private void failRequests(Predicate<PendingRequest> filter, RaftError code) {
       List<PendingRequest> failed = requests.values().stream().filter(filter).toList();
       requests.values().removeIf(filter);
       failed.forEach(
           request ->
-              request.callback().accept(createError(code, "No response from " + expectedName)));
+              request.callback.accept(createError(code, "No response from " + expectedName)));
     }
   }
 }

@@ -52,4 +52,11 @@ class LeaderMonitorTest {
     monitor.recordStepDown("a");
     assertThat(monitor.isLeaderAlive()).isFalse();
   }
+
+  @Test
+  void toleratesPauseOf300MillisecondsThatStartsBeforeHeartbeat() {
+    long silenceNanos = (100 + 300) * 1_000_000L;
+    assertThat(countChecksUntilFailure(/* answersProbes= */ false) * Replica.CHECK_INTERVAL_NANOS)
+        .isGreaterThan(silenceNanos + 2 * Replica.CHECK_INTERVAL_NANOS);
+  }
 }
