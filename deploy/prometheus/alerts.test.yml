@@ -115,3 +115,27 @@ tests:
         exp_alerts:
           - exp_labels: { release: "7" }
             exp_annotations: { summary: "Handlers of release 7 are failing. See 'leasehold logs --errors'." }
+  - interval: 30s
+    input_series:
+      - series: leasehold_store_disk_free_bytes{instance="a"}
+        values: 500x20 100x60
+      - series: leasehold_store_disk_size_bytes{instance="a"}
+        values: 1000x81
+    alert_rule_test:
+      - { alertname: LeaseholdDiskAlmostFull, eval_time: 10m }
+      - alertname: LeaseholdDiskAlmostFull
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { instance: a }
+            exp_annotations: { summary: "Only 10% of the disk of a is free." }
+  - interval: 30s
+    input_series:
+      - series: leasehold_replication_failures_total{group="shard-0", instance="a"}
+        values: 0x20 15+15x60
+    alert_rule_test:
+      - { alertname: LeaseholdReplicaFailing, eval_time: 10m }
+      - alertname: LeaseholdReplicaFailing
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { group: shard-0, instance: a }
+            exp_annotations: { summary: "shard-0 had an I/O error or damaged data on a. See its log." }

@@ -22,6 +22,15 @@ groups:
         for: 2m
         annotations:
           summary: "{{ $labels.instance }} is {{ $value }} entries behind in {{ $labels.group }}."
+      - alert: LeaseholdDiskAlmostFull
+        expr: leasehold_store_disk_free_bytes / leasehold_store_disk_size_bytes < 0.2
+        for: 1m
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the disk of {{ $labels.instance }} is free."
+      - alert: LeaseholdReplicaFailing
+        expr: increase(leasehold_replication_failures_total[5m]) > 0
+        annotations:
+          summary: "{{ $labels.group }} had an I/O error or damaged data on {{ $labels.instance }}. See its log."
       - alert: LeaseholdSlowCalls
         expr: histogram_quantile(0.99, sum by (le) (rate(leasehold_gateway_call_latency_seconds_bucket[2m]))) > 0.1
         for: 5m

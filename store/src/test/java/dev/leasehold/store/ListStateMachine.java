@@ -23,9 +23,16 @@ import java.util.Queue;
 final class ListStateMachine implements StateMachine {
   private final List<byte[]> elements = new ArrayList<>();
   private final Queue<Runnable> pendingReplies = new ArrayDeque<>();
+  private final Runnable applyListener;
   private int capturedCount;
 
   ListStateMachine(StorageView view) {
+    this(view, () -> {});
+  }
+
+  /** {@code applyListener} runs before each entry is applied. */
+  ListStateMachine(StorageView view, Runnable applyListener) {
+    this.applyListener = applyListener;
     try (view) {
       view.scan(encodeKey(0), new byte[] {2}, (_, value) -> elements.add(Arrays.copyOf(value, 8)));
     }
@@ -38,6 +45,7 @@ final class ListStateMachine implements StateMachine {
 
   @Override
   public void apply(byte[] entry) {
+    applyListener.run();
     byte[] element = Arrays.copyOf(entry, 8);
     if (elements.isEmpty() || !Arrays.equals(elements.getLast(), element)) {
       elements.add(element);

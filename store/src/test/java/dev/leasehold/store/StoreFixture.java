@@ -24,6 +24,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -38,6 +39,9 @@ final class StoreFixture implements AutoCloseable {
   final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
   final ClusterRouter router;
   long checkpointLogBytes = 20_000;
+
+  /** Gets the name of a node before it applies an entry, on the group's loop. */
+  volatile Consumer<String> applyListener = _ -> {};
 
   int appendCount;
 
@@ -93,7 +97,7 @@ final class StoreFixture implements AutoCloseable {
             network,
             new SimpleMeterRegistry(),
             fatalErrors::add,
-            (_, view) -> new ListStateMachine(view)));
+            (_, view) -> new ListStateMachine(view, () -> applyListener.accept(config.name()))));
   }
 
   /** Always passes the bootstrap flag, which must be harmless once the cluster exists. */

@@ -3,6 +3,8 @@ package dev.leasehold.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.Node;
+import com.alipay.sofa.jraft.NodeManager;
 import dev.leasehold.store.node.DataDirectory;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.storage.DurableFiles;
@@ -12,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -200,6 +204,49 @@ class StoreNodeTest {
     cluster.waitUntil(() -> cluster.nodes.get("a").getGroupIds().isEmpty());
     cluster.stopNodes("a", "c");
     cluster.appendElements(1);
+  }
+
+  @Test
+  void addsVoterWhoseCatchUpWasMissedInIdleGroup() throws Exception {
+    startCluster(1, "a");
+    List<Node> leaders = NodeManager.getInstance().getAllNodes();
+    // No response from b counts as having caught up until the margin is restored.
+    leaders.forEach(node -> node.getOptions().setCatchupMargin(Integer.MIN_VALUE));
+    cluster.assignAddress("b");
+    cluster.startNodes("b");
+    cluster.waitUntil(
+        () ->
+            cluster.nodes.get("b").listReplicas().stream().filter(ReplicaStatus::isCurrent).count()
+                == 2);
+    leaders.forEach(node -> node.getOptions().setCatchupMargin(1000));
+
+    cluster.waitUntil(
+        () -> cluster.nodes.get("a").listReplicas().getFirst().voters().contains("b"));
+    cluster.appendElements(1);
+  }
+
+  @Test
+  void replicaThatFinishesReplayFirstLeadsAfterFullRestart() throws Exception {
+    startCluster(1, "a", "b", "c");
+    // With the shortest log, c cannot win the first election.
+    cluster.stopNodes("c");
+    cluster.appendElements(1);
+    cluster.stopNodes("a", "b");
+    CompletableFuture<Void> slowReplay = new CompletableFuture<>();
+    cluster.applyListener =
+        name -> {
+          if (!name.equals("c")) {
+            slowReplay.join();
+          }
+        };
+    try {
+      cluster.startNodes("a", "b", "c");
+      cluster.waitUntil(() -> cluster.findLeaderName(0).equals(Optional.of("c")));
+    } finally {
+      slowReplay.complete(null);
+    }
+    cluster.appendElements(1);
+    cluster.waitUntilReady();
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -42,6 +43,7 @@ final class Segment implements AutoCloseable {
   final long firstIndex;
 
   private final int salt;
+  private final long initialFileBytes;
 
   /** Reads avoid the channel, which an interrupt of a reading thread would close. */
   private final RandomAccessFile file;
@@ -49,11 +51,15 @@ final class Segment implements AutoCloseable {
   /** The offset of each record, followed by the offset at which the last one ends. */
   private final IntArrayList offsets = IntArrayList.of(FIRST_RECORD_OFFSET);
 
+  /** False until the records of an existing file have been scanned. */
+  private volatile boolean isIndexed;
+
   private Segment(Path path, long sequenceNumber, long firstIndex, int salt) throws IOException {
     this.path = path;
     this.sequenceNumber = sequenceNumber;
     this.firstIndex = firstIndex;
     this.salt = salt;
+    initialFileBytes = Files.size(path);
     this.file = new RandomAccessFile(path.toFile(), "rw");
   }
 
@@ -68,7 +74,9 @@ final class Segment implements AutoCloseable {
             .putLong(firstIndex);
     header.putInt(0, DurableFiles.computeChecksum(header.slice(4, HEADER_BYTES - 4)));
     Files.write(path, header.array(), StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
-    return new Segment(path, sequenceNumber, firstIndex, salt);
+    Segment segment = new Segment(path, sequenceNumber, firstIndex, salt);
+    segment.isIndexed = true;
+    return segment;
   }
 
   /** Reads the header of {@code path}. Returns null if the file has never been used. */
@@ -96,6 +104,7 @@ final class Segment implements AutoCloseable {
   boolean recoverRecords(Collection<Long> configurationIndexes) throws IOException {
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
     int offset = FIRST_RECORD_OFFSET;
+    isIndexed = true;
     while (isValidRecord(content, offset)
         && content.getLong(offset + INDEX_OFFSET) == getNextIndex()) {
       if ((content.get(offset + FLAGS_OFFSET) & CONFIGURATION_FLAG) != 0) {
@@ -202,6 +211,12 @@ final class Segment implements AutoCloseable {
   }
 
   synchronized LogRecord readRecord(long index) throws IOException {
+    if (!isIndexed) {
+      recoverRecords(new ArrayList<>());
+    }
+    if (index >= getNextIndex()) {
+      throw new CorruptDataException(path + " has a damaged record at log index " + getNextIndex());
+    }
     int offset = offsets.getInt((int) (index - firstIndex));
     byte[] bytes = new byte[offsets.getInt((int) (index - firstIndex) + 1) - offset];
     file.seek(offset);
@@ -215,6 +230,15 @@ final class Segment implements AutoCloseable {
         content.getLong(TERM_OFFSET),
         (content.get(FLAGS_OFFSET) & CONFIGURATION_FLAG) != 0,
         content.slice(RECORD_HEADER_BYTES, bytes.length - RECORD_HEADER_BYTES));
+  }
+
+  /**
+   * Returns the size of the records from {@code index} on, or an upper bound if none is indexed.
+   */
+  synchronized long countBytesFrom(long index) {
+    return isIndexed
+        ? getEndOffset() - offsets.getInt(Math.clamp(index - firstIndex, 0, offsets.size() - 1))
+        : initialFileBytes;
   }
 
   synchronized long getNextIndex() {

@@ -80,6 +80,11 @@ final class SegmentFilePool {
     }
   }
 
+  synchronized void deleteFreeFiles() {
+    freeFiles.forEach(SegmentFilePool::deleteFile);
+    freeFiles.clear();
+  }
+
   /** Waits until no file is being created. */
   void awaitPreparation() {
     CompletableFuture<?> current;

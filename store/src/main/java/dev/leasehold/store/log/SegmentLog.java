@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,7 @@ public final class SegmentLog implements AutoCloseable {
   private final TreeSet<Long> recoveredConfigurationIndexes = new TreeSet<>();
   private volatile long firstIndex = 1;
   private volatile long lastIndex;
+  private final AtomicLong storedBytes = new AtomicLong();
 
   /** The size up to which the last segment is filled; 0 for a recovered segment. */
   private long segmentCapacity;
@@ -50,13 +52,22 @@ public final class SegmentLog implements AutoCloseable {
    * CorruptDataException} for other damage.
    */
   public static SegmentLog open(Path directory, Executor backgroundExecutor) throws IOException {
+    return open(directory, backgroundExecutor, 0);
+  }
+
+  /**
+   * As {@link #open(Path, Executor)}, but a segment that ends before {@code snapshotIndex} is read
+   * and checked only when one of its records is needed. Its configuration records are not reported.
+   */
+  public static SegmentLog open(Path directory, Executor backgroundExecutor, long snapshotIndex)
+      throws IOException {
     DurableFiles.createDirectories(directory);
     SegmentLog log =
         new SegmentLog(
             new SegmentFilePool(directory, backgroundExecutor),
             new SyncMarker(directory.resolveSibling(directory.getFileName() + ".synced")));
     try {
-      log.recoverSegments(directory);
+      log.recoverSegments(directory, snapshotIndex);
       return log;
     } catch (IOException error) {
       log.close();
@@ -64,7 +75,7 @@ public final class SegmentLog implements AutoCloseable {
     }
   }
 
-  private void recoverSegments(Path directory) throws IOException {
+  private void recoverSegments(Path directory, long snapshotIndex) throws IOException {
     for (Path file : DurableFiles.listDirectory(directory)) {
       Segment segment = Segment.open(file);
       if (segment == null) {
@@ -86,6 +97,11 @@ public final class SegmentLog implements AutoCloseable {
         recoveredConfigurationIndexes.clear();
       }
       recoveredConfigurationIndexes.tailSet(segment.firstIndex).clear();
+      if (position + 1 < segments.size()
+          && segments.get(position + 1).firstIndex <= snapshotIndex) {
+        lastIndex = segments.get(position + 1).firstIndex - 1;
+        continue;
+      }
       boolean hasDamagedTail = segment.recoverRecords(recoveredConfigurationIndexes);
       lastIndex = segment.getNextIndex() - 1;
       if (hasDamagedTail && position == segments.size() - 1) {
@@ -135,6 +151,11 @@ public final class SegmentLog implements AutoCloseable {
     return lastIndex;
   }
 
+  /** Returns the size of the records on disk. */
+  public long getStoredBytes() {
+    return storedBytes.get();
+  }
+
   public synchronized @Nullable LogRecord readRecord(long index) throws IOException {
     if (index < firstIndex || index > lastIndex) {
       return null;
@@ -177,6 +198,7 @@ public final class SegmentLog implements AutoCloseable {
             byteCount <= WRITE_BUFFER_BYTES ? writeBuffer.clear() : ByteBuffer.allocate(byteCount));
     syncMarker.writePosition(segments.getLast().sequenceNumber, expectedIndex - 1);
     lastIndex = expectedIndex - 1;
+    storedBytes.addAndGet(byteCount);
   }
 
   /** Drops the records before {@code firstIndexKept}. Some of them may reappear after a restart. */
@@ -187,6 +209,11 @@ public final class SegmentLog implements AutoCloseable {
       firstIndex = firstIndexKept;
       releaseSegments(findSegmentPosition(firstIndexKept));
     }
+  }
+
+  /** Frees the space of the files that are kept for reuse. */
+  public void deleteUnusedFiles() {
+    filePool.deleteFreeFiles();
   }
 
   /** Durably drops the records after {@code lastIndexKept}. */
@@ -222,6 +249,8 @@ public final class SegmentLog implements AutoCloseable {
       files.add(segment.path);
     }
     segments.subList(0, count).clear();
+    storedBytes.set(
+        segments.stream().mapToLong(segment -> segment.countBytesFrom(firstIndex)).sum());
     filePool.releaseFiles(files);
   }
 

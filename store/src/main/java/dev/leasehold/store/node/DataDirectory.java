@@ -41,6 +41,7 @@ public final class DataDirectory implements AutoCloseable {
   private final FormatVersions versions;
   private final Path root;
   private final FileChannel lock;
+  private final CorruptCopies corruptCopies;
   private final List<StoreMember> savedMembers;
   private final Set<String> lostNames;
   private volatile boolean isDataLossAccepted;
@@ -60,6 +61,7 @@ public final class DataDirectory implements AutoCloseable {
     this.config = config;
     this.root = config.dataDirectory();
     this.lock = lock;
+    corruptCopies = new CorruptCopies(root.resolve("corrupt"));
     Identity identity = readIdentity(root);
     if (identity != null
         && !(identity.clusterId().equals(config.clusterId())
@@ -84,7 +86,7 @@ public final class DataDirectory implements AutoCloseable {
       LOGGER.error(
           "{} has no valid identity file; its replicas were moved to {} and are rebuilt from the other store nodes",
           root,
-          quarantineDirectory(root.resolve(GROUPS_DIRECTORY)));
+          corruptCopies.addCopy(root.resolve(GROUPS_DIRECTORY)));
     }
     savedMembers = identity == null ? List.of() : identity.members();
     if (identity != null) {
@@ -281,15 +283,8 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
-  /**
-   * Moves damaged data aside and returns its new path. It may be the last copy, so only an operator
-   * deletes it.
-   */
-  Path quarantineDirectory(Path directory) throws IOException {
-    Path parent = Files.createTempDirectory(Files.createDirectories(root.resolve("corrupt")), "");
-    Path target = parent.resolve(directory.getFileName());
-    DurableFiles.moveAtomically(directory, target);
-    return target;
+  CorruptCopies getCorruptCopies() {
+    return corruptCopies;
   }
 
   private Path getTemporaryDirectory() {

@@ -12,6 +12,7 @@ import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.peer.StoreMember;
 import dev.leasehold.store.replication.Replica;
 import dev.leasehold.store.replication.ReplicaContext;
+import dev.leasehold.store.storage.DiskSpace;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.control.StoreProber.Probe;
 import dev.leasehold.transport.netty.NettyEventLoop;
@@ -42,6 +43,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private final List<StoreServer> servers;
   private final Consumer<Throwable> fatalErrorHandler;
   private final PeerTransport transport;
+  private final DiskSpace diskSpace;
   private final ReplicaContext context;
   private final Membership membership;
   private final ClusterAdmission admission;
@@ -68,13 +70,15 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     this.servers = servers;
     this.fatalErrorHandler = fatalErrorHandler;
     transport = new PeerTransport(loop, network, this);
+    diskSpace = new DiskSpace(config.dataDirectory(), resources.getBlockingExecutor());
     context =
         new ReplicaContext(
             config.name(),
             transport,
             resources.getDatabaseOptions(),
             resources.getBlockingExecutor(),
-            config.checkpointLogBytes() / config.shardCount());
+            config.checkpointLogBytes() / config.shardCount(),
+            () -> diskSpace.getFreeBytes() / config.shardCount());
     membership = new Membership(config, directory.getSavedMembers());
     directory.getLostNames().forEach(membership::removeMember);
     admission = new ClusterAdmission(config, fatalErrorHandler);
@@ -87,6 +91,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
 
   /** Registers the groups. Call it once, from any thread, before accepting peers. */
   public void addGroups(List<GroupHost> hosts, MeterRegistry meterRegistry) {
+    ReplicaMetrics.registerDiskMetrics(meterRegistry, diskSpace);
     for (GroupHost host : hosts) {
       ReplicaSupervisor supervisor =
           new ReplicaSupervisor(context, host, directory, fatalErrorHandler);
@@ -213,6 +218,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
       return;
     }
     Map<String, String> peerAddresses = membership.getPeerAddresses(transport::isConnected);
+    diskSpace.startMeasurement();
     reachability = measureReachability();
     NodeStatus status = getLocalStatus();
     if (membershipWriter.updateDirectory(status, isReady)) {
@@ -224,16 +230,28 @@ public final class NodeCoordinator implements PeerTransport.Handler {
           .values()
           .forEach(
               supervisor -> reconciler.maintainReplica(supervisor, status, peerAddresses.keySet()));
+      boolean wasReady = isReady;
       isReady =
           supervisors.values().stream()
               .allMatch(
                   supervisor ->
                       !supervisor.isAssigned()
                           || status.hasCurrentReplica(supervisor.getGroupId()));
+      if (isReady && !wasReady) {
+        context.blockingExecutor().execute(this::markCorruptCopiesRecovered);
+      }
     }
     reconciler.updateDrainState(status.replicas());
     transport.maintainConnections(peerAddresses);
     loop.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+  }
+
+  private void markCorruptCopiesRecovered() {
+    try {
+      directory.getCorruptCopies().markRecovered();
+    } catch (IOException error) {
+      LOGGER.warn("Cannot move the damaged copies of rebuilt replicas: {}", error.toString());
+    }
   }
 
   private void updatePlacement(Map<String, String> peerAddresses) {

@@ -3,14 +3,26 @@ package dev.leasehold.store.node;
 import dev.leasehold.store.peer.PeerTransport;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.replication.Replica;
+import dev.leasehold.store.storage.DiskSpace;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.function.ToLongFunction;
 
-/** The replication metrics of one group on this node. */
+/** The replication metrics of each group on this node, and those of its disk. */
 final class ReplicaMetrics {
   private ReplicaMetrics() {}
+
+  static void registerDiskMetrics(MeterRegistry registry, DiskSpace diskSpace) {
+    Gauge.builder("leasehold.store.disk.free", diskSpace::getFreeBytes)
+        .baseUnit("bytes")
+        .description("Usable space on the data directory's file system")
+        .register(registry);
+    Gauge.builder("leasehold.store.disk.size", diskSpace::getTotalBytes)
+        .baseUnit("bytes")
+        .description("Size of the data directory's file system")
+        .register(registry);
+  }
 
   static void registerMetrics(
       MeterRegistry registry, ReplicaSupervisor supervisor, PeerTransport transport) {

@@ -39,6 +39,9 @@ final class ReplicaSupervisor {
   private final AcknowledgementBound bound = new AcknowledgementBound();
   private volatile @Nullable Replica replica;
 
+  /** Answers recovery queries while a replica with intact files waits for its restart. */
+  private volatile @Nullable Message stoppedReport;
+
   /** The open, close or delete operation that runs in the background. */
   private volatile CompletableFuture<?> operation = CompletableFuture.completedFuture(null);
 
@@ -99,9 +102,12 @@ final class ReplicaSupervisor {
       isAssigned = true;
       lastRequestNanos = System.nanoTime();
     }
+    Message report = stoppedReport;
     Replica current = replica;
     if (current != null) {
       current.handleRequest(request, responder);
+    } else if (report != null && Replica.isRecoveryQuery(request)) {
+      responder.accept(report);
     } else if (!isAssigned && Replica.isRecoveryQuery(request)) {
       responder.accept(Replica.createEmptyReport());
     } else {
@@ -130,6 +136,8 @@ final class ReplicaSupervisor {
       }
       return;
     }
+    // The replica changes its files only after its first maintenance.
+    stoppedReport = null;
     Throwable failure = current.getFailure();
     if (failure == null) {
       current.runMaintenance(peerNames);
@@ -138,6 +146,9 @@ final class ReplicaSupervisor {
       startOperation(
           () -> {
             current.close();
+            if (!(error instanceof CorruptDataException)) {
+              stoppedReport = current.getFinalReport();
+            }
             throw error;
           });
     } else {
@@ -154,6 +165,7 @@ final class ReplicaSupervisor {
     }
     Replica current = replica;
     replica = null;
+    stoppedReport = null;
     isAssigned = false;
     startOperation(
         () -> {
@@ -194,13 +206,14 @@ final class ReplicaSupervisor {
           new IOException(
               error.getMessage() + "; there is no other replica, so restore a backup", error));
     } else {
+      stoppedReport = null;
       bound.recoverFromLog(directory);
       try {
         LOGGER.error(
             "The replica of group {} is corrupt: {}. It was moved to {} and is rebuilt from its peers",
             getGroupId(),
             error.getMessage(),
-            dataDirectory.quarantineDirectory(directory));
+            dataDirectory.getCorruptCopies().addCopy(directory));
       } catch (IOException moveError) {
         LOGGER.error("Cannot move the corrupt replica {}: {}", directory, moveError.toString());
       }

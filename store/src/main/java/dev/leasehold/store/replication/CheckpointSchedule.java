@@ -12,21 +12,16 @@ final class CheckpointSchedule {
   private static final long BUSY_LOG_BYTES = 256 << 10;
   private static final long IDLE_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(5);
 
-  /**
-   * The least current peer. Truncating the log that it needs forces it to copy a snapshot, and
-   * under load the log after that snapshot would be gone by the time it has loaded it.
-   */
-  enum PeerState {
-    CURRENT(0),
-    UNREACHABLE(4),
-    CATCHING_UP(11);
+  /** The most log that is kept for a peer, in multiples of the growth between checkpoints. */
+  static final int MAX_RETAINED_INTERVALS = 11;
 
-    /** The log that is kept for the peer, in multiples of the usual growth. */
-    private final int retentionFactor;
-
-    PeerState(int retentionFactor) {
-      this.retentionFactor = retentionFactor;
-    }
+  /** What a snapshot's truncation of the log would mean now. */
+  enum Truncation {
+    ALLOWED,
+    /** See {@link LogRetention}. */
+    HARMS_PEER,
+    /** The log exceeds {@link #computeMaxLogBytes}. */
+    URGENT
   }
 
   private final long checkpointLogBytes;
@@ -48,6 +43,16 @@ final class CheckpointSchedule {
     startInterval(0, nowNanos);
   }
 
+  /**
+   * Returns the size at which the log must be truncated. The next snapshot and the log that is
+   * written meanwhile can each take as much again, and a compaction can rewrite all of the current
+   * snapshot. If there is no room for that, a lower bound keeps snapshots from being written
+   * continuously.
+   */
+  static long computeMaxLogBytes(long freeDiskBytes, long snapshotFileBytes) {
+    return Math.max(freeDiskBytes - snapshotFileBytes, freeDiskBytes / 4) / 3;
+  }
+
   private void startInterval(long appliedBytes, long nowNanos) {
     checkpointBytes = appliedBytes;
     checkpointNanos = nowNanos;
@@ -60,16 +65,22 @@ final class CheckpointSchedule {
   }
 
   /** Returns the action that is due, and assumes that the caller takes it. */
-  Action takeDueAction(long appliedBytes, long nowNanos, PeerState peerState) {
+  Action takeDueAction(long appliedBytes, long nowNanos, Truncation truncation) {
     long newBytes = appliedBytes - checkpointBytes;
     long intervalNanos = newBytes >= BUSY_LOG_BYTES ? BUSY_INTERVAL_NANOS : IDLE_INTERVAL_NANOS;
-    if (newBytes == 0
-        || (newBytes < checkpointLogBytes * intervalFraction
-            && nowNanos - checkpointNanos < intervalNanos * intervalFraction)) {
+    boolean isWithheld =
+        truncation == Truncation.HARMS_PEER
+            && (appliedBytes - snapshotBytes) / MAX_RETAINED_INTERVALS < checkpointLogBytes;
+    boolean wasWithheld = checkpointBytes > snapshotBytes;
+    boolean hasIntervalEnded =
+        newBytes >= checkpointLogBytes * intervalFraction
+            || (newBytes > 0 && nowNanos - checkpointNanos >= intervalNanos * intervalFraction)
+            || (truncation == Truncation.URGENT && newBytes >= BUSY_LOG_BYTES);
+    if (!hasIntervalEnded && (isWithheld || !wasWithheld)) {
       return Action.NONE;
     }
     startInterval(appliedBytes, nowNanos);
-    if (appliedBytes - snapshotBytes < peerState.retentionFactor * checkpointLogBytes) {
+    if (isWithheld) {
       return Action.CHECKPOINT;
     }
     snapshotBytes = appliedBytes;

@@ -111,13 +111,20 @@ final class LeaderLog implements ReplicatedLog {
   }
 
   private void compressAndSubmit(byte[] entry) {
-    Task task =
-        new Task(ByteBuffer.wrap(EntryCompression.compressEntry(entry)), new Proposal(entry), term);
-    synchronized (this) {
-      if (isActive) {
-        waitingProposals.add(task);
-        submitProposals();
-      }
+    submitTask(
+        new Task(
+            ByteBuffer.wrap(EntryCompression.compressEntry(entry)), new Proposal(entry), term));
+  }
+
+  /** Appends an entry that the state machine does not see. */
+  void proposeEmptyEntry() {
+    submitTask(new Task(ByteBuffer.allocate(0), null, term));
+  }
+
+  private synchronized void submitTask(Task task) {
+    if (isActive) {
+      waitingProposals.add(task);
+      submitProposals();
     }
   }
 

@@ -15,7 +15,6 @@ import com.alipay.sofa.jraft.storage.FileService;
 import com.google.protobuf.Message;
 import dev.leasehold.store.peer.PeerTransport;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +30,9 @@ import org.slf4j.LoggerFactory;
 final class RaftEndpoint {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftEndpoint.class);
 
+  /** The time that a peer's status may take to show a snapshot that it has loaded. */
+  private static final long STATUS_DELAY_NANOS = 1_000_000_000L;
+
   private static final ErrorResponse FAILED_LOG =
       PeerTransport.createError(RaftError.EIO, "The replica cannot write its log");
 
@@ -41,7 +43,7 @@ final class RaftEndpoint {
   private final Elections elections;
   private final AppendRegulator regulator;
   private final Runnable snapshotFailureListener;
-  private final AtomicInteger snapshotTransferCount = new AtomicInteger();
+  private final LogRetention retention;
 
   RaftEndpoint(
       int groupId,
@@ -50,6 +52,7 @@ final class RaftEndpoint {
       ReplicaFiles files,
       Elections elections,
       AppendRegulator regulator,
+      LogRetention retention,
       Runnable snapshotFailureListener) {
     this.groupId = groupId;
     this.context = context;
@@ -57,11 +60,8 @@ final class RaftEndpoint {
     this.files = files;
     this.elections = elections;
     this.regulator = regulator;
+    this.retention = retention;
     this.snapshotFailureListener = snapshotFailureListener;
-  }
-
-  boolean isSendingSnapshot() {
-    return snapshotTransferCount.get() > 0;
   }
 
   void sendRequest(String peerName, Message request, Consumer<Message> callback) {
@@ -75,7 +75,7 @@ final class RaftEndpoint {
         elections.recordLeader(peerName);
         transport.sendRequest(peerName, groupId, request, blockingCallback);
       }
-      case InstallSnapshotRequest _ -> sendSnapshot(peerName, request, blockingCallback);
+      case InstallSnapshotRequest install -> sendSnapshot(peerName, install, blockingCallback);
       // A deposed leader must not have its successor confirm a read.
       case ReadIndexRequest _ ->
           callback.accept(
@@ -84,8 +84,10 @@ final class RaftEndpoint {
     }
   }
 
-  private void sendSnapshot(String peerName, Message request, Consumer<Message> callback) {
-    snapshotTransferCount.incrementAndGet();
+  private void sendSnapshot(
+      String peerName, InstallSnapshotRequest request, Consumer<Message> callback) {
+    long snapshotIndex = request.getMeta().getLastIncludedIndex();
+    retention.addTransfer(snapshotIndex);
     context
         .transport()
         .sendRequest(
@@ -93,7 +95,10 @@ final class RaftEndpoint {
             groupId,
             request,
             response -> {
-              snapshotTransferCount.decrementAndGet();
+              context
+                  .transport()
+                  .getLoop()
+                  .schedule(STATUS_DELAY_NANOS, () -> retention.removeTransfer(snapshotIndex));
               if (response instanceof ErrorResponse error
                   && (error.getErrorCode() == RaftError.UNKNOWN.getNumber()
                       || error.getErrorCode() == RaftError.EIO.getNumber())) {

@@ -55,11 +55,14 @@ public final class Replica implements AutoCloseable {
   private final Elections elections;
   private final AppendRegulator regulator;
   private final RaftEndpoint endpoint;
+  private final LogRetention retention;
+  private final ReplayHandover replayHandover;
 
   /** Set once the JRaft node runs. */
   private volatile boolean isStarted;
 
   private volatile boolean isWritingCheckpoint;
+  private volatile @Nullable Message finalReport;
 
   // Written on the transport's loop.
   private ReplicaRecovery recovery;
@@ -99,6 +102,9 @@ public final class Replica implements AutoCloseable {
             context.blockingExecutor(),
             executor::reportFailure);
     try {
+      if (files.isLogTooLarge(context.freeDiskBytes().getAsLong())) {
+        files.deleteCoveredLog();
+      }
       RecoveryReport stored = files.createReport();
       lostPosition =
           stored.lastPosition().equals(LogPosition.NONE) ? bound.getPosition() : LogPosition.NONE;
@@ -118,6 +124,7 @@ public final class Replica implements AutoCloseable {
     stateMachine = new RaftStateMachine(executor, leadership, host, files, checkpointer);
     elections = new Elections(groupId, context, node, leadership::getCandidateRanking);
     regulator = new AppendRegulator(node, files, stateMachine, executor);
+    retention = new LogRetention(groupId);
     endpoint =
         new RaftEndpoint(
             groupId,
@@ -126,9 +133,11 @@ public final class Replica implements AutoCloseable {
             files,
             elections,
             regulator,
+            retention,
             () ->
                 executor.execute(
                     () -> checkpointer.startVerification(_ -> files.verifySnapshot())));
+    replayHandover = new ReplayHandover(groupId, node, leadership, endpoint);
   }
 
   public static boolean isRecoveryQuery(Message request) {
@@ -160,7 +169,10 @@ public final class Replica implements AutoCloseable {
   public void runMaintenance(Collection<String> peerNames) {
     boolean wasStarted = isStarted;
     if (wasStarted) {
+      retention.recordStatuses(context.transport().listStatuses(), System.nanoTime());
       executor.execute(this::maintainGroup);
+      executor.runUnlessStopped(
+          () -> replayHandover.checkReplay(getTerm(), files.log.getLastIndex()));
       hasCaughtUp |= getStatus().isCurrent();
     }
     if (hasCaughtUp || (recovery.isComplete() && context.transport().findLeader(groupId) != null)) {
@@ -289,7 +301,21 @@ public final class Replica implements AutoCloseable {
         isUnwritten || (isDataLossAccepted && !hasCaughtUp));
   }
 
+  private CheckpointSchedule.Truncation assessTruncation(boolean isLogTooLarge) {
+    if (isLogTooLarge) {
+      return CheckpointSchedule.Truncation.URGENT;
+    }
+    // A new snapshot drops the entries that the current one covers. JRaft then cannot send the next
+    // one either, because it lacks the preceding term.
+    return leadership.isLeading()
+            && retention.isNeeded(
+                files.log.getFirstIndex(), files.getSnapshotIndex() + 1, System.nanoTime())
+        ? CheckpointSchedule.Truncation.HARMS_PEER
+        : CheckpointSchedule.Truncation.ALLOWED;
+  }
+
   private void maintainGroup() {
+    boolean isLogTooLarge = files.isLogTooLarge(context.freeDiskBytes().getAsLong());
     long nowNanos = System.nanoTime();
     leadership.runMaintenance(nowNanos);
     context
@@ -297,14 +323,13 @@ public final class Replica implements AutoCloseable {
         .setLagging(
             groupId,
             host.getUnsavedFraction() >= 1
+                || isLogTooLarge
                 || checkpointSchedule.isOverdue(stateMachine.getAppliedBytes()));
     if (isWritingCheckpoint) {
       return;
     }
     switch (checkpointSchedule.takeDueAction(
-        stateMachine.getAppliedBytes(),
-        nowNanos,
-        leadership.getPeerState(endpoint.isSendingSnapshot()))) {
+        stateMachine.getAppliedBytes(), nowNanos, assessTruncation(isLogTooLarge))) {
       case NONE -> {}
       case CHECKPOINT -> {
         isWritingCheckpoint = true;
@@ -312,7 +337,15 @@ public final class Replica implements AutoCloseable {
       }
       case SNAPSHOT -> {
         isWritingCheckpoint = true;
-        context.blockingExecutor().execute(() -> node.snapshot(_ -> isWritingCheckpoint = false));
+        context
+            .blockingExecutor()
+            .execute(
+                () ->
+                    node.snapshot(
+                        _ -> {
+                          files.measureSnapshot();
+                          isWritingCheckpoint = false;
+                        }));
       }
     }
   }
@@ -339,6 +372,11 @@ public final class Replica implements AutoCloseable {
     return executor.getFailure();
   }
 
+  /** Returns the answer to a recovery query as of {@link #close}, unless the log was unreadable. */
+  public @Nullable Message getFinalReport() {
+    return finalReport;
+  }
+
   private long getTerm() {
     return files.votes.getTerm();
   }
@@ -363,8 +401,9 @@ public final class Replica implements AutoCloseable {
     }
     release.join();
     try {
-      bound.setPosition(
-          Collections.max(List.of(lostPosition, files.createReport().lastPosition())));
+      RecoveryReport report = completeReport(files.createReport(), LogPosition.NONE);
+      finalReport = ReplicaRecovery.encodeReport(report);
+      bound.setPosition(Collections.max(List.of(lostPosition, report.lastPosition())));
     } catch (IOException _) {
       bound.setPosition(LogPosition.MAX);
     }

@@ -3,16 +3,19 @@ package dev.leasehold.store.replication;
 import dev.leasehold.store.peer.PeerTransport;
 import dev.leasehold.store.storage.DatabaseOptions;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /**
  * What a replica needs from its node.
  *
  * @param blockingExecutor runs tasks that may block, each without waiting for another
  * @param checkpointLogBytes the log growth after which a checkpoint is written
+ * @param freeDiskBytes one group's share of the free disk space
  */
 public record ReplicaContext(
     String nodeName,
     PeerTransport transport,
     DatabaseOptions databaseOptions,
     Executor blockingExecutor,
-    long checkpointLogBytes) {}
+    long checkpointLogBytes,
+    LongSupplier freeDiskBytes) {}

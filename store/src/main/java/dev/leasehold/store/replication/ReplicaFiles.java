@@ -12,9 +12,11 @@ import dev.leasehold.store.storage.CorruptDataException;
 import dev.leasehold.store.storage.DatabaseOptions;
 import dev.leasehold.store.storage.DurableFiles;
 import dev.leasehold.store.storage.GroupDatabase;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The log, vote and snapshot in one replica's directory, checked against each other when opened.
+ * Opening existing files needs no free disk space.
  */
 public final class ReplicaFiles implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaFiles.class);
@@ -42,6 +45,7 @@ public final class ReplicaFiles implements AutoCloseable {
   final SegmentLog log;
   final RaftLogStorage logStorage;
   private volatile @Nullable SnapshotMeta snapshot;
+  private volatile long snapshotFileBytes;
   private volatile long nextVerificationNanos = System.nanoTime();
 
   ReplicaFiles(
@@ -57,12 +61,13 @@ public final class ReplicaFiles implements AutoCloseable {
     LocalSnapshotStorage snapshots = Snapshots.openStorage(getSnapshotDirectory());
     try (SnapshotReader reader = snapshots.open()) {
       if (reader != null) {
-        openDatabase(reader).close();
+        Snapshots.verifyMetadata(Path.of(reader.getPath()), reader.load(), databaseOptions);
         snapshot = reader.load();
       } else if (snapshots.getLastSnapshotIndex() != 0) {
         throw new CorruptDataException(getSnapshotDirectory() + " has unreadable metadata");
       }
     }
+    measureSnapshot();
     Path logDirectory = directory.resolve("log");
     SnapshotMeta metadata = snapshot;
     // The directory is created before the first vote.
@@ -72,7 +77,7 @@ public final class ReplicaFiles implements AutoCloseable {
         && Files.notExists(logDirectory)) {
       throw new CorruptDataException(logDirectory + " is missing");
     }
-    log = SegmentLog.open(logDirectory, backgroundExecutor);
+    log = SegmentLog.open(logDirectory, backgroundExecutor, getSnapshotIndex());
     try {
       if (log.getFirstIndex() > snapshots.getLastSnapshotIndex() + 1) {
         throw new CorruptDataException(
@@ -159,9 +164,7 @@ public final class ReplicaFiles implements AutoCloseable {
     if (metadata == null || System.nanoTime() - nextVerificationNanos < 0) {
       return;
     }
-    Path path =
-        getSnapshotDirectory()
-            .resolve(SnapshotReader.JRAFT_SNAPSHOT_PREFIX + metadata.getLastIncludedIndex());
+    Path path = getSnapshotPath(metadata.getLastIncludedIndex());
     if (Files.notExists(path)) {
       return; // JRaft has yet to rename the new snapshot.
     }
@@ -179,6 +182,35 @@ public final class ReplicaFiles implements AutoCloseable {
 
   @Nullable SnapshotMeta getSnapshot() {
     return snapshot;
+  }
+
+  /** Returns the last log index that the snapshot covers, or 0. */
+  long getSnapshotIndex() {
+    SnapshotMeta metadata = snapshot;
+    return metadata == null ? 0 : metadata.getLastIncludedIndex();
+  }
+
+  private Path getSnapshotPath(long index) {
+    return getSnapshotDirectory().resolve(SnapshotReader.JRAFT_SNAPSHOT_PREFIX + index);
+  }
+
+  /** Updates the snapshot size that {@link #isLogTooLarge} uses. */
+  void measureSnapshot() {
+    File[] files = getSnapshotPath(getSnapshotIndex()).toFile().listFiles();
+    if (files != null) {
+      snapshotFileBytes = Arrays.stream(files).mapToLong(File::length).sum();
+    }
+  }
+
+  boolean isLogTooLarge(long freeDiskBytes) {
+    return log.getStoredBytes()
+        > CheckpointSchedule.computeMaxLogBytes(freeDiskBytes, snapshotFileBytes);
+  }
+
+  /** Frees the space of the log that the snapshot covers. Call it before JRaft starts. */
+  void deleteCoveredLog() throws IOException {
+    log.truncatePrefix(Math.min(getSnapshotIndex(), log.getLastIndex()));
+    log.deleteUnusedFiles();
   }
 
   void setSnapshot(SnapshotMeta snapshot) {

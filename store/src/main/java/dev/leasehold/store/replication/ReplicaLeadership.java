@@ -9,6 +9,7 @@ import dev.leasehold.store.peer.ReplicaStatus;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaLeadership {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLeadership.class);
   private static final long RESIGNATION_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long CATCH_UP_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ReplicaExecutor executor;
   private final ReplicaFiles files;
@@ -37,6 +39,8 @@ public final class ReplicaLeadership {
   // Written on the group's loop.
   private volatile @Nullable LeaderLog leaderLog;
   private volatile boolean isDiskSlow;
+  private volatile long lastStartedTerm;
+  private long catchUpCheckNanos = System.nanoTime();
 
   ReplicaLeadership(
       ReplicaContext context,
@@ -87,6 +91,12 @@ public final class ReplicaLeadership {
     return context.transport().listStatuses().stream()
         .filter(status -> voters.contains(status.name()) && canLead(status))
         .toList();
+  }
+
+  Optional<String> findBestSuccessor(Predicate<PeerMessage.NodeStatus> filter) {
+    List<String> names =
+        findSuccessors().stream().filter(filter).map(PeerMessage.NodeStatus::name).toList();
+    return candidateRanking.stream().filter(names::contains).findFirst();
   }
 
   private boolean canLead(PeerMessage.NodeStatus status) {
@@ -144,10 +154,27 @@ public final class ReplicaLeadership {
     if (log != null) {
       log.retryPendingWork();
     }
+    if (log == null || !isChangingVoters) {
+      catchUpCheckNanos = nowNanos;
+    } else if (nowNanos - catchUpCheckNanos > CATCH_UP_CHECK_NANOS) {
+      // JRaft 1.4.1 notices that a new voter has caught up only in a response to entries, and
+      // misses one that arrives between two of its waits.
+      catchUpCheckNanos = nowNanos;
+      log.proposeEmptyEntry();
+    }
+  }
+
+  /** Returns the latest term in which this replica, as leader, had applied all earlier entries. */
+  long getLastStartedTerm() {
+    return lastStartedTerm;
   }
 
   void startLeading(long term) {
     stopLeading();
+    if (term != files.votes.getTerm()) {
+      return; // The replica was deposed while it applied earlier entries.
+    }
+    lastStartedTerm = term;
     LeaderLog log =
         new LeaderLog(
             this,
@@ -170,23 +197,6 @@ public final class ReplicaLeadership {
       LOGGER.info("Stopped leading group {} in term {}", groupId, log.getTerm());
       host.stopLeading();
     }
-  }
-
-  CheckpointSchedule.PeerState getPeerState(boolean isSendingSnapshot) {
-    List<String> peerNames = leaderLog == null ? List.of() : getVoters();
-    boolean isCatchingUp = isSendingSnapshot || isChangingVoters;
-    boolean isUnreachable = false;
-    for (String name : peerNames) {
-      PeerMessage.NodeStatus status = context.transport().findStatus(name);
-      isCatchingUp |= status != null && !status.hasCurrentReplica(groupId);
-      isUnreachable |= status == null && !name.equals(context.nodeName());
-    }
-    if (isCatchingUp) {
-      return CheckpointSchedule.PeerState.CATCHING_UP;
-    }
-    return isUnreachable
-        ? CheckpointSchedule.PeerState.UNREACHABLE
-        : CheckpointSchedule.PeerState.CURRENT;
   }
 
   long getMajorityTimeMillis() {
@@ -214,11 +224,7 @@ public final class ReplicaLeadership {
         () -> {
           LeaderLog log = leaderLog;
           if (log != null && !isChangingVoters) {
-            List<String> successorNames =
-                findSuccessors().stream().map(PeerMessage.NodeStatus::name).toList();
-            candidateRanking.stream()
-                .filter(successorFilter.and(successorNames::contains))
-                .findFirst()
+            findBestSuccessor(peer -> successorFilter.test(peer.name()))
                 .ifPresent(name -> startTransfer(log, PeerIds.toPeerId(name)));
           }
         });

@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.storage.CorruptDataException;
+import dev.leasehold.store.storage.DatabaseOptions;
 import dev.leasehold.store.storage.DurableFiles;
 import dev.leasehold.store.storage.GroupDatabase;
 import java.io.IOException;
@@ -53,11 +54,24 @@ final class Snapshots {
   static void verifyMetadata(
       GroupDatabase database, Path directory, @Nullable SnapshotMeta metadata) throws IOException {
     try (StorageView view = database.createView(_ -> {})) {
-      if (metadata == null || !Arrays.equals(view.get(METADATA_KEY), metadata.toByteArray())) {
-        throw new CorruptDataException(directory + " has state that does not match its metadata");
-      }
+      requireSameMetadata(view.get(METADATA_KEY), directory, metadata);
     } catch (UncheckedIOException error) {
       throw error.getCause();
+    }
+  }
+
+  /** Checks the snapshot in {@code directory} without creating a working copy. */
+  static void verifyMetadata(
+      Path directory, @Nullable SnapshotMeta metadata, DatabaseOptions options) throws IOException {
+    requireSameMetadata(
+        GroupDatabase.readSnapshotValue(directory, METADATA_KEY, options), directory, metadata);
+  }
+
+  private static void requireSameMetadata(
+      byte @Nullable [] stored, Path directory, @Nullable SnapshotMeta metadata)
+      throws CorruptDataException {
+    if (metadata == null || !Arrays.equals(stored, metadata.toByteArray())) {
+      throw new CorruptDataException(directory + " has state that does not match its metadata");
     }
   }
 

@@ -13,6 +13,7 @@ final class BatchWriter implements StorageWriter, AutoCloseable {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   private final RocksDB database;
+  private final DatabaseOptions sharedOptions;
   private final WriteBatch batch = new WriteBatch();
   private final WriteOptions options = new WriteOptions().setDisableWAL(true);
   private long batchBytes;
@@ -21,8 +22,9 @@ final class BatchWriter implements StorageWriter, AutoCloseable {
     void run() throws RocksDBException;
   }
 
-  BatchWriter(RocksDB database) {
+  BatchWriter(RocksDB database, DatabaseOptions sharedOptions) {
     this.database = database;
+    this.sharedOptions = sharedOptions;
   }
 
   @Override
@@ -46,12 +48,13 @@ final class BatchWriter implements StorageWriter, AutoCloseable {
     runOperation(operation);
     batchBytes += byteCount;
     if (batchBytes >= MAX_BATCH_BYTES) {
-      flushBatch();
+      flushBatch(/* isLast= */ false);
     }
   }
 
-  void flushBatch() {
+  void flushBatch(boolean isLast) {
     runOperation(() -> database.write(options, batch));
+    runOperation(() -> sharedOptions.limitMemtables(database, isLast));
     batch.clear();
     batchBytes = 0;
   }

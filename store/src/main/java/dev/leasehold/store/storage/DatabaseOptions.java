@@ -9,17 +9,22 @@ import java.util.Set;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBufferManager;
 
-/** The RocksDB settings and the block cache that all databases of a node share. */
+/** The RocksDB settings and the memory that all databases of a node share. */
 public final class DatabaseOptions implements AutoCloseable {
   private static final long BLOCK_CACHE_BYTES = 256L << 20;
 
+  private static final long MEMTABLE_BYTES = 192L << 20;
+  private static final int MEMTABLE_COUNT = 3;
   private static final int BACKGROUND_JOB_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
 
@@ -36,6 +41,11 @@ public final class DatabaseOptions implements AutoCloseable {
   private final Set<Integer> laggingGroupIds = new HashSet<>();
   private final LRUCache cache;
   private final BloomFilter filter;
+  private final long maxMemtableBytes;
+  private final WriteBufferManager writeBufferManager;
+
+  /** Holds no data. RocksDB charges the memtables to it, which makes their total size readable. */
+  private final LRUCache memtableAccount;
 
   static {
     // By default RocksDB extracts its library to a file that a killed process leaves behind.
@@ -53,6 +63,14 @@ public final class DatabaseOptions implements AutoCloseable {
   }
 
   public DatabaseOptions() {
+    this(MEMTABLE_COUNT * MEMTABLE_BYTES);
+  }
+
+  DatabaseOptions(long maxMemtableBytes) {
+    this.maxMemtableBytes = maxMemtableBytes;
+    memtableAccount = new LRUCache(maxMemtableBytes, 0);
+    // A write that the manager stalls would not end after a failed flush, so limitMemtables waits.
+    writeBufferManager = new WriteBufferManager(maxMemtableBytes, memtableAccount);
     cache = new LRUCache(BLOCK_CACHE_BYTES, 3);
     filter = new BloomFilter(10);
     writeLimiter = new RateLimiter(PACED_BYTES_PER_SECOND, REFILL_PERIOD_MICROS);
@@ -65,6 +83,24 @@ public final class DatabaseOptions implements AutoCloseable {
     if (isLagging ? laggingGroupIds.add(groupId) : laggingGroupIds.remove(groupId)) {
       writeLimiter.setBytesPerSecond(
           laggingGroupIds.isEmpty() ? PACED_BYTES_PER_SECOND : UNPACED_BYTES_PER_SECOND);
+    }
+  }
+
+  long getMemtableBytes() {
+    return memtableAccount.getUsage();
+  }
+
+  /**
+   * Bounds the memtables of all databases. Call it after each write to {@code database}. RocksDB
+   * flushes only a database that is being written, so idle ones may keep only half of the limit.
+   */
+  void limitMemtables(RocksDB database, boolean isLastWrite) throws RocksDBException {
+    long byteCount = getMemtableBytes();
+    if (byteCount >= (isLastWrite ? maxMemtableBytes / 2 : maxMemtableBytes)) {
+      try (FlushOptions options = new FlushOptions()) {
+        database.flush(
+            options.setAllowWriteStall(true).setWaitForFlush(byteCount >= maxMemtableBytes));
+      }
     }
   }
 
@@ -89,8 +125,9 @@ public final class DatabaseOptions implements AutoCloseable {
         .setLevel0SlowdownWritesTrigger(48)
         .setLevel0StopWritesTrigger(64)
         .setMaxBytesForLevelBase(2L << 30)
-        .setWriteBufferSize(192 << 20)
-        .setMaxWriteBufferNumber(3)
+        .setWriteBufferSize(MEMTABLE_BYTES)
+        .setMaxWriteBufferNumber(MEMTABLE_COUNT)
+        .setWriteBufferManager(writeBufferManager)
         // One sync of a whole file would delay the syncs of the Raft log.
         .setBytesPerSync(1 << 20)
         // Preallocation would reserve megabytes per group in a small cluster.
@@ -107,5 +144,7 @@ public final class DatabaseOptions implements AutoCloseable {
     writeLimiter.close();
     filter.close();
     cache.close();
+    writeBufferManager.close();
+    memtableAccount.close();
   }
 }

@@ -29,12 +29,15 @@ public final class GroupDatabase implements AutoCloseable {
   private final Path directory;
   private final RocksDB database;
   private final Options options;
+  private final DatabaseOptions sharedOptions;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-  private GroupDatabase(Path directory, RocksDB database, Options options) {
+  private GroupDatabase(
+      Path directory, RocksDB database, Options options, DatabaseOptions sharedOptions) {
     this.directory = directory;
     this.database = database;
     this.options = options;
+    this.sharedOptions = sharedOptions;
   }
 
   /**
@@ -53,24 +56,41 @@ public final class GroupDatabase implements AutoCloseable {
           Files.copy(file, copy);
         }
       }
-      if (Files.notExists(directory.resolve("CURRENT"))) {
-        throw new CorruptDataException(snapshotDirectory + " has no CURRENT file");
-      }
+      requireCurrentFile(snapshotDirectory);
     }
     Options options = sharedOptions.createOptions().setCreateIfMissing(snapshotDirectory == null);
     try {
-      return new GroupDatabase(directory, RocksDB.open(options, directory.toString()), options);
+      return new GroupDatabase(
+          directory, RocksDB.open(options, directory.toString()), options, sharedOptions);
     } catch (RocksDBException error) {
       options.close();
       throw convertError(error);
     }
   }
 
+  /** Reads one value of a snapshot without writing a file, so that it works on a full disk. */
+  public static byte @Nullable [] readSnapshotValue(
+      Path snapshotDirectory, byte[] key, DatabaseOptions sharedOptions) throws IOException {
+    requireCurrentFile(snapshotDirectory);
+    try (Options options = sharedOptions.createOptions();
+        RocksDB database = RocksDB.openReadOnly(options, snapshotDirectory.toString())) {
+      return database.get(key);
+    } catch (RocksDBException error) {
+      throw convertError(error);
+    }
+  }
+
+  private static void requireCurrentFile(Path snapshotDirectory) throws CorruptDataException {
+    if (Files.notExists(snapshotDirectory.resolve("CURRENT"))) {
+      throw new CorruptDataException(snapshotDirectory + " has no CURRENT file");
+    }
+  }
+
   /** Writes {@code changes}. Existing views do not see them. */
   public void writeChanges(Consumer<StorageWriter> changes) {
-    try (BatchWriter writer = new BatchWriter(database)) {
+    try (BatchWriter writer = new BatchWriter(database, sharedOptions)) {
       changes.accept(writer);
-      writer.flushBatch();
+      writer.flushBatch(/* isLast= */ true);
     }
   }
 

@@ -162,4 +162,34 @@ class SegmentLogTest {
     writeDamagedLog(1, offsetInRecord);
     assertThatThrownBy(this::openLog).isInstanceOf(CorruptDataException.class);
   }
+
+  @Test
+  void checksSegmentsBeforeSnapshotOnlyWhenTheyAreRead() throws IOException {
+    for (int index = 1; index <= 3; index++) {
+      // Each opening starts a segment.
+      try (SegmentLog log = openLog()) {
+        log.appendRecords(List.of(createRecord(index, 1, 75)));
+      }
+    }
+    for (Path file : DurableFiles.listDirectory(directory)) {
+      try (Segment segment = Segment.open(file)) {
+        if (segment != null && segment.firstIndex == 2) {
+          byte[] content = Files.readAllBytes(file);
+          content[Segment.FIRST_RECORD_OFFSET + 50] ^= 1;
+          Files.write(file, content);
+        }
+      }
+    }
+
+    try (SegmentLog log = SegmentLog.open(directory, Runnable::run, 3)) {
+      assertThat(log.readRecord(1)).isEqualTo(createRecord(1, 1, 75));
+      assertThatThrownBy(() -> log.readRecord(2)).isInstanceOf(CorruptDataException.class);
+      assertThat(log.readLastRecord()).isEqualTo(createRecord(3, 1, 75));
+
+      log.truncatePrefix(3);
+      log.deleteUnusedFiles();
+      assertThat(log.getStoredBytes()).isEqualTo(100);
+      assertThat(DurableFiles.listDirectory(directory)).hasSize(1);
+    }
+  }
 }

@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import dev.leasehold.store.StoreNode;
 import dev.leasehold.store.StoreNodeConfig;
@@ -25,6 +26,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -132,6 +134,17 @@ class RecoveredVoterTest {
     }
   }
 
+  private static RecoveryReport queryReport(PeerTransport peer) throws Exception {
+    while (true) {
+      CompletableFuture<Message> response = new CompletableFuture<>();
+      peer.sendRequest("b", 0, Empty.getDefaultInstance(), response::complete);
+      if (response.get() instanceof BytesValue report) {
+        return RecoveryReport.CODEC.decode(report.getValue().toByteArray());
+      }
+      Thread.sleep(50);
+    }
+  }
+
   private StoreNode startNode(Path directory, List<Throwable> fatalErrors) throws IOException {
     for (String name : List.of("a", "b", "c")) {
       try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -144,7 +157,7 @@ class RecoveredVoterTest {
   }
 
   /**
-   * Sends b one entry of {@code byteCount} bytes, or a heartbeat for 0. The result tells whether b
+   * Sends b one entry of {@code byteCount} bytes, or a probe for 0. The result tells whether b
    * acknowledged it.
    */
   private static CompletableFuture<Boolean> sendAppend(
@@ -157,10 +170,10 @@ class RecoveredVoterTest {
             .setTerm(4)
             .setPrevLogTerm(previousIndex == 0 ? 0 : 4)
             .setPrevLogIndex(previousIndex)
-            .setCommittedIndex(0);
+            .setCommittedIndex(0)
+            .setData(ByteString.copyFrom(new byte[byteCount]));
     if (byteCount > 0) {
       request
-          .setData(ByteString.copyFrom(new byte[byteCount]))
           .addEntriesBuilder()
           .setTerm(4)
           .setType(EntryType.ENTRY_TYPE_DATA)
@@ -178,7 +191,7 @@ class RecoveredVoterTest {
   void doesNotAcknowledgeResentEntryWhoseWriteFailed(@TempDir Path directory) throws Exception {
     List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     try (loop;
-        StoreNode _ = startNode(directory, fatalErrors)) {
+        StoreNode node = startNode(directory, fatalErrors)) {
       startPeer("a");
       PeerTransport leader = startPeer("c");
       Path logDirectory = directory.resolve("groups/shard-0/log");
@@ -196,6 +209,14 @@ class RecoveredVoterTest {
       fault.failWrites();
 
       assertThat(List.of(original.get(), resent.get())).containsExactly(false, false);
+
+      while (node.getGroupIds().contains(0)) {
+        Thread.sleep(10);
+      }
+      // The replica cannot open again, so the report can only come from the stopped one.
+      Files.move(logDirectory, directory.resolve("saved-log"));
+      Files.createFile(logDirectory);
+      assertThat(queryReport(leader).lastPosition()).isEqualTo(new LogPosition(4, 1));
       assertThat(fatalErrors).isEmpty();
     }
   }

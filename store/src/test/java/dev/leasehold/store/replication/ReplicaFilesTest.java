@@ -1,5 +1,6 @@
 package dev.leasehold.store.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
@@ -8,7 +9,9 @@ import dev.leasehold.store.storage.DatabaseOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,6 +37,26 @@ class ReplicaFilesTest {
                 offset)
             .isInstanceOf(CorruptDataException.class);
       }
+    }
+  }
+
+  @Test
+  void reportsPositionWithoutCreatingFiles(@TempDir Path directory) throws IOException {
+    try (DatabaseOptions options = new DatabaseOptions()) {
+      ReplicaFiles.seedReplica(directory, List.of("a"), options, _ -> {});
+      new ReplicaFiles(directory, options, Runnable::run, _ -> {}).close();
+      List<Path> paths;
+      try (Stream<Path> stream = Files.walk(directory)) {
+        paths = stream.toList();
+      }
+      for (Path path : paths) {
+        Files.setLastModifiedTime(path, FileTime.fromMillis(1000));
+      }
+
+      try (ReplicaFiles files = new ReplicaFiles(directory, options, Runnable::run, _ -> {})) {
+        assertThat(files.createReport().lastPosition()).isEqualTo(new LogPosition(1, 1));
+      }
+      assertThat(paths).allMatch(path -> path.toFile().lastModified() == 1000);
     }
   }
 }

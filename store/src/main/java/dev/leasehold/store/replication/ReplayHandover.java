@@ -1,0 +1,68 @@
+package dev.leasehold.store.replication;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import dev.leasehold.store.peer.PeerMessage.NodeStatus;
+import dev.leasehold.store.peer.ReplicaStatus;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets the replica that first finishes replaying its log lead. Raft elects the one with the longest
+ * log, whose snapshot may be the oldest. JRaft refuses a transfer until the leader has applied an
+ * entry of its own term, so this class asks the successor to start an election, which is always
+ * safe. Runs on the transport's loop.
+ */
+final class ReplayHandover {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplayHandover.class);
+
+  /** A leader that starts within this time keeps its term. Also the interval between attempts. */
+  private static final long DELAY_NANOS = 1_000_000_000L;
+
+  private final int groupId;
+  private final NodeImpl node;
+  private final ReplicaLeadership leadership;
+  private final RaftEndpoint endpoint;
+  private long waitStartNanos = System.nanoTime();
+
+  ReplayHandover(int groupId, NodeImpl node, ReplicaLeadership leadership, RaftEndpoint endpoint) {
+    this.groupId = groupId;
+    this.node = node;
+    this.leadership = leadership;
+    this.endpoint = endpoint;
+  }
+
+  void checkReplay(long term, long lastIndex) {
+    long nowNanos = System.nanoTime();
+    if (node.getNodeState() != State.STATE_LEADER || leadership.getLastStartedTerm() >= term) {
+      waitStartNanos = nowNanos;
+    } else if (nowNanos - waitStartNanos > DELAY_NANOS) {
+      leadership
+          .findBestSuccessor(peer -> hasWholeLog(peer, lastIndex))
+          .ifPresent(name -> requestElection(name, term));
+    }
+  }
+
+  private boolean hasWholeLog(NodeStatus peer, long lastIndex) {
+    ReplicaStatus replica = peer.findReplica(groupId);
+    return replica != null && replica.lastIndex() == lastIndex;
+  }
+
+  private void requestElection(String successorName, long term) {
+    waitStartNanos = System.nanoTime();
+    LOGGER.info(
+        "Transferring the leadership of group {} to {}, because it has replayed its log first",
+        groupId,
+        successorName);
+    endpoint.sendRequest(
+        successorName,
+        TimeoutNowRequest.newBuilder()
+            .setGroupId(node.getGroupId())
+            .setServerId(node.getServerId().toString())
+            .setPeerId(PeerIds.toPeerId(successorName).toString())
+            .setTerm(term)
+            .build(),
+        _ -> {});
+  }
+}
