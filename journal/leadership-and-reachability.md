@@ -45,11 +45,24 @@ them. I had considered only an even split of the workers, for which shards follo
 
 With the same seed, all objects then answered 3.5 s after that deployment, and all five partitions passed.
 
+## Bug: leaders that could not reach each other stayed so
+
+`chaos --seed 606` failed its liveness check, the only one of seeds 600 to 631. A shard's leader did not reach the control group's, so a
+worker could not load a new release. The only node that reached both had too few workers, and the policy refused every such successor.
+
+`FailedLinksTest` now runs the policy on a model: three store nodes, three workers, three groups, every set of failed worker links, with
+and without a failed store link, from every choice of leaders.
+
+| Order of the criteria | Result |
+|---|---|
+| Workers, then leaders | The bug |
+| Any worker at all, then leaders, then workers | Passed the seed once. Stuck in the model when no worker reaches the only node between two leaders |
+| Leaders, then workers; among nodes without workers, more store nodes | Chosen. All 27,594 cases end with connected leaders that workers reach |
+
+A group can now be led for a second or two by a node that no worker reaches, on its way to a better one. The last criterion lets a
+leader find a node with workers that it does not reach itself.
+
 ## Not covered
 
-- `chaos --seed 606` failed its liveness check, the only one of seeds 600 to 631. Five links had failed, and one worker reached only a
-  store node that led a shard. The worker kept its objects, but could not load a new release, apparently because that node did not
-  reach the control group's leader. It is not fixed.
-- A leader compares only the nodes that it reaches. If workers reach only C, and the leader A reaches only B, nothing moves.
 - JRaft refuses a transfer while a new voter is catching up.
 - The gateway of a worker in the cut-off third answers `unavailable` for that shard. Its clients need another gateway.

@@ -100,3 +100,26 @@ two rounds of 100 ms. Opening a log of 256 MiB took 440 to 570 ms from the page 
 size. I guessed that allocating an array per segment was the cost. One reused native buffer gave 370 to 520 ms, so it was
 not kept. Reading every record takes only 120 to 210 ms; the rest is probably the bytewise scan of segment tails, which
 that test's 1 MiB batches exaggerate. Both the scan and the replay shrink with `--checkpoint-log-bytes`.
+
+## Third design: heartbeats have their own connection
+
+Leases need a quorum round, whose heartbeats queued behind large entries. Splitting entries into fragments would still leave the
+socket's send buffer, up to several MiB, ahead of them. So each peer gets a second connection for heartbeats, votes and statuses. Raft
+tolerates the reordering, because a heartbeat names only an index that the follower has acknowledged. JRaft's probes stay with the
+entries. A request's timeout of 10 s now starts once it is written; an entry that took longer to send would have been resent forever.
+
+The timeout for silence is now 25 checks: 100 ms between heartbeats, a pause of 300 ms and a margin of 100 ms.
+
+One run with three processes on 2 shared vCPUs:
+
+| Fault | Result |
+|---|---|
+| 30 pauses of the leader for 300 ms, half of them under load | No election |
+| SIGKILL under load, with 385 MB resident, until "leading" | 78 ms |
+| SIGSTOP without load, until "leading" | 478 ms |
+
+### A missed catch-up
+
+JRaft 1.4.1 waits for a new voter in periods of 1 s, and checks its position only when a response to entries arrives. If the last one
+falls between two periods, an idle group never finishes the change. Its main branch has a fix, but no release does. The leader appends an
+empty entry each second while voters change. The test reaches the same state by changing JRaft's catch-up margin.
