@@ -11,13 +11,8 @@ public interface Link {
    */
   void send(Message message);
 
-  /**
-   * As {@link #send}, but possibly later and on another thread, so {@code message} must stay
-   * unmodified. Order is kept among the calls of this method.
-   */
-  default void sendLater(Message message) {
-    send(message);
-  }
+  /** Runs {@code source} when the link can send, which may be later and on the connection's thread. */
+default void requestFrame(FrameSource source) { source.writeMessages(); }
 
   /** Runs {@code task} on the link's thread, once that has read what is waiting in its sockets. */
   default void executeAfterReads(Runnable task) {

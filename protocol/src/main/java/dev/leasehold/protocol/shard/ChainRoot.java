@@ -45,9 +45,8 @@ public record ChainRoot(String objectId, int methodHash) {
     return new ChainRoot(objectId.isEmpty() ? sender : objectId, payload.readInt());
   }
 
-  /** Returns the root of a message to {@code target}; see {@link Delivery.ObjectMessage}. */
-  public static ChainRoot findRoot(byte[] content, String target) {
-    ByteReader input = new ByteReader(content);
+  /** Returns the root of a message to {@code target}, from the content of a {@link Delivery.ObjectMessage}. */
+  public static ChainRoot findRoot(ByteReader input, String target) {
     String sender = input.readString();
     try {
       ChainRoot root = readPrefix(input, sender);

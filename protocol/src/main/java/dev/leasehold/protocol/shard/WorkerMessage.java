@@ -132,8 +132,7 @@ public sealed interface WorkerMessage extends Message {
   }
 
   /**
-   * Leader to executor: batches up to {@code committedBatchNumber} are committed, and these inputs
-   * are new.
+   * Leader to executor: batches up to {@code committedBatchNumber} are committed, and these inputs are new. The number is 0 if it has not changed.
    */
   @Tag(21)
   record Deliveries(long committedBatchNumber, List<Delivery> deliveries)
@@ -143,9 +142,7 @@ public sealed interface WorkerMessage extends Message {
   @Tag(22)
   record ReadResponses(List<UnloggedOutput> answers) implements WorkerMessage {}
 
-  /** Executor to leader: acknowledge the batches sent so far as soon as they are committed. */
-  @Tag(53)
-  record RequestAcknowledgement() implements WorkerMessage {}
+  
 
   /** Leader to executor: applies to every later delivery. */
   @Tag(23)

@@ -1,5 +1,6 @@
 package dev.leasehold.store.node;
 
+import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.storage.DatabaseOptions;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import java.io.UncheckedIOException;
@@ -23,9 +24,12 @@ public final class NodeResources implements AutoCloseable {
   // See journal/wake-up-pacing.md.
   private static final Duration CLIENT_WAKE_UP_INTERVAL = Duration.ofNanos(300_000);
 
-  private final DatabaseOptions databaseOptions = new DatabaseOptions();
+  /** This many parse and encode more than a sequencer can apply. */
+private static final int CLIENT_LOOPS_PER_SHARD = 6;
+
+private final DatabaseOptions databaseOptions = new DatabaseOptions();
   private final NettyEventLoop peerLoop;
-  private final NettyEventLoop probeLoop;
+  private final NettyEventLoop probeLoop; private final NettyEventLoop controlLoop;
   private final List<NettyEventLoop> clientLoops;
   private final List<NettyEventLoop> groupLoops = new ArrayList<>();
   private final ThreadPoolExecutor blockingExecutor;
@@ -47,16 +51,9 @@ public final class NodeResources implements AutoCloseable {
     for (int index = 0; index < Math.clamp(processorCount / 2, 1, shardCount); index++) {
       groupLoops.add(new NettyEventLoop("store-group-" + index, errorHandler));
     }
-    // On few cores, a separate client loop would only add a thread hand-off to every frame.
-    clientLoops =
-        processorCount < 4
-            ? groupLoops
-            : IntStream.range(0, Math.clamp(processorCount / 2, 1, 4))
-                .mapToObj(
-                    index ->
-                        new NettyEventLoop(
-                            "store-clients-" + index, CLIENT_WAKE_UP_INTERVAL, fatalErrorHandler))
-                .toList();
+    controlLoop = new NettyEventLoop("store-control", errorHandler);
+clientLoops = IntStream.range(0, Math.clamp(processorCount / 2, 1, CLIENT_LOOPS_PER_SHARD * shardCount))
+  .mapToObj(index -> new NettyEventLoop("store-clients-" + index, CLIENT_WAKE_UP_INTERVAL, fatalErrorHandler)).toList();
     blockingExecutor =
         new ThreadPoolExecutor(
             0,
@@ -106,7 +103,7 @@ public final class NodeResources implements AutoCloseable {
   }
 
   public NettyEventLoop getGroupLoop(int groupId) {
-    return groupLoops.get(groupId % groupLoops.size());
+    return groupId == Frame.CONTROL_GROUP_ID ? controlLoop : groupLoops.get(groupId % groupLoops.size());
   }
 
   /** Returns the executor for the state machines' bulk reads. */
@@ -118,7 +115,7 @@ public final class NodeResources implements AutoCloseable {
   public void close() {
     clientLoops.forEach(NettyEventLoop::close);
     peerLoop.close();
-    probeLoop.close();
+    probeLoop.close(); controlLoop.close();
     groupLoops.forEach(NettyEventLoop::close);
     readExecutor.close();
     blockingExecutor.shutdown();

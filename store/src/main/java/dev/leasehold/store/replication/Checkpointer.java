@@ -1,5 +1,6 @@
 package dev.leasehold.store.replication;
 
+import dev.leasehold.transport.BulkWork;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.store.group.Checkpoint;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class Checkpointer {
   private static final long LOGGED_DURATION_NANOS = 5_000_000_000L;
   private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
-  private static final long CAPTURE_STEP_INTERVAL_NANOS = 1_000_000;
+  
 
   private final GroupHost host;
   private final Executor groupExecutor;
@@ -91,8 +92,7 @@ final class Checkpointer {
     Checkpoint checkpoint = host.captureCheckpoint();
     incompleteCount++;
     CompletableFuture<Boolean> capture = new CompletableFuture<>();
-    continueCapture(checkpoint, capture);
-    return CompletableFuture.supplyAsync(
+    BulkWork.runSteps(host.getLoop(), () -> continueCapture(checkpoint, capture)); return CompletableFuture.supplyAsync(
         () -> {
           if (!capture.join() || hasFailed) {
             return false;
@@ -158,19 +158,10 @@ final class Checkpointer {
     }
   }
 
-  private void continueCapture(Checkpoint checkpoint, CompletableFuture<Boolean> capture) {
-    try {
-      if (checkpoint.continueCapture()) {
-        host.getLoop()
-            .schedule(CAPTURE_STEP_INTERVAL_NANOS, () -> continueCapture(checkpoint, capture));
-      } else {
-        capture.complete(true);
-      }
+  private boolean continueCapture(Checkpoint checkpoint, CompletableFuture<Boolean> capture) { try { if (!checkpoint.continueCapture()) { capture.complete(true); }
     } catch (Throwable error) {
       hasFailed = true;
-      capture.complete(false);
-      errorHandler.accept(error);
-    }
+      capture.complete(false); errorHandler.accept(error); } return !capture.isDone();
   }
 
   /** Starts {@code verifier} in the background, unless a verification is in progress. */

@@ -78,17 +78,23 @@ class EarlyDeliveryTest {
   }
 
   @Test
-  void stopsAfter20MillisecondsWithoutCommit() {
+  void stopsAfter200MillisecondsWithoutCommit() {
     startCluster(1);
     shard.addCommitDelay(STALL_NANOS);
-    CompletableFuture<ObjectReply> reply = startChain("send", createLongRoute(300));
-    cluster.runFor(Duration.ofMillis(300));
+    CompletableFuture<ObjectReply> reply = startChain("send", createLongRoute(1_000)); cluster.runFor(Duration.ofMillis(300));
 
     List<ScriptLogEntry> visits = cluster.getScriptLog();
     assertThat(visits.getLast().timeMillis() - visits.getFirst().timeMillis())
         .as("duration of early delivery")
-        .isBetween(18L, 23L);
-    assertThat(reply).isNotDone();
+        .isBetween(198L, 203L); assertThat(reply).isNotDone(); }
+
+  @Test
+  void chainWaitsForOneSlowCommit() {
+    startCluster(1);
+    shard.addCommitDelay(60 * Scheduler.MILLISECOND);
+    // Keeps entries uncommitted at all times.
+    startChain("send", createLongRoute(900));
+    assertThat(measureChainMicros()).as("duration of 9 turns").isLessThan(75_000);
   }
 
   @Test

@@ -68,18 +68,17 @@ class MutationTest {
         Check.P1,
         SHARD + "state/BatchApplier.java",
         Map.of(
-            "if (object == null || !object.isLeasedTo(",
+            "if (handle == ObjectIndex.NO_HANDLE) {",
             """
-            if (object != null && !object.isLeasedTo(registration, record.epoch)) {
-              if (record.input instanceof TurnInput.Call call && !record.extras.replies.isEmpty()) {
-                var reply = record.extras.replies.get(0);
-                state.calls.startCall(record.extras.consumedCall, call.digest());
+            if (handle == ObjectIndex.NO_HANDLE) {
+              var stale = records.getSideEffects(index);
+              if (stale != null && stale.consumedCall != null && !stale.replies.isEmpty()) {
+                var reply = stale.replies.get(0);
+                state.calls.startCall(stale.consumedCall, records.getInputNumber(index));
                 if (state.calls.finishCall(reply.call(), reply.reply())) {
                   observer.onCallFinished(reply.call(), reply.reply());
                 }
               }
-            }
-            if (object == null || !object.isLeasedTo(
             """));
   }
 
@@ -156,12 +155,12 @@ class MutationTest {
 
   @Test
   void detectsChangeBeforeMarkModified() throws Exception {
-    String mark = "state.objects.markModified(object);";
+    String mark = "objects.markModified(handle);";
     assertFound(
         FailureSearch.class,
         "a checkpoint of",
         SHARD + "state/BatchApplier.java",
-        Map.of(mark, "state.setStatusFlags(object, record.flags); " + mark));
+        Map.of(mark, "state.setStatusFlags(handle, flags); " + mark));
   }
 
   @Test
@@ -199,9 +198,7 @@ class MutationTest {
         SHARD + "state/BatchParser.java",
         Map.of(
             "batch.registrationId()",
-            "(record.computeHash() >>> 1)",
-            "batch.batchNumber()",
-            "record.version"));
+            "(getObjectId().hashCode() & Integer.MAX_VALUE)", "batch.batchNumber()", "longs.getLong(1)"));
   }
 
   @Test
@@ -209,17 +206,26 @@ class MutationTest {
     assertTestFails(
         "electionsReloadNothingUnderLongChains",
         "rejected records",
-        SHARD + "leader/BatchSequencer.java",
+        SHARD + "leader/ResentBatchGate.java",
         Map.of("batch.isResent()", "false"));
   }
 
   @Test
   void detectsUnlimitedEarlyDelivery() throws Exception {
     assertTestFails(
-        "stopsAfter20MillisecondsWithoutCommit",
+        "stopsAfter200MillisecondsWithoutCommit",
         "duration of early delivery",
         SHARD + "leader/EarlyDelivery.java",
-        Map.of("> MAX_UNCOMMITTED_NANOS", "> Long.MAX_VALUE"));
+        Map.of("> MAX_STALL_NANOS", "> Long.MAX_VALUE")); }
+
+  @Test
+  void detectsEarlyDeliveryThatStopsUnderSlowCommits() throws Exception {
+    assertTestFails("chainWaitsForOneSlowCommit", "duration of 9 turns", SHARD + "leader/EarlyDelivery.java", Map.of("addedMessageCount += addedCount;\n    hasProgressed = true;", "addedMessageCount += addedCount;", "200_000_000", "20_000_000"));
+  }
+
+  @Test
+  void detectsHandleThatIsUsedAfterItsReuse() throws Exception {
+    assertFound(FailureSearch.class, "Invariant violated", SHARD + "leader/QueueTable.java", Map.of("return hasInput(handle) || getPlacementState(handle) != PlacementState.NONE;", "return hasInput(handle);"));
   }
 
   @Test

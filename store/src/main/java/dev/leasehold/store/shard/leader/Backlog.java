@@ -1,23 +1,27 @@
 package dev.leasehold.store.shard.leader;
 
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import dev.leasehold.store.shard.state.MessageBatch;
 import dev.leasehold.protocol.shard.TurnInput;
-import dev.leasehold.store.shard.state.InboxMessage;
 import dev.leasehold.store.shard.state.StoredMessages;
 import java.util.ArrayDeque;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 
 /** An object's requests, or its continuations, that wait for room in its delivery window. */
 final class Backlog {
   /** Each follows all stored messages. One that is removed is skipped. */
-  private final ArrayDeque<InboxMessage> recent = new ArrayDeque<>(2);
+  private final ArrayDeque<MessageBatch> recent = new ArrayDeque<>(2);
+
+  /** The index of each message in its batch. */
+  private final IntArrayFIFOQueue recentIndexes = new IntArrayFIFOQueue();
 
   private boolean mayHaveStored;
 
   /** Every stored message before this position has entered the window. */
   private long storedPosition;
 
-  void addMessage(InboxMessage message) {
-    recent.addLast(message);
+  void addMessage(MessageBatch batch, int index) { recent.addLast(batch); recentIndexes.enqueue(index);
   }
 
   /** Records that the oldest message in memory, or another that precedes it, is in storage. */
@@ -36,8 +40,7 @@ final class Backlog {
   }
 
   /** Removes the next message of a backlog that is not empty and has none in storage. */
-  InboxMessage takeRecent() {
-    return recent.removeFirst();
+  void takeRecent(ObjIntConsumer<MessageBatch> window) { window.accept(recent.removeFirst(), recentIndexes.dequeueInt());
   }
 
   /**
@@ -61,8 +64,7 @@ final class Backlog {
   }
 
   private void dropRemoved() {
-    while (!recent.isEmpty() && recent.getFirst().isRemoved()) {
-      recent.removeFirst();
+    while (!recent.isEmpty() && recent.getFirst().isRemoved(recentIndexes.firstInt())) { recent.removeFirst(); recentIndexes.dequeueInt();
     }
   }
 }

@@ -1,8 +1,8 @@
 package dev.leasehold.store.shard.leader;
 
+import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.ChannelMessage;
-import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.PreparedCommand;
 import dev.leasehold.transport.Link;
@@ -22,6 +22,8 @@ final class ChannelReceiver {
   private static final long ACKNOWLEDGEMENT_INTERVAL_MILLIS = 50;
 
   private final LeaderTerm term;
+  private final ShardState state;
+  private final Proposer proposer;
   private final Backpressure backpressure;
   private final Channel[] channels;
 
@@ -38,10 +40,12 @@ final class ChannelReceiver {
     boolean needsAcknowledgement;
   }
 
-  ChannelReceiver(LeaderTerm term, Backpressure backpressure) {
+  ChannelReceiver(LeaderTerm term, ShardState state, Proposer proposer, Backpressure backpressure) {
     this.term = term;
+    this.state = state;
+    this.proposer = proposer;
     this.backpressure = backpressure;
-    channels = new Channel[term.context.shardCount()];
+    channels = new Channel[term.shardCount];
     Arrays.setAll(channels, _ -> new Channel());
     term.scheduleRepeating(ACKNOWLEDGEMENT_INTERVAL_MILLIS, this::sendAcknowledgements);
   }
@@ -64,7 +68,7 @@ final class ChannelReceiver {
       throw new DecodingException("A transfer has no envelopes");
     }
     PreparedCommand prepared =
-        term.prepareCommand(new Command.Receive(transfer.sourceShardId(), transfer.envelopes()));
+        state.prepareCommand(new Command.Receive(transfer.sourceShardId(), transfer.envelopes()), term.shardId);
     return () -> {
       channels[transfer.sourceShardId()].links.add(link);
       if (heldTransfers == null) {
@@ -75,14 +79,14 @@ final class ChannelReceiver {
     };
   }
 
-  /** Returns false if {@code id} is from another shard and can still arrive. */
-  boolean hasProposed(TurnInput.MessageId id) {
-    if (id.sourceId() < 0 || id.sourceId() >= channels.length) {
+  /** Returns false if a message is from another shard and can still arrive. */
+  boolean hasProposed(long sourceId, long firstSequence) {
+    if (sourceId < 0 || sourceId >= channels.length) {
       return true;
     }
-    int shardId = (int) id.sourceId();
-    return id.batchNumber()
-        < Math.max(channels[shardId].proposedEnd, term.state.getReceivedEnd(shardId));
+    int shardId = (int) sourceId;
+    return firstSequence
+        < Math.max(channels[shardId].proposedEnd, state.getReceivedEnd(shardId));
   }
 
   void closeLink(Link link) {
@@ -119,7 +123,7 @@ final class ChannelReceiver {
       return;
     }
     channel.proposedEnd = endSequence;
-    term.proposer.propose(
+    proposer.propose(
         prepared,
         _ -> {
           channel.committedEnd = endSequence;

@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.leader;
 
+import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.protocol.shard.ChannelMessage;
 import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.store.shard.state.Command;
@@ -20,13 +21,17 @@ final class ChannelSender implements Link.Listener {
   private static final long MAX_UNACKNOWLEDGED_BYTES = 16 << 20;
 
   private final LeaderTerm term;
+  private final ShardState state;
+  private final Proposer proposer;
   private final Channel[] channels;
 
   private record SentFrame(long endSequence, long byteCount) {}
 
-  ChannelSender(LeaderTerm term) {
+  ChannelSender(LeaderTerm term, ShardState state, Proposer proposer) {
     this.term = term;
-    channels = Arrays.stream(term.state.outboxes).map(Channel::new).toArray(Channel[]::new);
+    this.state = state;
+    this.proposer = proposer;
+    channels = Arrays.stream(state.outboxes).map(Channel::new).toArray(Channel[]::new);
   }
 
   boolean hasAllLinks() {
@@ -34,7 +39,7 @@ final class ChannelSender implements Link.Listener {
   }
 
   void sendNewEnvelopes(int targetShardId) {
-    term.frames.requestFrame(channels[targetShardId]);
+    term.requestFlush(channels[targetShardId]);
   }
 
   /** Drops {@code message} if there is no link. */
@@ -55,14 +60,14 @@ final class ChannelSender implements Link.Listener {
 
   @Override
   public void onLinkOpened(int groupId, Link link) {
-    if (groupId != term.context.shardId() && !term.isStopped()) {
+    if (groupId != term.shardId && !term.isStopped()) {
       setLink(groupId, link);
     }
   }
 
   @Override
   public void onLinkClosed(int groupId) {
-    if (groupId != term.context.shardId()) {
+    if (groupId != term.shardId) {
       setLink(groupId, null);
     }
   }
@@ -70,13 +75,13 @@ final class ChannelSender implements Link.Listener {
   @Override
   public void onMessage(int groupId, Message message) {
     if (message instanceof ChannelMessage.Acknowledgement(long endSequence) && !term.isStopped()) {
-      term.proposer.propose(
+      proposer.propose(
           new Command.TrimOutbox(groupId, new ChannelMessage.SequenceSet(endSequence, List.of())));
       channels[groupId].acknowledgeFrames(endSequence);
     }
   }
 
-  private final class Channel extends FramePacer.Output {
+  private final class Channel extends LeaderTerm.BufferedOutput {
     private final Outbox outbox;
     private final ArrayDeque<SentFrame> sentFrames = new ArrayDeque<>();
     private @Nullable Link link;
@@ -91,13 +96,13 @@ final class ChannelSender implements Link.Listener {
       while (!sentFrames.isEmpty() && sentFrames.getFirst().endSequence() <= endSequence) {
         unacknowledgedBytes -= sentFrames.removeFirst().byteCount();
       }
-      term.frames.requestFrame(this);
+      term.requestFlush(this);
     }
 
     @Override
-    int sendFrame() {
+    void flush() {
       if (link == null || unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES) {
-        return 0;
+        return;
       }
       List<ChannelMessage.Envelope> envelopes = new ArrayList<>();
       long previousBytes = unacknowledgedBytes;
@@ -111,12 +116,12 @@ final class ChannelSender implements Link.Listener {
       if (!envelopes.isEmpty()) {
         nextSequence = envelopes.getLast().getEndSequence();
         sentFrames.addLast(new SentFrame(nextSequence, unacknowledgedBytes - previousBytes));
-        link.send(new ChannelMessage.Transfer(term.context.shardId(), envelopes));
+        link.send(new ChannelMessage.Transfer(term.shardId, envelopes));
         if (unacknowledgedBytes - previousBytes >= MAX_FRAME_BYTES) {
-          term.frames.requestFrame(this);
+          term.requestFlush(this);
         }
       }
-      return envelopes.size();
+      
     }
   }
 }

@@ -1,11 +1,11 @@
 package dev.leasehold.store.shard.leader;
 
+import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.group.StorageView;
-import dev.leasehold.store.shard.state.ObjectLogs;
 import dev.leasehold.store.shard.state.RuntimeRecordReader;
 import dev.leasehold.store.shard.state.StorageKeys;
 import dev.leasehold.store.shard.state.StoredObject;
@@ -26,6 +26,7 @@ final class CutService {
   private static final ShardResponse DONE = new ShardResponse.Done();
 
   private final LeaderTerm term;
+  private final ReplicatedLog log;
   private final ChannelReceiver receiver;
   private final Map<Long, Cut> cuts = new HashMap<>();
 
@@ -36,8 +37,9 @@ final class CutService {
     final CompletableFuture<StorageView> view = new CompletableFuture<>();
   }
 
-  CutService(LeaderTerm term, ChannelReceiver receiver) {
+  CutService(LeaderTerm term, ReplicatedLog log, ChannelReceiver receiver) {
     this.term = term;
+    this.log = log;
     this.receiver = receiver;
     term.scheduleRepeating(
         SWEEP_INTERVAL_MILLIS,
@@ -72,7 +74,7 @@ final class CutService {
     }
     if (!cut.isCaptured) {
       cut.isCaptured = true;
-      term.log.forceCheckpoint(cut.view::complete);
+      log.forceCheckpoint(cut.view::complete);
     }
     return DONE;
   }
@@ -142,8 +144,7 @@ final class CutService {
                 StoredObject.Row row = StoredObject.Row.CODEC.decode(value);
                 if (row.header().flags() != 0) {
                   images.add(
-                      new ObjectLogs.PartialImage(
-                              row.header(), row.firstSegment(), row.logLength(), List.of())
+                      row
                           .readImage(view));
                   byteCount[0] += value.length + row.logLength();
                 }
@@ -160,7 +161,7 @@ final class CutService {
         callback,
         view ->
             RuntimeRecordReader.readPage(
-                view, term.context.shardCount(), request.afterKey(), PAGE_BYTES));
+                view, term.shardCount, request.afterKey(), PAGE_BYTES));
   }
 
   private void readCut(
@@ -193,7 +194,7 @@ final class CutService {
     return new ShardResponse.Failure(
         ErrorCode.UNAVAILABLE,
         "Shard "
-            + term.context.shardId()
+            + term.shardId
             + " has no cut "
             + cutId
             + ": it timed out, or the leader changed");

@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.leader;
 
+import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.store.shard.state.StoredObject;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ final class ExecutorSelector {
   private static final long RESTART_NANOS = 30_000_000_000L;
 
   private final LeaderTerm term;
+  private final ShardState state;
+  private final ObjectQueues queues;
+  
   private final List<WorkerSession> sessions;
   private int sessionCursor;
   private int quota = MIN_QUOTA;
@@ -42,10 +46,13 @@ final class ExecutorSelector {
   private int expectedExecutorCount;
   private long expectationEndNanos;
 
-  ExecutorSelector(LeaderTerm term) {
+  ExecutorSelector(LeaderTerm term, ShardState state, ObjectQueues queues, AttachedSessions attached) {
     this.term = term;
-    sessions = term.queues.getSessions();
-    expectedExecutorCount = term.state.registrations.size();
+    this.state = state;
+    this.queues = queues;
+    
+    sessions = attached.listSessions();
+    expectedExecutorCount = state.registrations.size();
     expectationEndNanos = term.loop.getNanoTime() + RESTART_NANOS;
   }
 
@@ -62,7 +69,7 @@ final class ExecutorSelector {
     }
     long objectCount =
         unownedCount
-            + term.state.registrations.values().stream()
+            + state.registrations.values().stream()
                 .mapToLong(registration -> registration.objects.size())
                 .sum();
     double share = (double) objectCount / Math.max(1, expectedExecutorCount);
@@ -78,10 +85,10 @@ final class ExecutorSelector {
   }
 
   /** Returns whether {@code object} is so large or busy that it should get an idle executor. */
-  boolean isHeavy(StoredObject object) {
-    ObjectQueue queue = term.queues.findQueue(object);
+  boolean needsIdleExecutor(StoredObject object) {
+    
     return object.getLogLength() >= HEAVY_LOG_BYTES
-        || (queue != null && queue.size >= HEAVY_INPUT_COUNT);
+        || queues.table.getSize(object.getHandle()) >= HEAVY_INPUT_COUNT;
   }
 
   /** Begins a series of choices, for some of {@code waitingCount} objects. */
@@ -104,12 +111,12 @@ final class ExecutorSelector {
 
     /** Spends an executor's credit on {@code object}. Returns null if none can take it now. */
     @Nullable WorkerSession reserveSession(StoredObject object) {
-      boolean isHeavy = isHeavy(object);
-      WorkerSession session = isHeavy ? findBestSession(true) : continueGroup();
+      boolean needsIdleExecutor = needsIdleExecutor(object);
+      WorkerSession session = needsIdleExecutor ? findBestSession(true) : continueGroup();
       if (session != null) {
         session.spendCredit(object);
         session.recentObjectCount++;
-        session.recentHeavyCount += isHeavy ? 1 : 0;
+        session.recentHeavyCount += needsIdleExecutor ? 1 : 0;
       }
       return session;
     }
@@ -122,7 +129,7 @@ final class ExecutorSelector {
       return groupSession;
     }
 
-    private @Nullable WorkerSession findBestSession(boolean isHeavy) {
+    private @Nullable WorkerSession findBestSession(boolean needsIdleExecutor) {
       WorkerSession best = null;
       long bestCost = Long.MAX_VALUE;
       int candidateCount = 0;
@@ -131,10 +138,10 @@ final class ExecutorSelector {
           visited++) {
         sessionCursor = (sessionCursor + 1) % sessions.size();
         WorkerSession session =
-            sessions.get((sessionCursor + term.context.shardId()) % sessions.size());
+            sessions.get((sessionCursor + term.shardId) % sessions.size());
         if (canTakeObject(session)) {
           candidateCount++;
-          long cost = computeCost(session, isHeavy);
+          long cost = computeCost(session, needsIdleExecutor);
           if (cost < bestCost) {
             best = session;
             bestCost = cost;
@@ -145,8 +152,8 @@ final class ExecutorSelector {
     }
 
     /** The upper half of the result is the first criterion, and the lower half the second. */
-    private long computeCost(WorkerSession session, boolean isHeavy) {
-      if (isHeavy) {
+    private long computeCost(WorkerSession session, boolean needsIdleExecutor) {
+      if (needsIdleExecutor) {
         long rank =
             session.recentHeavyCount + (session.isNewerThan(nowNanos - RESTART_NANOS) ? 1L : 0L);
         return (rank << Integer.SIZE) + session.loadPermille;

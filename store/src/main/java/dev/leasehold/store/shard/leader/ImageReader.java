@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.leader;
 
+import dev.leasehold.store.shard.state.ObjectTable;
 import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.store.shard.state.ObjectLogs;
 import dev.leasehold.store.shard.state.StoredObject;
@@ -18,10 +19,10 @@ final class ImageReader {
 
   /** Passes the images of {@code objects} as of now to {@code callback}, in the same order. */
   static void readImages(
-      LeaderTerm term, List<StoredObject> objects, Consumer<List<ObjectImage>> callback) {
-    List<ObjectLogs.PartialImage> partialImages = term.state.objects.readPartialImages(objects);
+      LeaderTerm term, ObjectTable table, List<StoredObject> objects, Consumer<List<ObjectImage>> callback) {
+    List<ObjectLogs.PartialImage> partialImages = table.readPartialImages(objects);
     term.readInBackground(
-        term.state.objects.getView(),
+        table.getView(),
         view -> partialImages.stream().map(image -> image.readImage(view)).toList(),
         callback);
   }

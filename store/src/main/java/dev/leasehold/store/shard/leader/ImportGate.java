@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.leader;
 
+import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ShardResponse;
@@ -22,14 +23,20 @@ final class ImportGate {
   private static final long PHASE_TIMEOUT_NANOS = 6_000_000_000L;
 
   private final LeaderTerm term;
+  private final ShardState state;
+  private final Proposer proposer;
+  
   private final Map<Long, ImportPhase> phases;
   private final Consumer<StoredObject> resumeObject;
   private final Map<Long, Long> renewalCounts = new HashMap<>();
   private Set<StoredObject> delayedObjects = new LinkedHashSet<>();
 
-  ImportGate(LeaderTerm term, Consumer<StoredObject> resumeObject) {
+  ImportGate(LeaderTerm term, ShardState state, Proposer proposer,  Consumer<StoredObject> resumeObject) {
     this.term = term;
-    this.phases = term.state.importPhases;
+    this.state = state;
+    this.proposer = proposer;
+    
+    this.phases = state.importPhases;
     this.resumeObject = resumeObject;
     phases.keySet().forEach(this::restartTimeout);
   }
@@ -64,20 +71,20 @@ final class ImportGate {
   void setPhase(long importId, ImportPhase phase, Consumer<ShardResponse> callback) {
     restartTimeout(importId);
     boolean isChange = phases.get(importId) != phase;
-    term.proposer.propose(
+    proposer.propose(
         new Command.SetImportPhase(importId, phase),
         _ -> {
           if (phase == ImportPhase.ENDED || (isChange && phase == ImportPhase.WRITING)) {
             resumeDelayedObjects();
           }
           // The barrier follows every acquisition that was proposed before the phase took effect.
-          term.proposer.propose(
+          proposer.propose(
               new Command.Barrier(),
               _ -> {
                 if (isChange && phase == ImportPhase.RESERVING) {
                   revokeAbsentObjects();
                 }
-                term.proposer.propose(new Command.Barrier(), callback);
+                proposer.propose(new Command.Barrier(), callback);
               });
         });
   }
@@ -98,10 +105,10 @@ final class ImportGate {
    * its next call.
    */
   private void revokeAbsentObjects() {
-    for (Registration registration : term.state.registrations.values()) {
+    for (Registration registration : state.registrations.values()) {
       for (StoredObject object : registration.objects) {
         if (object.isAbsent()) {
-          term.proposer.propose(new Command.Revoke(object.id, object.getEpoch()));
+          proposer.propose(new Command.Revoke(object.id, object.getEpoch()));
         }
       }
     }
@@ -111,10 +118,10 @@ final class ImportGate {
     Set<StoredObject> resumed = delayedObjects;
     delayedObjects = new LinkedHashSet<>();
     for (StoredObject object : resumed) {
-      // An object without a queue has no work, and may have been evicted.
-      if (object.getOwner() == null && term.queues.findQueue(object) != null) {
+      // An object that was evicted has no work.
+      if (!object.isEvicted() && object.getOwner() == null) {
         resumeObject.accept(object);
-        term.state.objects.evictIfUnused(object);
+        state.objects.evictIfUnused(object);
       }
     }
   }

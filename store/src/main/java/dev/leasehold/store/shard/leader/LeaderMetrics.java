@@ -10,7 +10,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
@@ -24,25 +23,29 @@ final class LeaderMetrics {
   private final ShardState state;
   private final List<Meter> meters = new ArrayList<>();
 
-  LeaderMetrics(LeaderTerm term, Placement placement, CallDispatcher calls) {
-    registry = term.context.meterRegistry();
-    tags = Tags.of("shard", Integer.toString(term.context.shardId()));
-    state = term.state;
+    /** From the decoding of a message on a socket thread until the sequencer takes it. */
+  final DurationSum receiveDelays = new DurationSum();
+
+  final DurationSum timerDelays = new DurationSum();
+  long appliedRecordCount;
+
+LeaderMetrics(ShardContext context, ShardState state, Proposer proposer, Placement placement, CallDispatcher calls) {
+ this.state = state;
+ registry = context.meterRegistry();
+ tags = Tags.of("shard", Integer.toString(context.shardId()));
+ addTimer("leasehold.shard.timer.lateness", "Lateness of a periodic timer of the sequencer", tags, timerDelays);
+ addCounter("leasehold.shard.records", "Turn records that this leader has applied", _ -> appliedRecordCount);
     addTimer(
         "leasehold.shard.commit",
         "Log entries, from proposal to commit",
         tags,
-        term.proposer.commitTimes);
-    Map.of("sequencer_queue", term.receiveDelays, "frame_pacing", term.frames.delays)
-        .forEach(
-            (stage, durations) ->
-                addTimer(
-                    "leasehold.hop", "Stages of a frame", tags.and("stage", stage), durations));
+        proposer.commitTimes);
+    addTimer("leasehold.hop", "Stages of a frame", tags.and("stage", "sequencer_queue"), receiveDelays);
     addCounter(
         "leasehold.shard.frames.received",
         "Frames from clients",
-        _ -> term.receiveDelays.getCount());
-    addCounter("leasehold.shard.frames.sent", "Frames to clients", _ -> term.sentFrameCount);
+        _ -> receiveDelays.getCount());
+    
     addGauge(
         "leasehold.shard.backlog.bytes",
         "Waiting messages that have moved to storage",

@@ -1,5 +1,7 @@
 package dev.leasehold.store.shard.leader;
 
+import dev.leasehold.store.group.ReplicatedLog;
+import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.Registration;
@@ -40,6 +42,9 @@ final class LeaseMonitor {
   private static final long DETACHED_TIMEOUT_NANOS = 10_000_000_000L;
 
   private final LeaderTerm term;
+  private final ShardState state;
+  private final ReplicatedLog log;
+  private final Proposer proposer;
   private final WorkerSessions sessions;
   private final Preloader preloader;
   private final long handoverEndNanos;
@@ -52,19 +57,22 @@ final class LeaseMonitor {
   private long lastCheckNanos;
 
   /** Until then, the leader's own network is the likelier cause of a worker's silence. */
-  private long isolationEndNanos;
+  private long partitionGraceEndNanos;
 
-  private boolean hasSuspectedItself;
+  private boolean hasTransferredLeadership;
 
   /** Permits leases of {@code leaseNanos} that end by {@code endNanos}. */
   private record Confirmation(long endNanos, long leaseNanos, long storeTimeMillis) {}
 
-  LeaseMonitor(LeaderTerm term, WorkerSessions sessions, Preloader preloader) {
+  LeaseMonitor(LeaderTerm term, ShardState state, ReplicatedLog log, Proposer proposer, WorkerSessions sessions, Preloader preloader) {
     this.term = term;
+    this.state = state;
+    this.log = log;
+    this.proposer = proposer;
     this.sessions = sessions;
     this.preloader = preloader;
     lastCheckNanos = term.loop.getNanoTime();
-    isolationEndNanos = lastCheckNanos;
+    partitionGraceEndNanos = lastCheckNanos;
     handoverEndNanos = lastCheckNanos + HANDOVER_NANOS;
     term.scheduleRepeating(CHECK_INTERVAL_MILLIS, this::checkLeases);
     term.scheduleRepeating(
@@ -110,10 +118,10 @@ final class LeaseMonitor {
   }
 
   private void completeRenewal(ClientLink link, WorkerMessage.Renew renewal, boolean isAnswered) {
-    Registration registration = term.state.registrations.get(renewal.registrationId());
+    Registration registration = state.registrations.get(renewal.registrationId());
     if (registration == null) {
       // A higher ID comes from a later leader, of which this one does not know yet.
-      if (renewal.registrationId() <= term.state.getLastRegistrationId()) {
+      if (renewal.registrationId() <= state.getLastRegistrationId()) {
         link.send(new WorkerMessage.Expired(renewal.registrationId()));
       }
       return;
@@ -145,7 +153,7 @@ final class LeaseMonitor {
   private void confirmLeadership(Runnable callback) {
     long startNanos = term.loop.getNanoTime();
     openRoundCount++;
-    term.log.confirmLeadership(
+    log.confirmLeadership(
         term.bindToTerm(
             () -> {
               openRoundCount--;
@@ -155,7 +163,7 @@ final class LeaseMonitor {
                       Math.max(
                           WorkerMessage.MIN_LEASE_NANOS,
                           timers.size() * LEASE_NANOS_PER_REGISTRATION),
-                      term.log.getMajorityTimeMillis());
+                      log.getMajorityTimeMillis());
               callback.run();
             }));
   }
@@ -165,13 +173,13 @@ final class LeaseMonitor {
     List<Registration> suspects = advanceTimers(now);
     if (!suspects.isEmpty()
         && areMostWorkers(timer -> timer.isDisconnected() || timer.isLate(), 1)) {
-      isolationEndNanos = now + LeaseTimer.MIN_TIMEOUT_NANOS;
+      partitionGraceEndNanos = now + LeaseTimer.MIN_TIMEOUT_NANOS;
     }
-    if (now - isolationEndNanos < 0) {
+    if (now - partitionGraceEndNanos < 0) {
       // Leadership leaves a node that workers cannot reach within this time.
       suspects.removeIf(
           suspect -> getTimer(suspect).getSilenceNanos() < LeaseTimer.MAX_TIMEOUT_NANOS);
-      if (!suspects.isEmpty() && !hasSuspectedItself && tryTransferLeadership()) {
+      if (!suspects.isEmpty() && !hasTransferredLeadership && tryTransferLeadership()) {
         return;
       }
     }
@@ -181,12 +189,12 @@ final class LeaseMonitor {
       if (timer.isOverdue() && timer.tryExpire(now)) {
         LOGGER.info(
             "Shard {} expires registration {} of {} worker {} with {} objects",
-            term.context.shardId(),
+            term.shardId,
             registration.id,
             timer.isDisconnected() ? "disconnected" : "silent",
             registration.workerName,
             registration.objects.size());
-        term.proposer.propose(new Command.Expire(registration.id));
+        proposer.propose(new Command.Expire(registration.id));
       }
     }
   }
@@ -196,7 +204,7 @@ final class LeaseMonitor {
     long elapsedNanos = Math.min(now - lastCheckNanos, MAX_CHECK_INTERVAL_NANOS);
     lastCheckNanos = now;
     List<Registration> suspects = new ArrayList<>();
-    for (Registration registration : term.state.registrations.values()) {
+    for (Registration registration : state.registrations.values()) {
       LeaseTimer timer = getTimer(registration);
       WorkerSession session = sessions.getSession(registration);
       timer.advanceTime(now, elapsedNanos, session != null && session.isAttached());
@@ -223,17 +231,17 @@ final class LeaseMonitor {
       return false;
     }
     LOGGER.warn(
-        "Shard {} hears from few of its workers and transfers leadership", term.context.shardId());
-    hasSuspectedItself = true;
+        "Shard {} hears from few of its workers and transfers leadership", term.shardId);
+    hasTransferredLeadership = true;
     timers.values().forEach(LeaseTimer::resetSilence);
-    term.log.transferLeadership();
+    log.transferLeadership();
     return true;
   }
 
   /** A worker counts if all its registrations match {@code filter}. */
   private boolean areMostWorkers(Predicate<LeaseTimer> filter, int minWorkerCount) {
     Map<String, Boolean> matches = new HashMap<>();
-    for (Registration registration : term.state.registrations.values()) {
+    for (Registration registration : state.registrations.values()) {
       matches.merge(
           registration.workerName, filter.test(getTimer(registration)), Boolean::logicalAnd);
     }

@@ -1,94 +1,133 @@
 package dev.leasehold.store.shard.leader;
 
-import dev.leasehold.protocol.shard.ObjectFlags;
-import dev.leasehold.protocol.shard.ShardRequest;
-import dev.leasehold.protocol.shard.ShardResponse;
-import dev.leasehold.store.group.StorageView;
-import dev.leasehold.store.shard.state.ObjectLogs;
-import dev.leasehold.store.shard.state.ObjectTable;
-import dev.leasehold.store.shard.state.StorageKeys;
-import dev.leasehold.store.shard.state.StoredObject;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
+import java.util.stream.Collectors;
+import java.util.function.Consumer;
+import dev.leasehold.store.shard.state.HeaderTable;
 import java.util.List;
 import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.ObjectHeader;
+import dev.leasehold.store.shard.state.ObjectKeys;
+import dev.leasehold.store.shard.state.ObjectLogs;
+import dev.leasehold.store.shard.state.ObjectTable;
+import dev.leasehold.store.shard.state.Registration;
 import java.util.Set;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.store.shard.state.StorageKeys;
+import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.shard.state.StoredObject;
 import java.util.TreeMap;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
-/** Lists a shard's objects by merging those in memory with those in storage. */
+/**
+ * Lists one page of a shard's objects by merging those in memory with those in storage. The
+ * sequencer only tests flags and copies headers, in short steps. Another thread compares the IDs
+ * and reads storage.
+ */
 final class ObjectLister {
   private static final int MAX_PAGE_SIZE = 100_000;
   private static final int IMAGE_PAGE_BYTES = 1 << 20;
+  private static final int HANDLES_PER_STEP = 4_096;
+  private static final int SUMMARIES_PER_STEP = 256;
 
-  private ObjectLister() {}
+  private final LeaderTerm term;
+  private final ObjectTable objects;
+  private final ShardRequest.ListObjects request;
+  private final Consumer<ShardResponse> callback;
+  private final List<StoredObject> selected = new ArrayList<>();
+  private final List<StoredObject> excluded = new ArrayList<>();
+  private final List<ShardResponse.ObjectSummary> summaries = new ArrayList<>();
+  private int nextHandle;
 
-  /** Compares IDs and reads storage off the loop, which only checks flags. */
-  static void listObjects(
-      LeaderTerm term, ShardRequest.ListObjects request, Consumer<ShardResponse> callback) {
-    List<StoredObject> selected = new ArrayList<>();
-    List<StoredObject> excluded = new ArrayList<>();
-    for (StoredObject object : term.state.objects.getCachedObjects()) {
-      (matchesFilter(object, request) ? selected : excluded).add(object);
-    }
-    term.readInBackground(
-        term.state.objects.getView(),
-        view -> selectPage(view, selected, excluded, request),
-        page ->
-            callback.accept(
-                new ShardResponse.ObjectPage(
-                    page.stream().map(ObjectLister::createSummary).toList())));
+  /** {@code storedHeader} is null for an object that was in memory. */
+  private record Candidate(String objectId, @Nullable ObjectHeader storedHeader) {}
+
+  ObjectLister(LeaderTerm term, ObjectTable objects, ShardRequest.ListObjects request, Consumer<ShardResponse> callback) {
+    this.term = term;
+    this.objects = objects;
+    this.request = request;
+    this.callback = callback;
   }
 
+  void start() { term.runSteps(this::scanNextHandles); }
+
+  private boolean scanNextHandles() {
+    for (int end = Math.min(objects.getEndHandle(), nextHandle + HANDLES_PER_STEP); nextHandle < end; nextHandle++) {
+      if (matchesFilter(nextHandle)) {
+        selected.add(objects.getObject(nextHandle));
+      } else if (readsStorage() && objects.isLoaded(nextHandle)) {
+        excluded.add(objects.getObject(nextHandle));
+      }
+    }
+    if (nextHandle < objects.getEndHandle()) {
+      return true;
+    }
+    // The view after the scan has every object that was evicted during it.
+    term.readInBackground(objects.getView(), this::selectPage, page -> term.runSteps(() -> summarizeNext(page)));
+    return false;
+  }
+
+  /** Every object that another filter selects is resident. */
+  private boolean readsStorage() { return request.filter() == ShardRequest.ObjectFilter.ALL && request.workerName() == null; }
+
   /** Reads only the IDs of the objects in memory, which never change. */
-  private static Collection<StoredObject> selectPage(
-      StorageView view,
-      List<StoredObject> selected,
-      List<StoredObject> excluded,
-      ShardRequest.ListObjects request) {
+  private ArrayDeque<Candidate> selectPage(StorageView view) {
     int limit = Math.clamp(request.limit(), 1, MAX_PAGE_SIZE);
-    byte[] afterKey =
-        StorageKeys.getSuccessor(
-            StorageKeys.encodeObjectKey(StorageKeys.HEADER, request.afterObjectId()));
+    byte[] afterKey = StorageKeys.getSuccessor(StorageKeys.encodeObjectKey(StorageKeys.HEADER, request.afterObjectId()));
     byte[] prefixKey = StorageKeys.encodeObjectKey(StorageKeys.HEADER, request.prefix());
     byte[] fromKey = Arrays.compareUnsigned(afterKey, prefixKey) > 0 ? afterKey : prefixKey;
-    NavigableMap<byte[], StoredObject> page = new TreeMap<>(Arrays::compareUnsigned);
-    // Every object that another filter selects is resident.
-    if (request.filter() == ShardRequest.ObjectFilter.ALL) {
-      Set<String> excludedIds =
-          excluded.stream().map(object -> object.id).collect(Collectors.toSet());
-      view.scan(
-          fromKey,
-          StorageKeys.getEndKey(StorageKeys.HEADER),
+    NavigableMap<byte[], Candidate> page = new TreeMap<>(Arrays::compareUnsigned);
+    if (readsStorage()) {
+      Set<String> excludedIds = excluded.stream().map(object -> object.id).collect(Collectors.toSet());
+      view.scan(fromKey, StorageKeys.getEndKey(StorageKeys.HEADER),
           (key, value) -> {
-            StoredObject object = new StoredObject(StoredObject.Row.CODEC.decode(value), null);
-            boolean hasPrefix = object.id.startsWith(request.prefix());
-            if (hasPrefix && matchesFilter(object, request) && !excludedIds.contains(object.id)) {
-              page.put(key, object);
+            ObjectHeader header = StoredObject.Row.CODEC.decode(value).header();
+            boolean hasPrefix = header.objectId().startsWith(request.prefix());
+            if (hasPrefix && (header.flags() & ObjectFlags.EXISTS) != 0 && !excludedIds.contains(header.objectId())) {
+              page.put(key, new Candidate(header.objectId(), header));
             }
             return hasPrefix && page.size() < limit;
           });
     }
     for (StoredObject object : selected) {
       byte[] key = StorageKeys.encodeObjectKey(StorageKeys.HEADER, object.id);
-      if (object.id.startsWith(request.prefix())
-          && Arrays.compareUnsigned(key, fromKey) >= 0
+      if (object.id.startsWith(request.prefix()) && Arrays.compareUnsigned(key, fromKey) >= 0
           && (page.size() < limit || Arrays.compareUnsigned(key, page.lastKey()) <= 0)) {
-        page.put(key, object);
+        page.put(key, new Candidate(object.id, null));
         if (page.size() > limit) {
           page.pollLastEntry();
         }
       }
     }
-    return page.values();
+    return new ArrayDeque<>(page.values());
   }
 
-  static ShardResponse findObjects(ObjectTable objects, List<String> objectIds) {
+  /** An object that has stopped matching since the scan is still listed, with its current header. */
+  private boolean summarizeNext(ArrayDeque<Candidate> page) {
+    for (int count = 0; count < SUMMARIES_PER_STEP && !page.isEmpty(); count++) {
+      Candidate candidate = page.removeFirst();
+      if (candidate.storedHeader() != null) {
+        summaries.add(new ShardResponse.ObjectSummary(candidate.storedHeader(), null));
+      } else {
+        StoredObject object = objects.load(candidate.objectId());
+        summaries.add(createSummary(object));
+        objects.evictIfUnused(object);
+      }
+    }
+    if (page.isEmpty()) {
+      callback.accept(new ShardResponse.ObjectPage(summaries));
+    }
+    return !page.isEmpty();
+  }
+
+  static ShardResponse findObjects(ObjectTable objects, ObjectKeys keys) {
     List<ShardResponse.ObjectSummary> found = new ArrayList<>();
-    for (String objectId : objectIds) {
-      StoredObject object = objects.load(objectId);
+    for (int index = 0; index < keys.size(); index++) {
+      StoredObject object = objects.load(keys, index);
       if (object.hasAnyFlag(ObjectFlags.EXISTS | ObjectFlags.DESTROYED)) {
         found.add(createSummary(object));
       }
@@ -97,41 +136,35 @@ final class ObjectLister {
     return new ShardResponse.ObjectPage(found);
   }
 
-  static void readObjects(
-      LeaderTerm term, List<String> objectIds, Consumer<ShardResponse> callback) {
-    ObjectTable objects = term.state.objects;
+  static void readObjects(LeaderTerm term, ObjectTable objects, ObjectKeys keys, Consumer<ShardResponse> callback) {
     List<ObjectLogs.PartialImage> images = new ArrayList<>();
     long byteCount = 0;
-    while (images.size() < objectIds.size() && byteCount < IMAGE_PAGE_BYTES) {
-      StoredObject object = objects.load(objectIds.get(images.size()));
+    while (images.size() < keys.size() && byteCount < IMAGE_PAGE_BYTES) {
+      StoredObject object = objects.load(keys, images.size());
       images.addAll(objects.readPartialImages(List.of(object)));
       byteCount += object.getLogLength();
       objects.evictIfUnused(object);
     }
-    term.readInBackground(
-        objects.getView(),
-        view ->
-            new ShardResponse.ImagePage(
-                images.stream().map(image -> image.readImage(view)).toList()),
-        callback);
+    term.readInBackground(objects.getView(),
+        view -> new ShardResponse.ImagePage(images.stream().map(image -> image.readImage(view)).toList()), callback);
   }
 
   private static ShardResponse.ObjectSummary createSummary(StoredObject object) {
-    return new ShardResponse.ObjectSummary(
-        object.toHeader(), object.getOwner() == null ? null : object.getOwner().workerName);
+    return new ShardResponse.ObjectSummary(object.toHeader(), object.getOwner() == null ? null : object.getOwner().workerName);
   }
 
-  private static boolean matchesFilter(StoredObject object, ShardRequest.ListObjects request) {
-    if (request.workerName() != null
-        && (object.getOwner() == null
-            || !object.getOwner().workerName.equals(request.workerName()))) {
-      return false;
-    }
-    return switch (request.filter()) {
-      case ALL -> object.hasAnyFlag(ObjectFlags.EXISTS);
-      case ACTIVE -> object.hasAnyFlag(ObjectFlags.EXISTS) && object.getOwner() != null;
-      case OPEN_WORK -> object.hasAnyFlag(ObjectFlags.OPEN_WORK);
-      case QUARANTINED -> object.isBlocked();
+  private boolean matchesFilter(int handle) {
+    HeaderTable headers = objects.headers;
+    boolean hasFlags = switch (request.filter()) {
+      case ALL -> headers.hasAnyFlag(handle, ObjectFlags.EXISTS);
+      case ACTIVE -> headers.hasAnyFlag(handle, ObjectFlags.EXISTS) && headers.getOwnerId(handle) != 0;
+      case OPEN_WORK -> headers.hasAnyFlag(handle, ObjectFlags.OPEN_WORK);
+      case QUARANTINED -> headers.hasAnyFlag(handle, HeaderTable.BLOCKED);
     };
+    if (!hasFlags || request.workerName() == null) {
+      return hasFlags;
+    }
+    Registration owner = objects.getObject(handle).getOwner();
+    return owner != null && owner.workerName.equals(request.workerName());
   }
 }

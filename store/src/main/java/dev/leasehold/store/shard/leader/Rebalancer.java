@@ -20,12 +20,14 @@ final class Rebalancer {
   private static final int MIN_REFERENCE_PERMILLE = 300;
 
   private final LeaderTerm term;
+  private final AttachedSessions attached;
   private final Placement placement;
   private final ExecutorSelector selector;
 
-  Rebalancer(LeaderTerm term, Placement placement, ExecutorSelector selector) {
+  Rebalancer(LeaderTerm term, AttachedSessions attached, Placement placement, ExecutorSelector selector) {
     this.selector = selector;
     this.term = term;
+    this.attached = attached;
     this.placement = placement;
   }
 
@@ -35,7 +37,7 @@ final class Rebalancer {
 
   private void rebalance() {
     List<WorkerSession> available =
-        term.queues.getSessions().stream().filter(WorkerSession::isAvailable).toList();
+        attached.listSessions().stream().filter(WorkerSession::isAvailable).toList();
     balanceLoads(available);
     selector.startRound(available, placement.getUnownedCount());
     term.requestFlush(placement);

@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.leader;
 
+import dev.leasehold.store.shard.state.ObjectKeys;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.shard.Frame;
@@ -27,6 +28,8 @@ final class RequestHandler {
 
   private final LeaderTerm term;
   private final ShardState state;
+  private final Proposer proposer;
+  private final ObjectQueues queues;
   private final Placement placement;
   private final WorkerSessions sessions;
   private final CallDispatcher calls;
@@ -35,7 +38,7 @@ final class RequestHandler {
   private final ClusterRouter router;
 
   RequestHandler(
-      LeaderTerm term,
+      LeaderTerm term, ShardState state, Proposer proposer, ObjectQueues queues,
       Placement placement,
       WorkerSessions sessions,
       CallDispatcher calls,
@@ -46,7 +49,9 @@ final class RequestHandler {
     this.backpressure = backpressure;
     this.calls = calls;
     this.term = term;
-    this.state = term.state;
+    this.state = state;
+    this.proposer = proposer;
+    this.queues = queues;
     this.placement = placement;
     this.sessions = sessions;
     this.cuts = cuts;
@@ -56,24 +61,23 @@ final class RequestHandler {
     switch (request) {
       case ShardRequest.GetStatus _ -> readState(this::getStatus, callback);
       case ShardRequest.ListObjects list ->
-          term.proposer.confirmLeadership(() -> ObjectLister.listObjects(term, list, callback));
+          proposer.confirmLeadership(() -> new ObjectLister(term, state.objects, list, callback).start());
       case ShardRequest.ReadObjects read ->
-          term.proposer.confirmLeadership(
-              () -> ObjectLister.readObjects(term, read.objectIds(), callback));
+          readObjects(read.objectIds(), keys -> ObjectLister.readObjects(term, state.objects, keys, callback));
       case ShardRequest.FindObjects find ->
-          readState(() -> ObjectLister.findObjects(state.objects, find.objectIds()), callback);
+          readObjects(find.objectIds(), keys -> callback.accept(ObjectLister.findObjects(state.objects, keys)));
       case ShardRequest.ListDeadLetters list ->
           readState(
               () -> new ShardResponse.DeadLetterPage(state.deadLetters.listPage(list)), callback);
       case ShardRequest.SetSettings set ->
-          term.proposer.propose(new Command.SetSettings(set.settings()), callback);
+          proposer.propose(new Command.SetSettings(set.settings()), callback);
       case ShardRequest.SetQuarantine set ->
-          term.proposer.propose(
+          proposer.propose(
               new Command.SetQuarantine(set.objectId(), set.quarantine()), callback);
       case ShardRequest.ReportSurvivedProbe report ->
-          term.proposer.propose(new Command.ResetProbes(report.objectId()), callback);
+          proposer.propose(new Command.ResetProbes(report.objectId()), callback);
       case ShardRequest.DeleteDeadLetter delete ->
-          term.proposer.propose(
+          proposer.propose(
               new Command.DeleteDeadLetter(delete.objectId(), delete.version()), callback);
       case ShardRequest.ImportObjects imported ->
           proposeForObjects(
@@ -119,10 +123,15 @@ final class RequestHandler {
 
   /** Answers only if this node still leads, so that a deposed leader reports nothing stale. */
   private void readState(Supplier<ShardResponse> reader, Consumer<ShardResponse> callback) {
-    term.proposer.confirmLeadership(() -> callback.accept(reader.get()));
+    proposer.confirmLeadership(() -> callback.accept(reader.get()));
   }
 
-  private ShardResponse getStatus() {
+    /** As {@link #readState}, after another thread has read the headers. */
+  private void readObjects(List<String> objectIds, Consumer<ObjectKeys> reader) {
+    term.runInBackground(() -> state.objects.prepareLoads(ObjectKeys.of(objectIds)), keys -> proposer.confirmLeadership(() -> reader.accept(keys)));
+  }
+
+private ShardResponse getStatus() {
     List<ShardResponse.RegistrationStatus> registrations = new ArrayList<>();
     for (Registration registration : state.registrations.values()) {
       WorkerSession session = sessions.getSession(registration);
@@ -157,21 +166,21 @@ final class RequestHandler {
       List<String> objectIds, Command command, Consumer<ShardResponse> callback) {
     for (String objectId : objectIds) {
       if (!ObjectIds.isValid(objectId)
-          || ObjectIds.getShardId(objectId, term.context.shardCount()) != term.context.shardId()) {
+          || ObjectIds.getShardId(objectId, term.shardCount) != term.shardId) {
         callback.accept(
             new ShardResponse.Failure(
                 ErrorCode.INVALID_REQUEST,
-                objectId + " is not an object ID of shard " + term.context.shardId()));
+                objectId + " is not an object ID of shard " + term.shardId));
         return;
       }
     }
-    term.proposer.propose(command, callback);
+    term.runInBackground(() -> state.prepareCommand(command, term.shardId), prepared -> proposer.propose(prepared, callback));
   }
 
   private void moveObject(
       ShardRequest.MoveObject move, int remainingPolls, Consumer<ShardResponse> callback) {
     StoredObject object = state.objects.load(move.objectId());
-    WorkerSession session = term.queues.findSession(object);
+    WorkerSession session = queues.findSession(object);
     ShardResponse response;
     if (!object.hasAnyFlag(ObjectFlags.EXISTS)) {
       response =
@@ -189,7 +198,7 @@ final class RequestHandler {
               ErrorCode.UNAVAILABLE, "The owner of " + object.id + " did not release it in time");
     } else {
       placement.setRequestedWorker(object.id, move.workerName());
-      placement.requestOwner(object);
+      placement.requestOwner(object.getHandle());
       if (session != null) {
         session.send(new WorkerMessage.Shed(List.of(object.id), 0));
       }

@@ -1,5 +1,11 @@
 package dev.leasehold.store.shard.leader;
 
+import java.util.List;
+import dev.leasehold.store.shard.state.ObjectKeys;
+import java.util.Objects;
+import dev.leasehold.store.group.ReplicatedLog;
+import dev.leasehold.store.shard.state.ShardState;
+import java.util.stream.Stream;
 import dev.leasehold.store.shard.state.StorageKeys;
 import dev.leasehold.store.shard.state.StoredObject;
 import java.util.ArrayDeque;
@@ -18,12 +24,11 @@ final class TimerScanner {
   private static final long CHECK_INTERVAL_MILLIS = 100;
   private static final int MAX_TIMERS_PER_SCAN = 300_000;
 
-  /** Each may read a header from storage. */
-  private static final int MAX_TIMERS_PER_STEP = 64;
-
-  private static final long STEP_INTERVAL_MILLIS = 1;
+  private static final int MAX_TIMERS_PER_STEP = 256;
 
   private final LeaderTerm term;
+  private final ShardState state;
+  private final ReplicatedLog log;
   private final Placement placement;
   private final TreeSet<DueTimer> timers =
       new TreeSet<>(
@@ -40,8 +45,10 @@ final class TimerScanner {
 
   private record DueTimer(long timeMillis, String objectId) {}
 
-  TimerScanner(LeaderTerm term, Placement placement) {
+  TimerScanner(LeaderTerm term, ShardState state, ReplicatedLog log, Placement placement) {
     this.term = term;
+    this.state = state;
+    this.log = log;
     this.placement = placement;
     activateDueObjects();
     scanTimers();
@@ -56,12 +63,12 @@ final class TimerScanner {
   }
 
   private void scanTimers() {
-    term.state.objects.getUnownedWithTimers().forEach(this::addUnowned);
+    state.objects.getUnownedWithTimers().forEach(this::addUnowned);
     byte[] endKey =
         StorageKeys.encodeTimedKey(
             StorageKeys.TIMER, nowMillis + HORIZON_MILLIS, StorageKeys.EMPTY);
     term.readInBackground(
-        term.state.objects.getView(),
+        state.objects.getView(),
         view -> {
           ArrayDeque<DueTimer> found = new ArrayDeque<>();
           view.scan(
@@ -79,22 +86,24 @@ final class TimerScanner {
   }
 
   private void activateDueObjects() {
-    nowMillis = Math.max(term.loop.getTimeMillis(), term.log.getMajorityTimeMillis());
-    int timerCount = 0;
-    for (; timerCount < MAX_TIMERS_PER_STEP; timerCount++) {
-      DueTimer timer = takeDueTimer(nowMillis + CHECK_INTERVAL_MILLIS);
-      if (timer == null) {
-        break;
-      }
-      StoredObject object = term.state.objects.load(timer.objectId());
-      if (object.getWakeTimeMillis() == timer.timeMillis()) {
-        placement.requestOwner(object);
-      }
-      term.state.objects.evictIfUnused(object);
+    nowMillis = Math.max(term.loop.getTimeMillis(), log.getMajorityTimeMillis());
+        List<DueTimer> due = Stream.generate(() -> takeDueTimer(nowMillis + CHECK_INTERVAL_MILLIS)).takeWhile(Objects::nonNull).limit(MAX_TIMERS_PER_STEP).toList();
+    if (due.isEmpty()) {
+      term.schedule(TimeUnit.MILLISECONDS.toNanos(CHECK_INTERVAL_MILLIS), this::activateDueObjects);
+    } else {
+      term.runInBackground(() -> state.objects.prepareLoads(ObjectKeys.of(due.stream().map(DueTimer::objectId).toList())), keys -> requestOwners(due, keys));
     }
-    long delayMillis =
-        timerCount == MAX_TIMERS_PER_STEP ? STEP_INTERVAL_MILLIS : CHECK_INTERVAL_MILLIS;
-    term.schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), this::activateDueObjects);
+  }
+
+  private void requestOwners(List<DueTimer> due, ObjectKeys keys) {
+    for (int index = 0; index < due.size(); index++) {
+      StoredObject object = state.objects.load(keys, index);
+      if (object.getWakeTimeMillis() == due.get(index).timeMillis()) {
+        placement.requestOwner(object.getHandle());
+      }
+      state.objects.evictIfUnused(object);
+    }
+    activateDueObjects();
   }
 
   private @Nullable DueTimer takeDueTimer(long dueMillis) {

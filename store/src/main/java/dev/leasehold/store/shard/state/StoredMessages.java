@@ -15,6 +15,9 @@ public final class StoredMessages {
 
   record Totals(long count, long byteCount) {}
 
+/** A message that was read from storage. */
+public record Message(TurnInput.MessageId id, String target, byte[] content) {}
+
   private record Row(
       String target, boolean isRequest, long position, int contentIndex, int contentLength) {
     static final Codec<Row> CODEC = Codec.of(Row.class);
@@ -34,19 +37,14 @@ public final class StoredMessages {
     return new Totals(count, byteCount);
   }
 
-  void addMessage(InboxMessage message) {
-    Row row =
-        new Row(
-            message.toObjectId(),
-            message.isRequest,
-            message.getPosition(),
-            message.contentIndex,
-            message.contentLength);
-    byte[] key = encodeKey(StorageKeys.MESSAGE, message.id, message.id.index());
+  void addMessage(MessageBatch batch, int index) {
+    TurnInput.MessageId id = batch.getId(index);
+    Row row = new Row(batch.getObjectId(index), batch.isRequest(index), batch.getPosition(index), batch.getContentIndex(index), batch.getContentLength(index));
+    byte[] key = encodeKey(StorageKeys.MESSAGE, id, id.index());
     table.put(key, Row.CODEC.encode(row));
     table.put(encodeQueueKey(row.target(), row.isRequest(), row.position()), key);
-    if (changeReferenceCount(message.id, row, 1) == 1) {
-      table.put(encodeKey(StorageKeys.CONTENT, message.id, row.contentIndex()), message.content);
+    if (changeReferenceCount(id, row, 1) == 1) {
+      table.put(encodeKey(StorageKeys.CONTENT, id, row.contentIndex()), batch.copyContent(index));
       byteCount += row.contentLength();
     }
   }
@@ -73,10 +71,10 @@ public final class StoredMessages {
   }
 
   /** Reads a message that is stored. */
-  public InboxMessage readMessage(TurnInput.MessageId id) {
+  public Message readMessage(TurnInput.MessageId id) {
     Row row = readRow(id);
     byte[] content = table.get(encodeKey(StorageKeys.CONTENT, id, row.contentIndex()));
-    return new InboxMessage(id, ObjectKey.of(row.target()), content, row.contentIndex());
+    return new Message(id, row.target(), content);
   }
 
   /**

@@ -12,7 +12,7 @@ class ArenaTest {
   @Test
   void keepsChainsAcrossPagesAndRecycling() {
     Random random = new Random(1);
-    Arena arena = new Arena();
+    Arena arena = new Arena(new PagePool(Runnable::run));
     long position = Arena.NO_POSITION;
     for (int round = 0; round < 20; round++) {
       long start = arena.getEnd();

@@ -27,7 +27,7 @@ class CallTableTest {
     try (DatabaseOptions options = new DatabaseOptions();
         GroupDatabase database = GroupDatabase.open(directory, null, options);
         StorageView emptyView = database.createView(_ -> {})) {
-      CallTable table = new CallTable(emptyView, new CallTable.Row(0, 0, Map.of()));
+      CallTable table = createTable(emptyView, new CallTable.Row(0, 0, Map.of()));
       Random random = new Random(1);
       StoredCallKey finished = createIdentity(CallIds.createUuidV7(NOW_MILLIS, random));
       StoredCallKey running = createIdentity(CallIds.createUuidV7(NOW_MILLIS, random));
@@ -39,7 +39,7 @@ class CallTableTest {
       database.writeChanges(table.captureCheckpoint(NOW_MILLIS)::writeTo);
 
       try (StorageView view = database.createView(_ -> {})) {
-        CallTable restarted = new CallTable(view, table.toRow());
+        CallTable restarted = createTable(view, table.toRow());
         assertThat(restarted.findCall(finished)).as("deleted").isNull();
         assertThat(List.of(finished, running, permanent)).noneMatch(restarted::canConsume);
         assertThat(restarted.findCall(permanent).reply()).containsExactly(1);
@@ -54,7 +54,7 @@ class CallTableTest {
     try (DatabaseOptions options = new DatabaseOptions();
         GroupDatabase database = GroupDatabase.open(directory, null, options);
         StorageView emptyView = database.createView(_ -> {})) {
-      CallTable table = new CallTable(emptyView, new CallTable.Row(0, 0, Map.of()));
+      CallTable table = createTable(emptyView, new CallTable.Row(0, 0, Map.of()));
       Random random = new Random(1);
       List<StoredCallKey> stored =
           Stream.of(NOW_MILLIS, NOW_MILLIS + 1, (1L << 48) - 1)
@@ -79,12 +79,14 @@ class CallTableTest {
         assertThat(table.findCall(unrelated)).isNull();
         assertThat(stored)
             .noneMatch(table::canConsume)
-            .noneMatch(new CallTable(view, table.toRow())::canConsume);
+            .noneMatch(createTable(view, table.toRow())::canConsume);
       }
     }
   }
 
-  private static StoredCallKey createIdentity(String callId) {
+  private static CallTable createTable(StorageView view, CallTable.Row row) { return new CallTable(view, row, new Arena(new PagePool(Runnable::run))); }
+
+private static StoredCallKey createIdentity(String callId) {
     return new StoredCallKey("orc/1", new CallKey("player/1", callId));
   }
 }

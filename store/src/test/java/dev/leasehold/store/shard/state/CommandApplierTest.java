@@ -78,7 +78,7 @@ class CommandApplierTest {
   void rejectsRecordsAfterReleaseAndAfterQuarantine() {
     int flags = ObjectFlags.EXISTS | ObjectFlags.RELEASE;
     shard.applyCommand(shard.createBatch(orc, createRecord(orc, 2, 1, TurnInput.NONE, flags)));
-    assertThat(shard.getObject(ORC).version).isEqualTo(2);
+    assertThat(shard.getObject(ORC).getVersion()).isEqualTo(2);
     assertRejected(orc, TurnInput.NONE);
 
     Lease next = shard.acquireLease(ORC);
@@ -191,7 +191,7 @@ class CommandApplierTest {
   void reusesNoEpochOfDeletedHeader() {
     Lease first = shard.acquireLease(ROOM);
     shard.applyCommand(new Command.Revoke(ROOM, first.epoch()));
-    assertThat(shard.getObject(ROOM).epoch).as("deleted").isZero();
+    assertThat(shard.getObject(ROOM).getEpoch()).as("deleted").isZero();
     assertThat(shard.acquireLease(ROOM).epoch()).isGreaterThan(first.epoch());
   }
 
@@ -222,7 +222,7 @@ class CommandApplierTest {
     TurnRecord record = createRecord(lease, input);
     shard.published.clear();
     shard.applyCommand(shard.createBatch(lease, record));
-    assertThat(shard.getObject(lease.objectId()).version).isEqualTo(record.version());
+    assertThat(shard.getObject(lease.objectId()).getVersion()).isEqualTo(record.version());
     assertThat(shard.published).contains("event", "channel message");
     assertThat(shard.published.contains("reply")).isEqualTo(input instanceof TurnInput.Call);
   }
@@ -244,16 +244,16 @@ class CommandApplierTest {
 
   private List<Long> listEffectCounts() {
     return List.of(
-        shard.getObject(ORC).version,
-        shard.getObject(ORC).logLength,
-        shard.getObject(ROOM).logLength,
+        shard.getObject(ORC).getVersion(),
+        shard.getObject(ORC).getLogLength(),
+        shard.getObject(ROOM).getLogLength(),
         shard.state.messages.getCount(),
         shard.state.getSentMessageCount());
   }
 
   private TurnRecord createRecord(Lease lease, TurnInput input) {
     return createRecord(
-        lease, shard.getObject(lease.objectId()).version + 1, 1, input, ObjectFlags.EXISTS);
+        lease, shard.getObject(lease.objectId()).getVersion() + 1, 1, input, ObjectFlags.EXISTS);
   }
 
   /** The record has every kind of effect, including one message to each shard. */

@@ -82,8 +82,8 @@ class ObjectCaptureTest {
             | (random.nextInt(5) == 0 ? ObjectFlags.BEGIN_SNAPSHOT | ObjectFlags.END_SNAPSHOT : 0);
     return new TurnRecord(
         objectId,
-        object.epoch,
-        object.version + 1,
+        object.getEpoch(),
+        object.getVersion() + 1,
         1,
         TurnInput.NONE,
         flags,

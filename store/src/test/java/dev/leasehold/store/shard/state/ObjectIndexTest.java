@@ -1,11 +1,11 @@
 package dev.leasehold.store.shard.state;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -14,57 +14,69 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ObjectIndexTest {
-  /** "Aa" and "BB" have the same hash code, and a zero byte equals the padding of a short key. */
+  
   private static final List<String> ID_PARTS = List.of("a", "/", "Aa", "BB", "\0", "é", "😀");
 
   private final SplittableRandom random = new SplittableRandom(1);
 
-  @Test
-  void keyDependsOnTheWholeIdAndOnNoSurroundingByte() {
-    List<String> objectIds = createObjectIds();
-    List<StoredObject> objects =
-        objectIds.stream().map(id -> new StoredObject(ObjectKey.of(id))).toList();
-    for (String objectId : objectIds) {
-      byte[] bytes = objectId.getBytes(UTF_8);
-      int offset = random.nextInt(10);
-      byte[] buffer = new byte[offset + bytes.length + random.nextInt(20)];
-      random.nextBytes(buffer);
-      System.arraycopy(bytes, 0, buffer, offset, bytes.length);
-
-      ObjectKey key = ObjectKey.read(buffer, offset, bytes.length);
-
-      assertThat(key.toObjectId()).isEqualTo(objectId);
-      assertThat(key.computeHash()).isNotZero().isEqualTo(ObjectKey.of(objectId).computeHash());
-      assertThat(objects.stream().filter(object -> object.hasKey(key)).map(object -> object.id))
-          .containsExactly(objectId);
-    }
-  }
-
-  @ParameterizedTest
+    @ParameterizedTest
   @ValueSource(ints = {50, 500})
-  void behavesLikeAMapDespiteOutdatedGuesses(int keyCount) {
-    List<ObjectKey> keys = createObjectIds().stream().limit(keyCount).map(ObjectKey::of).toList();
+  void behavesLikeAMap(int keyCount) {
+    ObjectKeys keys = ObjectKeys.of(createObjectIds().subList(0, keyCount));
     ObjectIndex index = new ObjectIndex();
-    Map<String, StoredObject> expected = new HashMap<>();
+    int[] expected = new int[keyCount];
     for (int step = 0; step < 30_000; step++) {
-      ObjectKey key = keys.get(random.nextInt(keyCount));
-      StoredObject object = expected.get(key.toObjectId());
-      index.removeObject(new StoredObject(key));
-      assertThat(index.findObject(key)).isSameAs(object);
-      assertThat(index.findObject(ObjectKey.of(key.toObjectId()))).isSameAs(object);
-      if (object == null) {
-        index.addObject(expected.computeIfAbsent(key.toObjectId(), _ -> new StoredObject(key)));
-      } else {
-        index.removeObject(expected.remove(object.id));
-      }
+      int position = random.nextInt(keyCount);
+      assertThat(index.findHandle(keys, position)).isEqualTo(expected[position]);
+      expected[position] = toggleKey(index, keys, position);
       if (step % 100 == 0) {
-        index.guessObjects(keys, 0, keyCount);
+        index.findHandles(keys);
+        assertThat(keys.handles).isEqualTo(expected);
       }
     }
-    assertThat(index.listObjects()).containsExactlyInAnyOrderElementsOf(expected.values());
+    assertThat(index.getEndHandle()).as("handles are reused").isLessThan(2 * keyCount);
   }
 
-  private List<String> createObjectIds() {
+  @Test
+  void concurrentLookupNeverYieldsTheHandleOfAnotherObject() throws InterruptedException {
+    List<String> objectIds = createObjectIds();
+    ObjectKeys ownKeys = ObjectKeys.of(objectIds);
+    ObjectIndex index = new ObjectIndex();
+    var results = new LinkedBlockingQueue<CompletableFuture<ObjectKeys>>();
+    int validCount = 0;
+    try (var threads = Executors.newFixedThreadPool(2)) {
+      for (int round = 0; round < 2_000; round++) {
+        results.put(CompletableFuture.supplyAsync(() -> { ObjectKeys keys = ObjectKeys.of(objectIds); index.findHandles(keys); return keys; }, threads));
+        for (int step = 0; step < 40; step++) {
+          toggleKey(index, ownKeys, random.nextInt(ownKeys.size));
+        }
+        if (results.size() > 2) {
+          ObjectKeys keys = results.take().join();
+          index.validateHandles(keys);
+          for (int position = 0; position < keys.size; position++) {
+            byte[] id = index.getId(keys.handles[position]);
+            validCount += id == null ? 0 : 1;
+            if (id != null && !keys.hasId(position, id)) {
+              throw new AssertionError(keys.getObjectId(position) + " has another object's handle");
+            }
+          }
+        }
+      }
+    }
+    assertThat(validCount).isGreaterThan(10_000);
+  }
+
+  private static int toggleKey(ObjectIndex index, ObjectKeys keys, int position) {
+    int handle = index.findHandle(keys, position);
+    if (handle == ObjectIndex.NO_HANDLE) {
+      return index.addId(keys.copyId(position));
+    }
+    index.freeHandle(handle);
+    index.recycleHandles();
+    return ObjectIndex.NO_HANDLE;
+  }
+
+private List<String> createObjectIds() {
     return Stream.generate(
             () ->
                 "x".repeat(random.nextInt(18))

@@ -54,9 +54,7 @@ final class ReplicaPair implements ShardObserver, AutoCloseable {
   }
 
   static void applyCommand(ShardState target, ShardObserver observer, Command command) {
-    CommandApplier applier = new CommandApplier(target, observer);
-    applier.applyCommand(PreparedCommand.prepare(command, 0, SHARD_COUNT));
-    applier.spillMessages();
+    new CommandApplier(target, observer).applyEntry(List.of(target.prepareCommand(command, 0)), _ -> {});
   }
 
   void applyCommand(Command command) {
@@ -79,7 +77,7 @@ final class ReplicaPair implements ShardObserver, AutoCloseable {
   Lease acquireLease(String objectId) {
     applyCommand(new Command.Register("worker"));
     applyCommand(new Command.Acquire(state.lastRegistrationId, List.of(objectId)));
-    return new Lease(objectId, state.lastRegistrationId, getObject(objectId).epoch);
+    return new Lease(objectId, state.lastRegistrationId, getObject(objectId).getEpoch());
   }
 
   boolean isCurrent(Lease lease) {

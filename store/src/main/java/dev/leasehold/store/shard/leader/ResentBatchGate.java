@@ -1,8 +1,8 @@
 package dev.leasehold.store.shard.leader;
 
+import dev.leasehold.store.shard.state.RecordBatch;
+import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.protocol.shard.Frame;
-import dev.leasehold.protocol.shard.TurnInput;
-import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.PreparedCommand;
 import dev.leasehold.store.shard.state.Registration;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -19,7 +19,7 @@ import java.util.Map;
  * no record. A source that does not return is given up after a timeout; the applier then rejects
  * only the records that depend on it.
  */
-final class BatchSequencer {
+final class ResentBatchGate {
   private static final long SOURCE_TIMEOUT_NANOS = 200_000_000;
 
   /** Ends a cycle, which only a defective worker can create. */
@@ -28,40 +28,44 @@ final class BatchSequencer {
   private static final long POLL_INTERVAL_NANOS = 2_000_000;
 
   private final LeaderTerm term;
+  private final ShardState state;
+  private final Proposer proposer;
   private final ChannelReceiver receiver;
   private final Long2LongOpenHashMap proposedNumbers = new Long2LongOpenHashMap();
   private final Map<Long, ArrayDeque<HeldBatch>> heldBatches = new LinkedHashMap<>();
 
   private static final class HeldBatch {
-    final Command.Batch batch;
+    final RecordBatch batch;
     final PreparedCommand prepared;
     final long arrivalNanos;
 
     /** The inputs of the records before this one need no further wait. */
     int recordIndex;
 
-    HeldBatch(Command.Batch batch, PreparedCommand prepared, long arrivalNanos) {
+    HeldBatch(RecordBatch batch, PreparedCommand prepared, long arrivalNanos) {
       this.batch = batch;
       this.prepared = prepared;
       this.arrivalNanos = arrivalNanos;
     }
   }
 
-  BatchSequencer(LeaderTerm term, ChannelReceiver receiver) {
+  ResentBatchGate(LeaderTerm term, ShardState state, Proposer proposer, ChannelReceiver receiver) {
     this.term = term;
+    this.state = state;
+    this.proposer = proposer;
     this.receiver = receiver;
   }
 
   void submitBatch(PreparedCommand prepared) {
-    if (!(prepared.command instanceof Command.Batch batch)
-        || !term.state.registrations.containsKey(batch.registrationId())) {
-      term.proposer.propose(prepared, _ -> {});
-    } else if (batch.isResent()) {
+    RecordBatch batch = prepared.records; if (batch == null
+        || !state.registrations.containsKey(batch.registrationId)) {
+      proposer.propose(prepared, _ -> {});
+    } else if (batch.isResent) {
       if (heldBatches.isEmpty()) {
         term.schedule(0, this::releaseBatches);
       }
       heldBatches
-          .computeIfAbsent(batch.registrationId(), _ -> new ArrayDeque<>())
+          .computeIfAbsent(batch.registrationId, _ -> new ArrayDeque<>())
           .addLast(new HeldBatch(batch, prepared, term.loop.getNanoTime()));
     } else {
       proposeIfNext(batch, prepared);
@@ -73,16 +77,16 @@ final class BatchSequencer {
   }
 
   /** Drops a batch that also arrived on another link. */
-  private void proposeIfNext(Command.Batch batch, PreparedCommand prepared) {
-    if (batch.batchNumber() - 1 == getProposedNumber(batch.registrationId())) {
-      proposedNumbers.put(batch.registrationId(), batch.batchNumber());
-      term.proposer.propose(prepared, _ -> {});
+  private void proposeIfNext(RecordBatch batch, PreparedCommand prepared) {
+    if (batch.batchNumber - 1 == getProposedNumber(batch.registrationId)) {
+      proposedNumbers.put(batch.registrationId, batch.batchNumber);
+      proposer.propose(prepared, _ -> {});
     }
   }
 
   /** Returns the maximum for an expired registration, from which nothing more is accepted. */
   private long getProposedNumber(long registrationId) {
-    Registration registration = term.state.registrations.get(registrationId);
+    Registration registration = state.registrations.get(registrationId);
     return registration == null
         ? Long.MAX_VALUE
         : Math.max(registration.getLastBatchNumber(), proposedNumbers.get(registrationId));
@@ -108,21 +112,19 @@ final class BatchSequencer {
 
   private boolean isReady(HeldBatch held) {
     long heldNanos = term.loop.getNanoTime() - held.arrivalNanos;
-    for (; held.recordIndex < held.prepared.records.size(); held.recordIndex++) {
-      if (held.prepared.records.get(held.recordIndex).input instanceof TurnInput.MessageId id
-          && heldNanos < getTimeoutNanos(id)) {
+    for (; held.recordIndex < held.batch.size(); held.recordIndex++) {
+      if (held.batch.consumesMessage(held.recordIndex) && heldNanos < getTimeoutNanos(held.batch.getInputSource(held.recordIndex), held.batch.getInputNumber(held.recordIndex))) {
         return false;
       }
     }
     return true;
   }
 
-  /** Returns how long a batch may wait for the message {@code id}: 0 if it has been proposed. */
-  private long getTimeoutNanos(TurnInput.MessageId id) {
-    long registrationId = id.sourceId() - Frame.MAX_SHARD_COUNT;
+  /** Returns how long a batch may wait for a message: 0 if it has been proposed. */
+  private long getTimeoutNanos(long sourceId, long batchNumber) {
+    long registrationId = sourceId - Frame.MAX_SHARD_COUNT;
     if (registrationId < 0
-        ? receiver.hasProposed(id)
-        : id.batchNumber() <= getProposedNumber(registrationId)) {
+        ? receiver.hasProposed(sourceId, batchNumber) : batchNumber <= getProposedNumber(registrationId)) {
       return 0;
     }
     return heldBatches.containsKey(registrationId) ? MAX_HOLD_NANOS : SOURCE_TIMEOUT_NANOS;

@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.state;
 
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The shard's parser must agree with the codec that workers write records with. */
-class ParsedRecordTest {
+class BatchParserTest {
   private static final HexFormat HEX = HexFormat.of();
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -39,19 +40,12 @@ class ParsedRecordTest {
       PreparedCommand batch =
           PreparedCommand.prepare(new Command.Batch(5, 9, false, 0, buffer), 0, shardCount);
 
-      assertThat(batch.records).hasSameSizeAs(records);
+      assertThat(batch.records.size()).isEqualTo(records.size()); MessageBatch messages = batch.messages.getFirst();
       int messageIndex = 0;
       for (int index = 0; index < records.size(); index++) {
-        ParsedRecord parsed = batch.records.get(index);
-        compareFields(parsed, buffer, records.get(index));
-        compareMessages(
-            parsed,
-            batch.messages.subList(messageIndex, parsed.messageEndIndex),
-            records.get(index),
-            shardCount);
-        messageIndex = parsed.messageEndIndex;
+        compareFields(batch.records, index, records.get(index)); compareMessages(batch, index, messageIndex, records.get(index), shardCount); messageIndex = batch.records.getMessageEndIndex(index);
       }
-      assertThat(batch.messages.stream().map(message -> message.id).toList())
+      assertThat(IntStream.range(0, messages.size()).mapToObj(messages::getId).toList())
           .isEqualTo(
               IntStream.range(0, messageIndex)
                   .mapToObj(index -> new TurnInput.MessageId(5 + Frame.MAX_SHARD_COUNT, 9, index))
@@ -64,25 +58,28 @@ class ParsedRecordTest {
     for (int round = 0; round < 10; round++) {
       byte[] buffer = TurnRecord.CODEC.encode(drawRecord());
       for (int length = 1; length < buffer.length; length++) {
-        var parser =
-            new BatchParser(new Command.Batch(5, 9, false, 0, Arrays.copyOf(buffer, length)), 0, 1);
-        assertThatThrownBy(parser::readRecords).isInstanceOf(DecodingException.class);
+        var batch = new Command.Batch(5, 9, false, 0, Arrays.copyOf(buffer, length)); assertThatThrownBy(() -> BatchParser.parseBatch(batch, 0, 1)).isInstanceOf(DecodingException.class);
       }
     }
   }
 
-  private static void compareFields(ParsedRecord parsed, byte[] buffer, TurnRecord expected) {
-    ParsedRecord.Extras extras = parsed.getExtras();
-    TurnRecord rebuilt =
-        new TurnRecord(
-            parsed.toObjectId(),
-            parsed.epoch,
-            parsed.version,
-            parsed.release,
-            parsed.input,
-            parsed.flags,
-            parsed.wakeTimeMillis,
-            Arrays.copyOfRange(buffer, parsed.dataOffset, parsed.dataOffset + parsed.dataLength),
+    private static RecordBatch.SideEffects getSideEffects(RecordBatch records, int index) { return Objects.requireNonNullElse(records.getSideEffects(index), new RecordBatch.SideEffects()); }
+
+  private static TurnInput rebuildInput(RecordBatch parsed, int index, TurnInput expected) {
+    long number = parsed.getInputNumber(index);
+    return switch (parsed.getInputTag(index)) {
+      case RecordBatch.TICK -> new TurnInput.Tick(number);
+      case RecordBatch.CALL -> new TurnInput.Call(((TurnInput.Call) expected).key(), number);
+      case RecordBatch.CHANNEL_POSITION -> new TurnInput.ChannelPosition((int) parsed.getInputSource(index), number);
+      case RecordBatch.MESSAGE -> new TurnInput.MessageId(parsed.getInputSource(index), number, parsed.getInputIndex(index));
+      default -> TurnInput.NONE;
+    };
+  }
+
+private static void compareFields(RecordBatch parsed, int index, TurnRecord expected) {
+ RecordBatch.SideEffects extras = getSideEffects(parsed, index);
+ TurnRecord rebuilt = new TurnRecord(parsed.getObjectId(index), parsed.getEpoch(index), parsed.getVersion(index), parsed.getRelease(index), rebuildInput(parsed, index, expected.input()), parsed.getFlags(index), parsed.getWakeTimeMillis(index),
+ Arrays.copyOfRange(parsed.bytes, parsed.getDataOffset(index), parsed.getDataOffset(index) + parsed.getDataLength(index)),
             expected.messages(),
             expected.replies(),
             extras.events,
@@ -112,7 +109,7 @@ class ParsedRecordTest {
   }
 
   private static void compareMessages(
-      ParsedRecord parsed, List<InboxMessage> localMessages, TurnRecord record, int shardCount) {
+      PreparedCommand batch, int index, int firstMessageIndex, TurnRecord record, int shardCount) {
     Map<Integer, List<String>> expected = new HashMap<>();
     for (TurnRecord.OutgoingMessage message : record.messages()) {
       for (String target : message.targets()) {
@@ -124,8 +121,8 @@ class ParsedRecordTest {
       }
     }
     Map<Integer, List<String>> actual = new HashMap<>();
-    localMessages.forEach(message -> addMessage(actual, 0, message.toObjectId(), message.content));
-    for (ParsedRecord.RemoteMessage message : parsed.getExtras().remoteMessages) {
+    MessageBatch local = batch.messages.getFirst(); IntStream.range(firstMessageIndex, batch.records.getMessageEndIndex(index)).forEach(next -> addMessage(actual, 0, local.getObjectId(next), local.copyContent(next)));
+    for (RecordBatch.RemoteMessage message : getSideEffects(batch.records, index).remoteMessages) {
       assertThat(message.shardId()).isPositive();
       for (String target : message.targets()) {
         addMessage(

@@ -1,0 +1,102 @@
+package dev.leasehold.store.shard.leader;
+
+import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+import dev.leasehold.store.shard.state.Rows;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * The queued inputs of all objects, as numbered rows. The most recently freed number is used next,
+ * so the rows in use stay in the processor's cache.
+ */
+final class InputPool {
+  /** No input has this number. */
+  static final int NONE = 0;
+
+  // The kinds of input.
+  static final int REQUEST = 0;
+  static final int CONTINUATION = 1;
+  static final int UNLOGGED = 2;
+
+  // The halves of a row.
+  private static final int NEXT = 0;
+  private static final int PREVIOUS = 1;
+  private static final int HANDLE = 2;
+  private static final int KIND = 3;
+  private static final int BYTE_COUNT = 4;
+  private static final int MESSAGE_INDEX = 5;
+  private static final int IS_DELIVERED = 6;
+  private static final int WORD_COUNT = 4;
+
+  /** The message index of a message in storage. */
+  static final int STORED = -1;
+
+  private final Rows rows = new Rows(WORD_COUNT);
+
+  /** A {@link MessageBatch}, the ID of a message in storage, or an {@link UnloggedInput}. */
+  private @Nullable Object[] sources = new Object[1];
+
+  private final IntArrayList freeInputs = new IntArrayList();
+  private int endInput = NONE + 1;
+
+  InputPool() { rows.ensureCapacity(sources.length); }
+
+  /** {@code byteCount} is the approximate memory that the input takes, here or in an executor. */
+  int createInput(int handle, int kind, int byteCount, Object source, int messageIndex) {
+    int input = freeInputs.isEmpty() ? endInput++ : freeInputs.popInt();
+    if (input == sources.length) {
+      sources = Arrays.copyOf(sources, 2 * input);
+      rows.ensureCapacity(sources.length);
+    }
+    rows.setInt(input, HANDLE, handle);
+    rows.setInt(input, KIND, kind);
+    rows.setInt(input, BYTE_COUNT, byteCount);
+    setDelivered(input, false);
+    setSource(input, source, messageIndex);
+    return input;
+  }
+
+  void freeInput(int input) {
+    if (getHandle(input) == 0) {
+      throw new IllegalStateException("Input " + input + " is already free");
+    }
+    rows.setInt(input, HANDLE, 0);
+    sources[input] = null;
+    freeInputs.add(input);
+  }
+
+  int size() { return endInput - 1 - freeInputs.size(); }
+
+  int getNext(int input) { return rows.getInt(input, NEXT); }
+
+  int getPrevious(int input) { return rows.getInt(input, PREVIOUS); }
+
+  /** Makes {@code second} follow {@code first}. Either may be {@link #NONE}. */
+  void linkInputs(int first, int second) {
+    rows.setInt(first, NEXT, second);
+    rows.setInt(second, PREVIOUS, first);
+  }
+
+  int getHandle(int input) { return rows.getInt(input, HANDLE); }
+
+  int getKind(int input) { return rows.getInt(input, KIND); }
+
+  int getByteCount(int input) { return rows.getInt(input, BYTE_COUNT); }
+
+  /** Returns whether the object's current session has the input. */
+  boolean isDelivered(int input) { return rows.getInt(input, IS_DELIVERED) != 0; }
+
+  void setDelivered(int input, boolean isDelivered) { rows.setInt(input, IS_DELIVERED, isDelivered ? 1 : 0); }
+
+  Object getSource(int input) { return requireNonNull(sources[input], "The input is free"); }
+
+  int getMessageIndex(int input) { return rows.getInt(input, MESSAGE_INDEX); }
+
+  boolean isStored(int input) { return getMessageIndex(input) == STORED; }
+
+  void setSource(int input, Object source, int messageIndex) {
+    sources[input] = source;
+    rows.setInt(input, MESSAGE_INDEX, messageIndex);
+  }
+}

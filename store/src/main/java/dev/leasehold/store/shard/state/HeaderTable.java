@@ -1,0 +1,259 @@
+package dev.leasehold.store.shard.state;
+
+import java.nio.LongBuffer;
+
+import org.jspecify.annotations.Nullable;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.ObjectHeader;
+import dev.leasehold.protocol.shard.Quarantine;
+
+/**
+ * The header and the position of the log of each object in memory, by handle. A usual record needs
+ * only the object's hot row, which is one cache line.
+ *
+ * <p>A log is a sequence of numbered segments. A checkpoint ends the current segment, so each
+ * segment is either wholly in storage or wholly in the arena.
+ */
+public final class HeaderTable {
+  private static final int MAX_SEGMENT_BYTES = 1 << 20;
+
+  // The words of a hot row.
+  private static final int VERSION = 0;
+  private static final int TICK_NUMBER = 1;
+  private static final int WAKE_TIME_MILLIS = 2;
+  private static final int LAST_FRAGMENT = 3;
+  private static final int EPOCH = 4;
+  private static final int OWNER_ID = 5;
+  private static final int HOT_WORD_COUNT = 8;
+
+  // The halves of its last two words.
+  private static final int RELEASE = 12;
+  private static final int SEGMENT_LENGTH = 13;
+  private static final int FLAGS = 14;
+  private static final int MODIFIED_GENERATION = 15;
+
+  // The words of a cold row.
+  private static final int EVENT_COUNT = 0;
+  private static final int LAST_EVENT = 1;
+  private static final int FIRST_SEGMENT = 2;
+  private static final int CURRENT_SEGMENT = 3;
+  private static final int SNAPSHOT_SEGMENT = 4;
+  private static final int LENGTH_BEFORE_SEGMENT = 5;
+  private static final int LENGTH_BEFORE_SNAPSHOT = 6;
+  private static final int FAILURE_COUNT = 7;
+
+  // The keys that the latest capture put into storage.
+  private static final int SAVED_FIRST_SEGMENT = 8;
+  private static final int SAVED_END_SEGMENT = 9;
+  private static final int SAVED_TIMER_MILLIS = 10;
+  private static final int SAVED_AS_RESIDENT = 11;
+  private static final int COLD_WORD_COUNT = 12;
+
+  /** The size of what {@link #captureRows} writes. */
+  static final int CAPTURED_BYTES = (HOT_WORD_COUNT + COLD_WORD_COUNT) * Long.BYTES;
+
+  /** A bit above the {@link ObjectFlags}: the object has a quarantine. */
+  public static final int QUARANTINED = 1 << 29;
+
+  private static final int HAS_FAILURES = 1 << 30;
+  private static final int INTERNAL_FLAGS = QUARANTINED | HAS_FAILURES;
+
+  /** An object with one of these flags needs an owner. */
+  public static final int PENDING_WORK = ObjectFlags.TICKING | ObjectFlags.OPEN_WORK;
+
+  /** An object with one of these flags runs no script. */
+  public static final int BLOCKED = QUARANTINED | ObjectFlags.MIGRATION_FAILED;
+
+  private final Rows hot = new Rows(HOT_WORD_COUNT);
+  private final Rows cold = new Rows(COLD_WORD_COUNT);
+
+  HeaderTable(int capacity) {
+    ensureCapacity(capacity);
+  }
+
+  void ensureCapacity(int handleCount) {
+    hot.ensureCapacity(handleCount);
+    cold.ensureCapacity(handleCount);
+  }
+
+  void clearHeader(int handle) {
+    hot.clearRow(handle);
+    cold.clearRow(handle);
+  }
+
+  /** Fills an empty header from its stored form. */
+  void loadHeader(int handle, StoredObject.Row row) {
+    ObjectHeader header = row.header();
+    setEpoch(handle, header.epoch());
+    setOwnerId(handle, row.registrationId());
+    setVersion(handle, header.version());
+    setRelease(handle, header.release());
+    setTickNumber(handle, header.tickNumber());
+    setFlags(handle, header.flags());
+    setQuarantined(handle, header.quarantine() != null);
+    setWakeTimeMillis(handle, header.wakeTimeMillis());
+    setEventCount(handle, header.eventCount());
+    setFailureCount(handle, header.failureCount());
+    cold.setLong(handle, FIRST_SEGMENT, row.firstSegment());
+    cold.setLong(handle, CURRENT_SEGMENT, row.endSegment());
+    cold.setLong(handle, SNAPSHOT_SEGMENT, row.snapshotSegment());
+    cold.setLong(handle, LENGTH_BEFORE_SEGMENT, row.logLength());
+    cold.setLong(handle, LENGTH_BEFORE_SNAPSHOT, row.lengthBeforeSnapshot());
+    recordSavedKeys(handle);
+  }
+
+  public long getVersion(int handle) { return hot.getLong(handle, VERSION); }
+
+  void setVersion(int handle, long version) { hot.setLong(handle, VERSION, version); }
+
+  long getTickNumber(int handle) { return hot.getLong(handle, TICK_NUMBER); }
+
+  void setTickNumber(int handle, long tickNumber) { hot.setLong(handle, TICK_NUMBER, tickNumber); }
+
+  long getWakeTimeMillis(int handle) { return hot.getLong(handle, WAKE_TIME_MILLIS); }
+
+  void setWakeTimeMillis(int handle, long timeMillis) { hot.setLong(handle, WAKE_TIME_MILLIS, timeMillis); }
+
+  public long getEpoch(int handle) { return hot.getLong(handle, EPOCH); }
+
+  void setEpoch(int handle, long epoch) { hot.setLong(handle, EPOCH, epoch); }
+
+  /** Returns the ID of the registration that holds the lease, or 0. */
+  public long getOwnerId(int handle) { return hot.getLong(handle, OWNER_ID); }
+
+  void setOwnerId(int handle, long registrationId) { hot.setLong(handle, OWNER_ID, registrationId); }
+
+  public boolean isLeasedTo(int handle, long registrationId, long expectedEpoch) {
+    return registrationId != 0 && getOwnerId(handle) == registrationId && getEpoch(handle) == expectedEpoch;
+  }
+
+  int getRelease(int handle) { return hot.getInt(handle, RELEASE); }
+
+  void setRelease(int handle, int release) { hot.setInt(handle, RELEASE, release); }
+
+  /** Returns the {@link ObjectFlags}. */
+  int getFlags(int handle) { return hot.getInt(handle, FLAGS) & ~INTERNAL_FLAGS; }
+
+  void setFlags(int handle, int flags) { replaceFlags(handle, ~INTERNAL_FLAGS, flags); }
+
+  public boolean hasAnyFlag(int handle, int mask) { return (hot.getInt(handle, FLAGS) & mask) != 0; }
+
+  void setQuarantined(int handle, boolean isQuarantined) { replaceFlags(handle, QUARANTINED, isQuarantined ? QUARANTINED : 0); }
+
+  /** Returns whether every replica keeps the object in memory. */
+  boolean isResident(int handle) { return getOwnerId(handle) != 0 || hasAnyFlag(handle, PENDING_WORK | BLOCKED); }
+
+  int getFailureCount(int handle) {
+    return hasAnyFlag(handle, HAS_FAILURES) ? (int) cold.getLong(handle, FAILURE_COUNT) : 0;
+  }
+
+  void setFailureCount(int handle, int failureCount) {
+    replaceFlags(handle, HAS_FAILURES, failureCount == 0 ? 0 : HAS_FAILURES);
+    if (failureCount != 0) {
+      cold.setLong(handle, FAILURE_COUNT, failureCount);
+    }
+  }
+
+  /** Returns the number of the checkpoint that contains, or will contain, the latest change. */
+  int getModifiedGeneration(int handle) { return hot.getInt(handle, MODIFIED_GENERATION); }
+
+  void setModifiedGeneration(int handle, int generation) { hot.setInt(handle, MODIFIED_GENERATION, generation); }
+
+  long getEventCount(int handle) { return cold.getLong(handle, EVENT_COUNT); }
+
+  void setEventCount(int handle, long eventCount) { cold.setLong(handle, EVENT_COUNT, eventCount); }
+
+  long getLastEvent(int handle) { return cold.getLong(handle, LAST_EVENT); }
+
+  /** Adds an event to {@code events}, tagged with its number. */
+  void appendEvent(int handle, Arena events, byte[] payload) {
+    long number = getEventCount(handle) + 1;
+    setEventCount(handle, number);
+    cold.setLong(handle, LAST_EVENT, events.append(getLastEvent(handle), number, payload));
+  }
+
+  long getLastFragment(int handle) { return hot.getLong(handle, LAST_FRAGMENT); }
+
+  long getFirstSegment(int handle) { return cold.getLong(handle, FIRST_SEGMENT); }
+
+  /** Returns the number above that of the last segment with data. */
+  long getEndSegment(int handle) {
+    return cold.getLong(handle, CURRENT_SEGMENT) + Integer.signum(hot.getInt(handle, SEGMENT_LENGTH));
+  }
+
+  long getLogLength(int handle) {
+    return cold.getLong(handle, LENGTH_BEFORE_SEGMENT) + hot.getInt(handle, SEGMENT_LENGTH);
+  }
+
+  /** Appends to the log and applies the snapshot bits of {@code recordFlags}. */
+  void appendLog(int handle, Arena arena, byte[] source, int offset, int length, int recordFlags) {
+    if ((recordFlags & ObjectFlags.BEGIN_SNAPSHOT) != 0) {
+      endSegment(handle);
+      cold.setLong(handle, SNAPSHOT_SEGMENT, getEndSegment(handle));
+      cold.setLong(handle, LENGTH_BEFORE_SNAPSHOT, getLogLength(handle));
+    }
+    if (length > 0) {
+      int segmentLength = hot.getInt(handle, SEGMENT_LENGTH);
+      hot.setLong(handle, LAST_FRAGMENT, arena.append(getLastFragment(handle), segmentLength, source, offset, length));
+      hot.setInt(handle, SEGMENT_LENGTH, segmentLength + length);
+      if (segmentLength + length >= MAX_SEGMENT_BYTES) {
+        endSegment(handle);
+      }
+    }
+    if ((recordFlags & ObjectFlags.END_SNAPSHOT) != 0) {
+      cold.setLong(handle, FIRST_SEGMENT, cold.getLong(handle, SNAPSHOT_SEGMENT));
+      cold.setLong(handle, LENGTH_BEFORE_SEGMENT,
+          cold.getLong(handle, LENGTH_BEFORE_SEGMENT) - cold.getLong(handle, LENGTH_BEFORE_SNAPSHOT));
+      cold.setLong(handle, LENGTH_BEFORE_SNAPSHOT, 0);
+    }
+  }
+
+  ObjectHeader toHeader(int handle, String objectId, @Nullable Quarantine quarantine) {
+    return new ObjectHeader(objectId, getEpoch(handle), getVersion(handle), getRelease(handle), getTickNumber(handle),
+        getFlags(handle), getWakeTimeMillis(handle), getEventCount(handle), getFailureCount(handle), quarantine);
+  }
+
+  /** Copies the object's part of a checkpoint, for {@link #readChange} of another table. */
+  void captureRows(int handle, LongBuffer target) {
+    endSegment(handle);
+    hot.writeRow(handle, target);
+    cold.writeRow(handle, target);
+    recordSavedKeys(handle);
+  }
+
+  /** Interprets the result of {@link #captureRows}. It overwrites this table's first header. */
+  ObjectChange readChange(LongBuffer source, String objectId, @Nullable Quarantine quarantine) {
+    hot.readRow(0, source);
+    cold.readRow(0, source);
+    return new ObjectChange(
+        objectId,
+        new StoredObject.Row(toHeader(0, objectId, quarantine), getOwnerId(0), getFirstSegment(0), getEndSegment(0),
+            cold.getLong(0, SNAPSHOT_SEGMENT), getLogLength(0), cold.getLong(0, LENGTH_BEFORE_SNAPSHOT)),
+        getLastFragment(0),
+        cold.getLong(0, SAVED_FIRST_SEGMENT),
+        Math.min(cold.getLong(0, SAVED_END_SEGMENT), getFirstSegment(0)),
+        cold.getLong(0, SAVED_AS_RESIDENT) != 0,
+        isResident(0),
+        cold.getLong(0, SAVED_TIMER_MILLIS),
+        getIndexedTimerMillis(0));
+  }
+
+  private long getIndexedTimerMillis(int handle) { return isResident(handle) ? 0 : getWakeTimeMillis(handle); }
+
+  private void recordSavedKeys(int handle) {
+    cold.setLong(handle, SAVED_FIRST_SEGMENT, getFirstSegment(handle));
+    cold.setLong(handle, SAVED_END_SEGMENT, getEndSegment(handle));
+    cold.setLong(handle, SAVED_TIMER_MILLIS, getIndexedTimerMillis(handle));
+    cold.setLong(handle, SAVED_AS_RESIDENT, isResident(handle) ? 1 : 0);
+  }
+
+  private void endSegment(int handle) {
+    cold.setLong(handle, CURRENT_SEGMENT, getEndSegment(handle));
+    cold.setLong(handle, LENGTH_BEFORE_SEGMENT, getLogLength(handle));
+    hot.setInt(handle, SEGMENT_LENGTH, 0);
+  }
+
+  private void replaceFlags(int handle, int mask, int flags) {
+    hot.setInt(handle, FLAGS, (hot.getInt(handle, FLAGS) & ~mask) | (flags & mask));
+  }
+}

@@ -1,0 +1,208 @@
+package dev.leasehold.store.shard.state;
+
+import java.util.Arrays;
+import dev.leasehold.protocol.codec.ByteReader;
+import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.shard.ChainRoot;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+import dev.leasehold.protocol.shard.TurnInput;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/**
+ * The messages to this shard that one batch or envelope sends, in primitive arrays. Its keys are
+ * their targets. A message is named by its batch and an index, so it is no object of its own.
+ */
+public final class MessageBatch extends ObjectKeys {
+  // The fields of a message that never change.
+  private static final int ID_INDEX = 0;
+  private static final int CONTENT_INDEX = 1;
+  private static final int CONTENT_OFFSET = 2;
+  private static final int CONTENT_LENGTH = 3;
+  private static final int IS_REQUEST = 4;
+
+  // The fields that only the sequencer uses.
+  private static final int RANK = 5;
+  private static final int ATTACHMENT = 6;
+  private static final int FIELD_COUNT = 7;
+
+  // A rank above these is the message's position minus basePosition.
+  private static final int REMOVED = -1;
+  private static final int UNCOMMITTED = 0;
+
+  static final MessageBatch NONE = new Builder().build(0, 0);
+
+  public final long sourceId;
+  public final long batchNumber;
+  private final int[] fields;
+  private final int byteCount;
+  private long basePosition;
+  private int committedCount;
+
+  /** Collects messages in the order of their IDs. It can be used again after {@link #build}. */
+  static final class Builder {
+    final ByteWriter bytes = new ByteWriter();
+    private final IntArrayList idRanges = new IntArrayList();
+    private final IntArrayList fields = new IntArrayList();
+    private int contentIndex;
+    private int contentOffset;
+    private int contentLength;
+    private boolean isRequest;
+
+    int size() { return idRanges.size() / 2; }
+
+    void setContent(int firstIdIndex, byte[] content) {
+      int offset = bytes.size();
+      bytes.writeRaw(content, 0, content.length);
+      setContent(firstIdIndex, offset);
+    }
+
+    /** Makes {@link #bytes} from {@code offset} on the content of the next messages. */
+    void setContent(int firstIdIndex, int offset) {
+      contentIndex = firstIdIndex;
+      contentOffset = offset;
+      contentLength = bytes.size() - offset;
+      ByteReader content = new ByteReader(bytes.getBuffer(), offset, contentLength);
+      content.skipBytes(content.readLength());
+      isRequest = content.hasRemaining() && ChainRoot.isRequest(content.readByte());
+    }
+
+    void addMessage(int idIndex, String target) {
+      byte[] id = target.getBytes(UTF_8);
+      addMessage(idIndex, id, 0, id.length);
+    }
+
+    void addMessage(int idIndex, byte[] source, int targetOffset, int targetLength) {
+      idRanges.add(bytes.size());
+      idRanges.add(targetLength);
+      bytes.writeRaw(source, targetOffset, targetLength);
+      fields.add(idIndex);
+      fields.add(contentIndex);
+      fields.add(contentOffset);
+      fields.add(contentLength);
+      fields.add(isRequest ? 1 : 0);
+      fields.add(UNCOMMITTED);
+      fields.add(0);
+    }
+
+    MessageBatch build(long sourceId, long batchNumber) {
+      MessageBatch batch = new MessageBatch(sourceId, batchNumber, bytes.toByteArray(), idRanges.toIntArray(), fields.toIntArray());
+      clear();
+      return batch;
+    }
+
+    void clear() {
+      bytes.truncate(0);
+      idRanges.clear();
+      fields.clear();
+    }
+  }
+
+  private MessageBatch(long sourceId, long batchNumber, byte[] bytes, int[] idRanges, int[] fields) {
+    super(bytes, idRanges);
+    this.sourceId = sourceId;
+    this.batchNumber = batchNumber;
+    this.fields = fields;
+    byteCount = bytes.length + Integer.BYTES * (idRanges.length + fields.length + size);
+  }
+
+  /** Returns the memory that the batch takes until its last message is removed. */
+  int getByteCount() { return byteCount; }
+
+  /** Callable from any thread. */
+  public TurnInput.MessageId getId(int index) { return new TurnInput.MessageId(sourceId, batchNumber, getField(index, ID_INDEX)); }
+
+  /** Returns the content of a {@code Delivery.ObjectMessage}. Callable from any thread. */
+  public byte[] copyContent(int index) {
+    int offset = getField(index, CONTENT_OFFSET);
+    return Arrays.copyOfRange(bytes, offset, offset + getContentLength(index));
+  }
+
+  public ByteReader readContent(int index) { return new ByteReader(bytes, getField(index, CONTENT_OFFSET), getContentLength(index)); }
+
+public int getContentLength(int index) { return getField(index, CONTENT_LENGTH); }
+
+  /** Returns the index in the ID of the first message of the same send, which shares its content. */
+  int getContentIndex(int index) { return getField(index, CONTENT_INDEX); }
+
+  /** See {@link ChainRoot#isRequest}. */
+  public boolean isRequest(int index) { return getField(index, IS_REQUEST) != 0; }
+
+  public boolean isCommitted(int index) { return getField(index, RANK) > UNCOMMITTED; }
+
+  /** Returns whether the message was consumed, moved to storage, or rejected with its record. */
+  public boolean isRemoved(int index) { return getField(index, RANK) == REMOVED; }
+
+  /** Returns the leader's number for the message, or 0. It is not replicated. */
+  public int getAttachment(int index) { return getField(index, ATTACHMENT); }
+
+  public void setAttachment(int index, int attachment) { fields[index * FIELD_COUNT + ATTACHMENT] = attachment; }
+
+  /** Returns the index of the message whose ID has {@code idIndex}, or a negative number. */
+  int findIndex(int idIndex) {
+    if (idIndex >= 0 && idIndex < size && getField(idIndex, ID_INDEX) == idIndex) {
+      return idIndex;
+    }
+    // A batch from a checkpoint lacks the messages that were consumed before.
+    int low = 0;
+    int high = size;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (getField(middle, ID_INDEX) < idIndex) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low < size && getField(low, ID_INDEX) == idIndex ? low : -1;
+  }
+
+  int getCommittedCount() { return committedCount; }
+
+  /** Returns the rank of a committed message among all messages of the shard. */
+  long getPosition(int index) { return basePosition + getField(index, RANK); }
+
+  /** Returns each message's position, or 0 unless it is committed. */
+  long[] copyPositions() {
+    long[] positions = new long[size];
+    for (int index = 0; index < size; index++) {
+      positions[index] = isCommitted(index) ? getPosition(index) : 0;
+    }
+    return positions;
+  }
+
+  void markCommitted(int index, long position) {
+    if (getField(index, RANK) != UNCOMMITTED) {
+      throw new IllegalStateException(getId(index) + " is already committed or removed");
+    }
+    if (committedCount++ == 0) {
+      basePosition = position - 1;
+    }
+    fields[index * FIELD_COUNT + RANK] = Math.toIntExact(position - basePosition);
+  }
+
+  void markRemoved(int index) {
+    committedCount -= isCommitted(index) ? 1 : 0;
+    fields[index * FIELD_COUNT + RANK] = REMOVED;
+  }
+
+  /** Loads the arrays, which another thread has written. The result has no meaning. */
+  public long prefetchFields() {
+    long sum = 0;
+    for (int index = 0; index < size; index += 2) {
+      sum += prefetchMessage(index);
+    }
+    return sum;
+  }
+
+  long prefetchMessage(int index) { return (long) handles[index] + getField(index, ID_INDEX) + getAttachment(index); }
+
+    @Override
+  public boolean equals(@Nullable Object other) { return this == other; }
+
+  /** The first use of an identity hash would call into the JVM. */
+  @Override
+  public int hashCode() { return (int) (sourceId * 0x9E3779B1L + batchNumber); }
+
+private int getField(int index, int field) { return fields[index * FIELD_COUNT + field]; }
+}
