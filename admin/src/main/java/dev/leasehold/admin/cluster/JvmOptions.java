@@ -68,7 +68,8 @@ public record JvmOptions(int coreCount, long memoryMebibytes) {
                 (long) YOUNG_MEBIBYTES_PER_CORE
                     * (role == NodeRole.WORKER ? processorCount / 2 : 3));
         options.add("-Xmn" + youngMebibytes + "m");
-        options.add("-Xms" + 2 * youngMebibytes + "m");
+        // In a heap with little room, each large log entry would start a collection.
+options.add("-Xms" + (role == NodeRole.WORKER ? 2 * youngMebibytes : heapMebibytes) + "m");
         options.add("-XX:ParallelGCThreads=8");
         options.add("-XX:-UseDynamicNumberOfGCThreads");
       }

@@ -58,8 +58,7 @@ class MutationTest {
         Check.P2,
         SHARD + "state/CallTable.java",
         Map.of(
-            "Long digest = runningDigests.get(call);",
-            "Long digest = runningDigests.get(call); if (digest == null) return null;"));
+            "for (FinishedCalls finished : generations) {", "if (entry == null) return null; for (FinishedCalls finished : generations) {"));
   }
 
   @Test
@@ -75,8 +74,9 @@ class MutationTest {
               if (stale != null && stale.consumedCall != null && !stale.replies.isEmpty()) {
                 var reply = stale.replies.get(0);
                 state.calls.startCall(stale.consumedCall, records.getInputNumber(index));
-                if (state.calls.finishCall(reply.call(), reply.reply())) {
-                  observer.onCallFinished(reply.call(), reply.reply());
+                var finished = state.calls.finishCall(reply.call(), reply.reply());
+                if (finished != null) {
+                  observer.onCallFinished(finished, reply.reply());
                 }
               }
             """));
@@ -97,8 +97,9 @@ class MutationTest {
         while (input.hasRemaining()) {
           var turn = dev.leasehold.protocol.shard.TurnRecord.CODEC.read(input);
           if (turn.input() instanceof TurnInput.Call call && !turn.replies().isEmpty()) {
-            pendingCalls.sendReply(
-                new StoredCallKey(turn.objectId(), call.key()), turn.replies().get(0).reply());
+            var entry = state.calls.open.findEntry(
+                          new dev.leasehold.store.shard.state.StoredCallKey(turn.objectId(), call.key()));
+                      if (entry != null) pendingCalls.sendReply(entry, turn.replies().get(0).reply());
           }
         }
       }
@@ -207,7 +208,7 @@ class MutationTest {
         "electionsReloadNothingUnderLongChains",
         "rejected records",
         SHARD + "leader/ResentBatchGate.java",
-        Map.of("batch.isResent()", "false"));
+        Map.of("batch.isResent", "false"));
   }
 
   @Test
@@ -259,15 +260,14 @@ class MutationTest {
         Map.of(
             field,
             field + "private ClientLink subscriber;",
-            "events.subscribe(link,",
-            "events.subscribe(subscriber = link,",
+            "events.prepareSubscription(link,", "events.prepareSubscription(subscriber = link,",
             method,
             method
                 + """
                   var input = new dev.leasehold.protocol.codec.ByteReader(batch.records());
                   while (input.hasRemaining()) {
                     var turn = dev.leasehold.protocol.shard.TurnRecord.CODEC.read(input);
-                    long number = term.state.objects.load(turn.objectId()).getEventCount();
+                    long number = state.objects.load(turn.objectId()).getEventCount();
                     for (byte[] event : turn.events()) {
                       subscriber.sendEvent(new GatewayMessage.Event(turn.objectId(), ++number, event));
                     }
@@ -309,14 +309,14 @@ class MutationTest {
             "neverAnswersWithNestedVersionThatIsLost",
             "sum without the lost write",
             "ReadSet",
-            "object.getVersion() >= number",
+            "objects.headers.getVersion(handle) >= number",
             "number >= 0"),
         Arguments.of(
             ClientRequestTest.class,
             "runsQueryAgainWhoseNestedVersionAnotherEpochReuses",
             "committed roll",
             "ReadSet",
-            "object.getEpoch() != epoch",
+            "objects.headers.getEpoch(handle) != epoch",
             "epoch < 0"),
         Arguments.of(
             ClientRequestTest.class,

@@ -1,10 +1,8 @@
 package dev.leasehold.store.shard.leader;
 
-import java.util.Arrays;
+import dev.leasehold.protocol.shard.TurnInput;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.jspecify.annotations.Nullable;
 import dev.leasehold.store.shard.state.Rows;
-import static java.util.Objects.requireNonNull;
 
 /**
  * The queued inputs of all objects, as numbered rows. The most recently freed number is used next,
@@ -27,7 +25,7 @@ final class InputPool {
   private static final int BYTE_COUNT = 4;
   private static final int MESSAGE_INDEX = 5;
   private static final int IS_DELIVERED = 6;
-  private static final int WORD_COUNT = 4;
+  private static final int SOURCE = 7; private static final int WORD_COUNT = 4;
 
   /** The message index of a message in storage. */
   static final int STORED = -1;
@@ -35,19 +33,20 @@ final class InputPool {
   private final Rows rows = new Rows(WORD_COUNT);
 
   /** A {@link MessageBatch}, the ID of a message in storage, or an {@link UnloggedInput}. */
-  private @Nullable Object[] sources = new Object[1];
+  private final SourceTable sources = new SourceTable();
+
+private int capacity = 1;
 
   private final IntArrayList freeInputs = new IntArrayList();
   private int endInput = NONE + 1;
 
-  InputPool() { rows.ensureCapacity(sources.length); }
+  InputPool() { rows.ensureCapacity(capacity); }
 
   /** {@code byteCount} is the approximate memory that the input takes, here or in an executor. */
   int createInput(int handle, int kind, int byteCount, Object source, int messageIndex) {
     int input = freeInputs.isEmpty() ? endInput++ : freeInputs.popInt();
-    if (input == sources.length) {
-      sources = Arrays.copyOf(sources, 2 * input);
-      rows.ensureCapacity(sources.length);
+    if (input == capacity) { capacity *= 2;
+      rows.ensureCapacity(capacity);
     }
     rows.setInt(input, HANDLE, handle);
     rows.setInt(input, KIND, kind);
@@ -62,7 +61,7 @@ final class InputPool {
       throw new IllegalStateException("Input " + input + " is already free");
     }
     rows.setInt(input, HANDLE, 0);
-    sources[input] = null;
+    sources.removeUse(rows.getInt(input, SOURCE));
     freeInputs.add(input);
   }
 
@@ -89,14 +88,15 @@ final class InputPool {
 
   void setDelivered(int input, boolean isDelivered) { rows.setInt(input, IS_DELIVERED, isDelivered ? 1 : 0); }
 
-  Object getSource(int input) { return requireNonNull(sources[input], "The input is free"); }
+  Object getSource(int input) { return sources.getSource(rows.getInt(input, SOURCE)); }
 
   int getMessageIndex(int input) { return rows.getInt(input, MESSAGE_INDEX); }
 
   boolean isStored(int input) { return getMessageIndex(input) == STORED; }
 
-  void setSource(int input, Object source, int messageIndex) {
-    sources[input] = source;
+  void markStored(int input, TurnInput.MessageId id) { sources.removeUse(rows.getInt(input, SOURCE)); setSource(input, id, STORED); }
+
+private void setSource(int input, Object source, int messageIndex) { rows.setInt(input, SOURCE, sources.addUse(source));
     rows.setInt(input, MESSAGE_INDEX, messageIndex);
   }
 }

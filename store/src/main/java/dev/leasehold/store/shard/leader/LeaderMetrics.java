@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.leader;
 
+import java.util.concurrent.atomic.LongAdder;
 import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.transport.DurationSum;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -23,11 +24,11 @@ final class LeaderMetrics {
   private final ShardState state;
   private final List<Meter> meters = new ArrayList<>();
 
-    /** From the decoding of a message on a socket thread until the sequencer takes it. */
+    /** From the decoding of a batch on a socket thread until the sequencer takes it. */
   final DurationSum receiveDelays = new DurationSum();
 
   final DurationSum timerDelays = new DurationSum();
-  long appliedRecordCount;
+  final LongAdder receivedMessageCount = new LongAdder(); long appliedRecordCount;
 
 LeaderMetrics(ShardContext context, ShardState state, Proposer proposer, Placement placement, CallDispatcher calls) {
  this.state = state;
@@ -43,8 +44,7 @@ LeaderMetrics(ShardContext context, ShardState state, Proposer proposer, Placeme
     addTimer("leasehold.hop", "Stages of a frame", tags.and("stage", "sequencer_queue"), receiveDelays);
     addCounter(
         "leasehold.shard.frames.received",
-        "Frames from clients",
-        _ -> receiveDelays.getCount());
+        "Messages from clients", _ -> receivedMessageCount.sum());
     
     addGauge(
         "leasehold.shard.backlog.bytes",

@@ -124,7 +124,7 @@ final class QueueTable implements ObjectTable.HandleUser {
 
   /** Drops the reference of a listed message to its batch. */
   void markStored(int input, TurnInput.MessageId id) {
-    inputs.setSource(input, id, InputPool.STORED);
+    inputs.markStored(input, id);
     rows.addInt(inputs.getHandle(input), STORED_COUNT, 1);
   }
 

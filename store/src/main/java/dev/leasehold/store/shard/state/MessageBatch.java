@@ -21,10 +21,13 @@ public final class MessageBatch extends ObjectKeys {
   private static final int CONTENT_LENGTH = 3;
   private static final int IS_REQUEST = 4;
 
-  // The fields that only the sequencer uses.
-  private static final int RANK = 5;
-  private static final int ATTACHMENT = 6;
-  private static final int FIELD_COUNT = 7;
+    private static final int FIELD_COUNT = 5;
+
+  // The states begin with the number of committed messages, and then have two for each message.
+  private static final int COMMITTED_COUNT = 0;
+  private static final int RANK = 1;
+  private static final int ATTACHMENT = 2;
+  private static final int STATE_COUNT = 2;
 
   // A rank above these is the message's position minus basePosition.
   private static final int REMOVED = -1;
@@ -36,8 +39,16 @@ public final class MessageBatch extends ObjectKeys {
   public final long batchNumber;
   private final int[] fields;
   private final int byteCount;
+
+  /** Whether each message's index is that in its ID. */
+  private final boolean isComplete;
   private long basePosition;
-  private int committedCount;
+  
+  /**
+   * What the sequencer changes. It allocates the array itself, because each write to a cache line
+   * that a socket thread has read waits for that core.
+   */
+  private int @Nullable [] states;
 
   /** Collects messages in the order of their IDs. It can be used again after {@link #build}. */
   static final class Builder {
@@ -81,8 +92,7 @@ public final class MessageBatch extends ObjectKeys {
       fields.add(contentOffset);
       fields.add(contentLength);
       fields.add(isRequest ? 1 : 0);
-      fields.add(UNCOMMITTED);
-      fields.add(0);
+      
     }
 
     MessageBatch build(long sourceId, long batchNumber) {
@@ -102,8 +112,8 @@ public final class MessageBatch extends ObjectKeys {
     super(bytes, idRanges);
     this.sourceId = sourceId;
     this.batchNumber = batchNumber;
-    this.fields = fields;
-    byteCount = bytes.length + Integer.BYTES * (idRanges.length + fields.length + size);
+    this.fields = fields; isComplete = size == 0 || fields[(size - 1) * FIELD_COUNT + ID_INDEX] == size - 1;
+    byteCount = bytes.length + Integer.BYTES * (idRanges.length + fields.length + (1 + STATE_COUNT) * size);
   }
 
   /** Returns the memory that the batch takes until its last message is removed. */
@@ -128,20 +138,19 @@ public int getContentLength(int index) { return getField(index, CONTENT_LENGTH);
   /** See {@link ChainRoot#isRequest}. */
   public boolean isRequest(int index) { return getField(index, IS_REQUEST) != 0; }
 
-  public boolean isCommitted(int index) { return getField(index, RANK) > UNCOMMITTED; }
+  public boolean isCommitted(int index) { return getState(index, RANK) > UNCOMMITTED; }
 
   /** Returns whether the message was consumed, moved to storage, or rejected with its record. */
-  public boolean isRemoved(int index) { return getField(index, RANK) == REMOVED; }
+  public boolean isRemoved(int index) { return getState(index, RANK) == REMOVED; }
 
   /** Returns the leader's number for the message, or 0. It is not replicated. */
-  public int getAttachment(int index) { return getField(index, ATTACHMENT); }
+  public int getAttachment(int index) { return getState(index, ATTACHMENT); }
 
-  public void setAttachment(int index, int attachment) { fields[index * FIELD_COUNT + ATTACHMENT] = attachment; }
+  public void setAttachment(int index, int attachment) { getStates()[index * STATE_COUNT + ATTACHMENT] = attachment; }
 
   /** Returns the index of the message whose ID has {@code idIndex}, or a negative number. */
   int findIndex(int idIndex) {
-    if (idIndex >= 0 && idIndex < size && getField(idIndex, ID_INDEX) == idIndex) {
-      return idIndex;
+    if (isComplete) { return idIndex < size ? idIndex : -1;
     }
     // A batch from a checkpoint lacks the messages that were consumed before.
     int low = 0;
@@ -157,10 +166,10 @@ public int getContentLength(int index) { return getField(index, CONTENT_LENGTH);
     return low < size && getField(low, ID_INDEX) == idIndex ? low : -1;
   }
 
-  int getCommittedCount() { return committedCount; }
+  int getCommittedCount() { return getStates()[COMMITTED_COUNT]; }
 
   /** Returns the rank of a committed message among all messages of the shard. */
-  long getPosition(int index) { return basePosition + getField(index, RANK); }
+  long getPosition(int index) { return basePosition + getState(index, RANK); }
 
   /** Returns each message's position, or 0 unless it is committed. */
   long[] copyPositions() {
@@ -172,30 +181,38 @@ public int getContentLength(int index) { return getField(index, CONTENT_LENGTH);
   }
 
   void markCommitted(int index, long position) {
-    if (getField(index, RANK) != UNCOMMITTED) {
+    if (getState(index, RANK) != UNCOMMITTED) {
       throw new IllegalStateException(getId(index) + " is already committed or removed");
     }
-    if (committedCount++ == 0) {
+    if (getStates()[COMMITTED_COUNT]++ == 0) {
       basePosition = position - 1;
     }
-    fields[index * FIELD_COUNT + RANK] = Math.toIntExact(position - basePosition);
+    getStates()[index * STATE_COUNT + RANK] = Math.toIntExact(position - basePosition);
   }
 
   void markRemoved(int index) {
-    committedCount -= isCommitted(index) ? 1 : 0;
-    fields[index * FIELD_COUNT + RANK] = REMOVED;
+    getStates()[COMMITTED_COUNT] -= isCommitted(index) ? 1 : 0;
+    getStates()[index * STATE_COUNT + RANK] = REMOVED;
   }
 
   /** Loads the arrays, which another thread has written. The result has no meaning. */
   public long prefetchFields() {
     long sum = 0;
     for (int index = 0; index < size; index += 2) {
-      sum += prefetchMessage(index);
+      sum += (long) handles[index] + getField(index, IS_REQUEST);
     }
     return sum;
   }
 
-  long prefetchMessage(int index) { return (long) handles[index] + getField(index, ID_INDEX) + getAttachment(index); }
+    /** Loads the states of all messages. The result has no meaning. */
+  long prefetchStates() { long sum = 0; for (int index = 0; index < size; index += 4) { sum += getAttachment(index); } return sum; }
+
+  /** Loads what the consumption of a message needs. The result has no meaning. */
+  long prefetchState(int index) { return (long) handles[index] + getAttachment(index); }
+
+  private int getState(int index, int state) { return getStates()[index * STATE_COUNT + state]; }
+
+  private int[] getStates() { if (states == null) { states = new int[1 + STATE_COUNT * size]; } return states; }
 
     @Override
   public boolean equals(@Nullable Object other) { return this == other; }

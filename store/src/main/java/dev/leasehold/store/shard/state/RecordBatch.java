@@ -41,6 +41,12 @@ public final class RecordBatch extends ObjectKeys {
   private final int[] ints;
   private final @Nullable SideEffects[] sideEffects;
 
+  /** Every object of the side effects, so that they can be prefetched without following pointers. */
+  final Object[] references;
+
+  /** The calls that the records consume or finish. */
+  final StoredCallKey[] calls;
+
   /** What the usual record lacks. */
   static final class SideEffects {
     List<RemoteMessage> remoteMessages = List.of();
@@ -54,7 +60,7 @@ public final class RecordBatch extends ObjectKeys {
 
   record Reply(StoredCallKey call, byte[] reply) {}
 
-  RecordBatch(Command.Batch batch, int[] idRanges, long[] longs, int[] ints, @Nullable SideEffects[] sideEffects) {
+  RecordBatch(Command.Batch batch, int[] idRanges, long[] longs, int[] ints, @Nullable SideEffects[] sideEffects, Object[] references, StoredCallKey[] calls) {
     super(batch.records(), idRanges);
     registrationId = batch.registrationId();
     batchNumber = batch.batchNumber();
@@ -62,7 +68,7 @@ public final class RecordBatch extends ObjectKeys {
     settingsVersion = batch.settingsVersion();
     this.longs = longs;
     this.ints = ints;
-    this.sideEffects = sideEffects;
+    this.sideEffects = sideEffects; this.references = references; this.calls = calls;
   }
 
   public long getEpoch(int index) { return longs[index * LONG_COUNT + EPOCH]; }
@@ -98,7 +104,7 @@ public final class RecordBatch extends ObjectKeys {
 
   /** Loads the arrays, which another thread has written. The result has no meaning. */
   public long prefetchFields() {
-    long sum = 0;
+    long sum = (long) references.length + calls.length + sideEffects.length;
     for (int index = 0; index < size; index++) {
       sum += getEpoch(index) + getRelease(index) + handles[index];
     }

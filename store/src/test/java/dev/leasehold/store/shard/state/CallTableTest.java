@@ -43,7 +43,7 @@ class CallTableTest {
         assertThat(restarted.findCall(finished)).as("deleted").isNull();
         assertThat(List.of(finished, running, permanent)).noneMatch(restarted::canConsume);
         assertThat(restarted.findCall(permanent).reply()).containsExactly(1);
-        assertThat(restarted.finishCall(running, new byte[0])).isTrue();
+        assertThat(restarted.finishCall(running, new byte[0])).isNotNull();
       }
     }
   }

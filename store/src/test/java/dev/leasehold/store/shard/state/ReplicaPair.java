@@ -97,12 +97,12 @@ final class ReplicaPair implements ShardObserver, AutoCloseable {
   }
 
   @Override
-  public void onCallFinished(StoredCallKey call, byte[] reply) {
+  public void onCallFinished(OpenCalls.Entry call, byte[] reply) {
     published.add("reply");
   }
 
   @Override
-  public void onEvent(StoredObject object, byte[] payload) {
+  public void onEvent(int handle, byte[] payload) {
     published.add("event");
   }
 

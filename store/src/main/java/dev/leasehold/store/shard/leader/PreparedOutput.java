@@ -1,0 +1,7 @@
+package dev.leasehold.store.shard.leader;
+
+import dev.leasehold.store.shard.state.ObjectKeys;
+import dev.leasehold.protocol.shard.UnloggedOutput;
+
+/** An executor's unlogged output. {@code index} is the position in {@code targets} of the object of this shard that a query calls, or -1. */
+record PreparedOutput(UnloggedOutput output, long deliveryId, ObjectKeys targets, int index) {}
