@@ -1,5 +1,13 @@
 package dev.leasehold.store;
 
+import dev.leasehold.transport.clocked.ClockedAcceptor;
+import dev.leasehold.transport.clocked.ClockedNetwork;
+import dev.leasehold.transport.Connection;
+import dev.leasehold.transport.clocked.FrameClock;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.control.ControlStateMachine;
 import dev.leasehold.store.group.GroupHost;
@@ -44,9 +52,13 @@ public final class StoreNode implements AutoCloseable {
 
   private final DataDirectory directory;
   private final NodeResources resources;
-  private final List<StoreServer> servers;
+  
+/** One for each client loop, and a last one for lease renewals. */
+private final List<StoreServer> servers;
+
+private final FrameClock frameClock;
   private final AtomicInteger clientCount = new AtomicInteger();
-  private final NodeCoordinator coordinator;
+  private final AtomicInteger workerCount = new AtomicInteger(); private final NodeCoordinator coordinator;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
   /** Creates a group's state machine. {@code context.shardId()} is the group ID. */
@@ -68,10 +80,10 @@ public final class StoreNode implements AutoCloseable {
     resources = new NodeResources(config.shardCount(), errorHandler);
     List<String> addresses = List.copyOf(config.storeAddresses().values());
     servers =
-        resources.getClientLoops().stream()
+        Stream.concat(resources.getClientLoops().stream(), Stream.of(resources.getProbeLoop()))
             .map(loop -> new StoreServer(loop, config.clusterId(), config.shardCount(), addresses))
             .toList();
-    coordinator = new NodeCoordinator(config, directory, resources, network, servers, errorHandler);
+    frameClock = new FrameClock(resources.getShardLoops()); coordinator = new NodeCoordinator(config, directory, resources, network, servers, errorHandler);
   }
 
   /**
@@ -137,21 +149,31 @@ public final class StoreNode implements AutoCloseable {
       hosts.add(new GroupHost(groupId, loop, view -> factory.createStateMachine(context, view)));
     }
     servers.forEach(server -> hosts.forEach(server::addGroup));
-    coordinator.addGroups(hosts, meterRegistry);
+    coordinator.addGroups(hosts, meterRegistry); registerFrameMeters(meterRegistry);
 
     // Closing the loop closes the listener.
     network.listenForServices(config.listenAddress(), resources.getPeerLoop(), this::selectService);
     coordinator.start();
   }
 
-  /** Chooses the handler of a new connection. Clients are spread over the client loops. */
+  private void registerFrameMeters(MeterRegistry registry) {
+FunctionCounter.builder("leasehold.shard.frames.sent", frameClock, FrameClock::getSentCount).description("Frames to workers").register(registry);
+FunctionCounter.builder("leasehold.shard.frames.received", frameClock, FrameClock::getReceivedCount).description("Frames from workers").register(registry);
+Gauge.builder("leasehold.frame.period", frameClock, clock -> clock.getPeriodNanos() / 1e9).baseUnit("seconds").description("The least time between two frames to one worker").register(registry);
+}
+
+/** Chooses the handler of a new connection. Clients are spread over the client loops. */
   private NettyNetwork.@Nullable Service selectService(int serviceId) {
     return switch (serviceId) {
-      case NettyNetwork.DEFAULT_SERVICE_ID -> {
-        int index = Math.floorMod(clientCount.getAndIncrement(), servers.size());
-        yield new NettyNetwork.Service(
-            resources.getClientLoops().get(index), servers.get(index)::createListener);
-      }
+      case NettyNetwork.DEFAULT_SERVICE_ID, ClockedNetwork.SERVICE_ID -> {
+  // The data connections are spread by themselves, because they have nearly all the traffic.
+  boolean isClocked = serviceId == ClockedNetwork.SERVICE_ID;
+  int index = Math.floorMod((isClocked ? workerCount : clientCount).getAndIncrement(), resources.getClientLoops().size());
+  NettyEventLoop loop = resources.getClientLoops().get(index);
+  Supplier<Connection.Listener> listeners = servers.get(index)::createListener;
+  yield new NettyNetwork.Service(loop, isClocked ? () -> new ClockedAcceptor(loop, frameClock, listeners) : listeners);
+}
+case NettyNetwork.LEASE_SERVICE_ID -> new NettyNetwork.Service(resources.getProbeLoop(), servers.getLast()::createListener);
       case PeerMessage.SERVICE_ID ->
           new NettyNetwork.Service(resources.getPeerLoop(), coordinator::createPeerListener);
       case MaintenanceRequest.SERVICE_ID ->

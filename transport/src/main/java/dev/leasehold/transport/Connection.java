@@ -1,5 +1,7 @@
 package dev.leasehold.transport;
 
+import java.util.List;
+
 /**
  * An ordered, checksummed stream of frames. It loses frames only by closing. All methods are
  * callable from any thread.
@@ -14,7 +16,16 @@ public interface Connection {
    */
   void send(byte[] frame);
 
-  /** Returns the approximate size of the frames that wait in this process. */
+/** As {@link #send}, and writes all of {@code frames} with one system call if possible. */
+default void sendAll(List<byte[]> frames) { frames.forEach(this::send); }
+
+    /**
+   * Runs {@code source} on the connection's loop when the connection may send. A client calls this
+   * on that loop.
+   */
+  default void requestFrame(FrameSource source) { source.writeMessages(); }
+
+/** Returns the approximate size of the frames that wait in this process. */
   long getUnsentBytes();
 
   void close();

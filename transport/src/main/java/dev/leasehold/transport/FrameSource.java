@@ -4,4 +4,7 @@ package dev.leasehold.transport;
 public interface FrameSource {
   /** Sends what has accumulated. Runs on the connection's loop. */
   void writeMessages();
+
+  /** Returns whether more output will follow shortly, so that the frame should wait for it. */
+  default boolean isBusy() { return false; }
 }

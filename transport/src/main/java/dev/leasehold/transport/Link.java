@@ -29,7 +29,11 @@ default void requestFrame(FrameSource source) { source.writeMessages(); }
 
   /** Returns the link {@code linkId} to or from group {@code groupId} over {@code connection}. */
   static Link create(Connection connection, int groupId, long linkId) {
-    return message -> connection.send(Frame.CODEC.encode(new Frame(groupId, linkId, message)));
+    return new Link() {
+@Override public void send(Message message) { connection.send(Frame.CODEC.encode(new Frame(groupId, linkId, message))); }
+
+@Override public void requestFrame(FrameSource source) { connection.requestFrame(source); }
+};
   }
 
   /**

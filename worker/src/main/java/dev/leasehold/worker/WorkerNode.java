@@ -83,8 +83,7 @@ public final class WorkerNode implements AutoCloseable {
 
   private WorkerNode(
       WorkerConfig config,
-      Network network,
-      ReleaseSource releaseSource,
+      Network network, Network leaseNetwork, ReleaseSource releaseSource,
       MeterRegistry meters,
       Consumer<ScriptLogEntry> scriptLog) {
     this.config = config;
@@ -92,7 +91,7 @@ public final class WorkerNode implements AutoCloseable {
     this.releaseSource = releaseSource;
     this.scriptLog = scriptLog;
     metrics = new WorkerMetrics(meters);
-    leaseRouter = new ClusterRouter(leaseLoop, network, config.storeAddresses());
+    leaseRouter = new ClusterRouter(leaseLoop, leaseNetwork, config.storeAddresses());
     leaseRenewer = new LeaseRenewer(leaseRouter);
   }
 
@@ -103,11 +102,10 @@ public final class WorkerNode implements AutoCloseable {
    */
   public static WorkerNode start(
       WorkerConfig config,
-      Network network,
-      ReleaseSource releaseSource,
+      Network network, Network leaseNetwork, ReleaseSource releaseSource,
       MeterRegistry meters,
       Consumer<ScriptLogEntry> scriptLog) {
-    WorkerNode node = new WorkerNode(config, network, releaseSource, meters, scriptLog);
+    WorkerNode node = new WorkerNode(config, network, leaseNetwork, releaseSource, meters, scriptLog);
     node.leaseRenewer.start();
     for (int index = 0; index < config.executorCount(); index++) {
       node.startExecutor();

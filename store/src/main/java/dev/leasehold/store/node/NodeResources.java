@@ -93,7 +93,7 @@ clientLoops = IntStream.range(0, Math.clamp(processorCount / 2, 1, CLIENT_LOOPS_
     return peerLoop;
   }
 
-  /** Returns the loop for workers' probes, so that a busy leader does not appear unreachable. */
+  /** Returns the loop for workers' probes and lease renewals, so that a busy leader does not appear unreachable. */
   public NettyEventLoop getProbeLoop() {
     return probeLoop;
   }
@@ -102,7 +102,9 @@ clientLoops = IntStream.range(0, Math.clamp(processorCount / 2, 1, CLIENT_LOOPS_
     return clientLoops;
   }
 
-  public NettyEventLoop getGroupLoop(int groupId) {
+  public List<NettyEventLoop> getShardLoops() { return groupLoops; }
+
+public NettyEventLoop getGroupLoop(int groupId) {
     return groupId == Frame.CONTROL_GROUP_ID ? controlLoop : groupLoops.get(groupId % groupLoops.size());
   }
 

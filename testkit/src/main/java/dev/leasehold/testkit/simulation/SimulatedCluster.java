@@ -1,5 +1,9 @@
 package dev.leasehold.testkit.simulation;
 
+import dev.leasehold.transport.clocked.ClockedAcceptor;
+import dev.leasehold.transport.clocked.ClockedNetwork;
+import dev.leasehold.transport.clocked.FrameClock;
+import dev.leasehold.transport.Network;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -53,6 +57,9 @@ import java.util.stream.IntStream;
  */
 public final class SimulatedCluster {
   static final long LARGE_HEAP_BYTES = 1L << 31;
+
+/** Follows a store node's name in the address of its clocked service. */
+private static final String CLOCKED_SUFFIX = "/clocked";
 
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
@@ -178,10 +185,8 @@ public final class SimulatedCluster {
     if (storeNames.contains(name)) {
       startStore(process, () -> routerFactory.apply(process));
     } else {
-      SimulatedWorker worker =
-          new SimulatedWorker(
-              process,
-              routerFactory,
+      Network dataNetwork = new ClockedNetwork((address, loop, listener) -> network.connect(address + CLOCKED_SUFFIX, loop, listener), process);
+SimulatedWorker worker = new SimulatedWorker(process, routerFactory.apply(process), loop -> new ClusterRouter(loop, dataNetwork, storeNames),
               random.split(),
               world,
               options.limits(),
@@ -409,8 +414,7 @@ public final class SimulatedCluster {
   }
 
   private void startStore(SimulatedProcess process, Supplier<ClusterRouter> routerFactory) {
-    StoreServer server = new StoreServer(process, "simulation", shards.size(), storeNames);
-    for (int shardId = 0; shardId < shards.size(); shardId++) {
+    StoreServer server = new StoreServer(process, "simulation", shards.size(), storeNames); List<EventLoop> sequencers = new ArrayList<>(); for (int shardId = 0; shardId < shards.size(); shardId++) {
       ShardContext context =
           new ShardContext(
               shardId,
@@ -423,8 +427,7 @@ public final class SimulatedCluster {
       GroupHost host =
           new GroupHost(shardId, context.loop(), view -> createShard(process.name, context, view));
       shards.get(shardId).startReplica(process.name, host);
-      server.addGroup(host);
-    }
+      server.addGroup(host); sequencers.add(context.loop()); } FrameClock clock = new FrameClock(sequencers); network.listen(process.name + CLOCKED_SUFFIX, process, () -> new ClockedAcceptor(process, clock, server::createListener));
     network.listen(process.name, process, server::createListener);
   }
 }

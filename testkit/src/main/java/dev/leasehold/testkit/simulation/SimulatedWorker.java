@@ -29,7 +29,7 @@ final class SimulatedWorker {
 
   SimulatedWorker(
       SimulatedProcess process,
-      Function<EventLoop, ClusterRouter> routerFactory,
+      ClusterRouter leaseRouter, Function<EventLoop, ClusterRouter> routerFactory,
       RandomGenerator random,
       SimulatedWorld world,
       ExecutorLimits limits,
@@ -37,7 +37,7 @@ final class SimulatedWorker {
       Consumer<ScriptLogEntry> scriptLog) {
     this.process = process;
     executorThread = new SimulatedThread(process);
-    renewer = new LeaseRenewer(routerFactory.apply(process));
+    renewer = new LeaseRenewer(leaseRouter);
     executor =
         new ObjectExecutor(
             new ExecutorContext(

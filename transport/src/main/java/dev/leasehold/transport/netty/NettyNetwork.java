@@ -1,5 +1,6 @@
 package dev.leasehold.transport.netty;
 
+import dev.leasehold.transport.clocked.ClockedNetwork;
 import dev.leasehold.protocol.FormatVersions;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.EventLoop;
@@ -33,7 +34,10 @@ public final class NettyNetwork implements Network {
   /** The service that {@link Network#connect} connects to. */
   public static final int DEFAULT_SERVICE_ID = 0;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class);
+  /** Carries lease renewals, which a thread without other work answers. */
+public static final int LEASE_SERVICE_ID = 5;
+
+private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class);
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
   /** Name resolution blocks, so it stays off the loops. */
@@ -76,7 +80,10 @@ public final class NettyNetwork implements Network {
     this.allowPlaintext = allowPlaintext;
   }
 
-  public FormatVersions getFormatVersions() {
+  /** Returns a network whose connections are to the service {@code serviceId}. */
+public Network selectService(int serviceId) { return (address, loop, listener) -> connect(address, serviceId, (NettyEventLoop) loop, listener); }
+
+public FormatVersions getFormatVersions() {
     return versions;
   }
 
@@ -122,7 +129,9 @@ public final class NettyNetwork implements Network {
     if (loop.getNettyLoop().isShuttingDown()) {
       return;
     }
-    ChannelFuture attempt =
+    // Copying through the loopback interface is cheaper than compressing. Log entries are compressed already.
+boolean isCompressed = (serviceId == ClockedNetwork.SERVICE_ID || serviceId == DEFAULT_SERVICE_ID) && (credentials.hasTls() || !address.getAddress().isLoopbackAddress());
+ChannelFuture attempt =
         new Bootstrap()
             .group(loop.getNettyLoop())
             .channel(NettyEventLoop.getSocketChannelClass())
@@ -136,9 +145,9 @@ public final class NettyNetwork implements Network {
           if (attempt.isSuccess()) {
             attempt
                 .channel()
-                .writeAndFlush(PreambleHandler.encodePreamble(credentials.hasTls(), serviceId));
+                .writeAndFlush(PreambleHandler.encodePreamble(credentials.hasTls(), isCompressed, serviceId));
             new FramedConnection(attempt.channel(), loop, listener, credentials, versions, true)
-                .start();
+                .start(isCompressed);
           } else {
             loop.execute(listener::onClosed);
           }

@@ -20,13 +20,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Reads the 8 bytes that precede TLS and framing on an accepted connection, then moves the channel
  * to the loop of the requested service. The preamble is a magic number, the transport version (16
- * bits), a TLS flag and the service ID.
+ * bits), flags for TLS and compression, and the service ID.
  */
 final class PreambleHandler extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(PreambleHandler.class);
   private static final int MAGIC = 0x4C534844; // "LSHD"
   private static final short VERSION = Frame.PROTOCOL_VERSION;
-  private static final int PREAMBLE_BYTES = 8;
+  private static final int TLS_FLAG = 1; private static final int COMPRESSION_FLAG = 2; private static final int PREAMBLE_BYTES = 8;
   private static final int TIMEOUT_SECONDS = 10;
 
   private final NodeCredentials credentials;
@@ -44,11 +44,13 @@ final class PreambleHandler extends ChannelInboundHandlerAdapter {
     this.services = services;
   }
 
-  static ByteBuf encodePreamble(boolean hasTls, int serviceId) {
+  static ByteBuf encodePreamble(boolean hasTls, int serviceId) { return encodePreamble(hasTls, /* isCompressed= */ false, serviceId); }
+
+static ByteBuf encodePreamble(boolean hasTls, boolean isCompressed, int serviceId) {
     return Unpooled.buffer(PREAMBLE_BYTES)
         .writeInt(MAGIC)
         .writeShort(VERSION)
-        .writeBoolean(hasTls)
+        .writeByte((hasTls ? TLS_FLAG : 0) | (isCompressed ? COMPRESSION_FLAG : 0))
         .writeByte(serviceId);
   }
 
@@ -96,7 +98,7 @@ final class PreambleHandler extends ChannelInboundHandlerAdapter {
                                     credentials,
                                     versions,
                                     false)
-                                .start();
+                                .start((preamble.get(6) & COMPRESSION_FLAG) != 0);
                             channel
                                 .pipeline()
                                 .fireChannelRead(Unpooled.wrappedBuffer(remainder))
@@ -107,7 +109,7 @@ final class PreambleHandler extends ChannelInboundHandlerAdapter {
   }
 
   private NettyNetwork.@Nullable Service findService(Channel channel) {
-    boolean hasTls = preamble.get(6) != 0;
+    boolean hasTls = (preamble.get(6) & TLS_FLAG) != 0;
     if (preamble.getInt(0) != MAGIC) {
       LOGGER.warn("Refused {}: it is not a Leasehold node", channel.remoteAddress());
     } else if (preamble.getShort(4) != VERSION) {

@@ -128,7 +128,9 @@ final class Scheduler {
     }
   }
 
-  boolean isSliceOver() {
+  boolean hasPendingInputs() { return !inputQueue.isEmpty() || !commandQueue.isEmpty(); }
+
+boolean isSliceOver() {
     return clock.getNanoTime() - sliceEndNanos >= 0;
   }
 
@@ -153,7 +155,7 @@ final class Scheduler {
     clock.refresh();
     isSliceRequested = hasWork();
     if (isSliceRequested) {
-      // Netty runs a task that resubmits itself for up to 1 s without polling its sockets.
+      // A timer, unlike a task, lets the loop run all that is waiting.
       loop.schedule(0, slice);
     } else {
       busyNanos += clock.getNanoTime() - busySinceNanos;
@@ -162,7 +164,7 @@ final class Scheduler {
   }
 
   private void runRound(Tasks current) {
-    if (inputQueue.isEmpty() && commandQueue.isEmpty()) {
+    if (!hasPendingInputs()) {
       runWithoutInputs(current);
       return;
     }
@@ -229,9 +231,7 @@ final class Scheduler {
   }
 
   private boolean hasWork() {
-    return !inputQueue.isEmpty()
-        || !commandQueue.isEmpty()
-        || (mayFillIdleTime && !wakeQueue.isEmpty())
+    return hasPendingInputs() || (mayFillIdleTime && !wakeQueue.isEmpty())
         || !recoveryQueue.isEmpty();
   }
 

@@ -1,6 +1,5 @@
 package dev.leasehold.store.shard.leader;
 
-import java.util.concurrent.atomic.LongAdder;
 import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.transport.DurationSum;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -28,7 +27,7 @@ final class LeaderMetrics {
   final DurationSum receiveDelays = new DurationSum();
 
   final DurationSum timerDelays = new DurationSum();
-  final LongAdder receivedMessageCount = new LongAdder(); long appliedRecordCount;
+   long appliedRecordCount;
 
 LeaderMetrics(ShardContext context, ShardState state, Proposer proposer, Placement placement, CallDispatcher calls) {
  this.state = state;
@@ -42,9 +41,7 @@ LeaderMetrics(ShardContext context, ShardState state, Proposer proposer, Placeme
         tags,
         proposer.commitTimes);
     addTimer("leasehold.hop", "Stages of a frame", tags.and("stage", "sequencer_queue"), receiveDelays);
-    addCounter(
-        "leasehold.shard.frames.received",
-        "Messages from clients", _ -> receivedMessageCount.sum());
+    
     
     addGauge(
         "leasehold.shard.backlog.bytes",

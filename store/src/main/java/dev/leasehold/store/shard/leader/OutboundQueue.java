@@ -46,8 +46,8 @@ final class OutboundQueue {
     }
   }
 
-  /** Lets the socket thread take the items that were added so far. Returns how many are new. */
-  int publishItems() { int count = (int) (addedCount - publishedCount); publishedCount = addedCount; return count; }
+  /** Lets the socket thread take the items that were added so far. */
+void publishItems() { publishedCount = addedCount; }
 
   /** Removes the published items. Runs on the socket thread. */
   void takeItems(ItemConsumer consumer) {

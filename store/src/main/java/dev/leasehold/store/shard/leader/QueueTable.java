@@ -1,7 +1,8 @@
 package dev.leasehold.store.shard.leader;
 
+import java.util.Arrays;
+import dev.leasehold.store.shard.state.HeaderTable;
 import dev.leasehold.store.shard.state.ObjectTable;
-import dev.leasehold.store.shard.state.Rows;
 import dev.leasehold.protocol.shard.TurnInput;
 
 /**
@@ -16,8 +17,8 @@ final class QueueTable implements ObjectTable.HandleUser {
   private static final int MIN_WINDOW_BYTES_PER_MESSAGE = WINDOW_BYTES / 1024;
   private static final PlacementState[] PLACEMENT_STATES = PlacementState.values();
 
-  // The first word of a row, and the halves of the others.
-  private static final int EPOCH = 0;
+  // The fields of a row.
+private static final int EPOCH_LOW = 0; private static final int EPOCH_HIGH = 1;
   private static final int SESSION_NUMBER = 2;
   private static final int FIRST = 3;
   private static final int LAST = 4;
@@ -33,13 +34,13 @@ final class QueueTable implements ObjectTable.HandleUser {
   /** One for each kind of message. */
   private static final int HAS_BACKLOG = 13;
 
-  private static final int WORD_COUNT = 8;
+  private static final int FIELD_COUNT = 16;
 
   final InputPool inputs = new InputPool();
-  private final Rows rows = new Rows(WORD_COUNT);
+  private int[] rows = {};
 
   @Override
-  public void ensureCapacity(int handleCount) { rows.ensureCapacity(handleCount); }
+  public void ensureCapacity(int handleCount) { rows = Arrays.copyOf(rows, getIndex(handleCount, 0)); }
 
   @Override
   public boolean isPinned(int handle) { return hasInput(handle) || getPlacementState(handle) != PlacementState.NONE; }
@@ -48,32 +49,32 @@ final class QueueTable implements ObjectTable.HandleUser {
 
   boolean hasBacklog(int handle) { return hasBacklog(handle, InputPool.REQUEST) || hasBacklog(handle, InputPool.CONTINUATION); }
 
-  boolean hasBacklog(int handle, int kind) { return rows.getInt(handle, HAS_BACKLOG + kind) != 0; }
+  boolean hasBacklog(int handle, int kind) { return getField(handle, HAS_BACKLOG + kind) != 0; }
 
-  void setHasBacklog(int handle, int kind, boolean hasBacklog) { rows.setInt(handle, HAS_BACKLOG + kind, hasBacklog ? 1 : 0); }
+  void setHasBacklog(int handle, int kind, boolean hasBacklog) { setField(handle, HAS_BACKLOG + kind, hasBacklog ? 1 : 0); }
 
-  PlacementState getPlacementState(int handle) { return PLACEMENT_STATES[rows.getInt(handle, PLACEMENT_STATE)]; }
+  PlacementState getPlacementState(int handle) { return PLACEMENT_STATES[getField(handle, PLACEMENT_STATE)]; }
 
-  void setPlacementState(int handle, PlacementState state) { rows.setInt(handle, PLACEMENT_STATE, state.ordinal()); }
+  void setPlacementState(int handle, PlacementState state) { setField(handle, PLACEMENT_STATE, state.ordinal()); }
 
   /** Returns the session that was granted the current lease, which may have closed since, or 0. */
-  int getSessionNumber(int handle) { return rows.getInt(handle, SESSION_NUMBER); }
+  int getSessionNumber(int handle) { return getField(handle, SESSION_NUMBER); }
 
-  long getEpoch(int handle) { return rows.getLong(handle, EPOCH); }
+  long getEpoch(int handle) { return ((long) getField(handle, EPOCH_HIGH) << Integer.SIZE) | Integer.toUnsignedLong(getField(handle, EPOCH_LOW)); }
 
-  int getFirst(int handle) { return rows.getInt(handle, FIRST); }
+  int getFirst(int handle) { return getField(handle, FIRST); }
 
-  int getFirstUndelivered(int handle) { return rows.getInt(handle, FIRST_UNDELIVERED); }
+  int getFirstUndelivered(int handle) { return getField(handle, FIRST_UNDELIVERED); }
 
-  int getSize(int handle) { return rows.getInt(handle, SIZE); }
+  int getSize(int handle) { return getField(handle, SIZE); }
 
-  int getUndeliveredContinuationCount(int handle) { return rows.getInt(handle, UNDELIVERED_CONTINUATION_COUNT); }
+  int getUndeliveredContinuationCount(int handle) { return getField(handle, UNDELIVERED_CONTINUATION_COUNT); }
 
   /** Returns the number of listed messages that are in storage. */
-  int getStoredCount(int handle) { return rows.getInt(handle, STORED_COUNT); }
+  int getStoredCount(int handle) { return getField(handle, STORED_COUNT); }
 
   /** Returns the part of a window that the listed inputs of {@code kind} take. */
-  int getKindBytes(int handle, int kind) { return rows.getInt(handle, KIND_BYTES + kind); }
+  int getKindBytes(int handle, int kind) { return getField(handle, KIND_BYTES + kind); }
 
   /** Makes every input undelivered, and returns the size of those that were delivered. */
   long setSession(int handle, int sessionNumber, long epoch) {
@@ -83,9 +84,9 @@ final class QueueTable implements ObjectTable.HandleUser {
       countUndelivered(handle, input, 1);
       byteCount += inputs.getByteCount(input);
     }
-    rows.setInt(handle, FIRST_UNDELIVERED, getFirst(handle));
-    rows.setInt(handle, SESSION_NUMBER, sessionNumber);
-    rows.setLong(handle, EPOCH, epoch);
+    setField(handle, FIRST_UNDELIVERED, getFirst(handle));
+    setField(handle, SESSION_NUMBER, sessionNumber);
+    setField(handle, EPOCH_LOW, (int) epoch); setField(handle, EPOCH_HIGH, (int) (epoch >>> Integer.SIZE));
     return byteCount;
   }
 
@@ -93,10 +94,10 @@ final class QueueTable implements ObjectTable.HandleUser {
 
   /** Inserts an undelivered input before {@code successor}, which is undelivered too. */
   void insertInput(int handle, int input, int successor) {
-    linkInputs(handle, successor == InputPool.NONE ? rows.getInt(handle, LAST) : inputs.getPrevious(successor), input);
+    linkInputs(handle, successor == InputPool.NONE ? getField(handle, LAST) : inputs.getPrevious(successor), input);
     linkInputs(handle, input, successor);
     if (getFirstUndelivered(handle) == successor) {
-      rows.setInt(handle, FIRST_UNDELIVERED, input);
+      setField(handle, FIRST_UNDELIVERED, input);
     }
     countInput(handle, input, 1);
     countUndelivered(handle, input, 1);
@@ -106,7 +107,7 @@ final class QueueTable implements ObjectTable.HandleUser {
     if (!inputs.isDelivered(input)) {
       countUndelivered(handle, input, -1);
       if (input == getFirstUndelivered(handle)) {
-        rows.setInt(handle, FIRST_UNDELIVERED, inputs.getNext(input));
+        setField(handle, FIRST_UNDELIVERED, inputs.getNext(input));
       }
     }
     linkInputs(handle, inputs.getPrevious(input), inputs.getNext(input));
@@ -116,7 +117,7 @@ final class QueueTable implements ObjectTable.HandleUser {
   /** Marks the first undelivered input as delivered, and returns it. */
   int takeUndelivered(int handle) {
     int input = getFirstUndelivered(handle);
-    rows.setInt(handle, FIRST_UNDELIVERED, inputs.getNext(input));
+    setField(handle, FIRST_UNDELIVERED, inputs.getNext(input));
     inputs.setDelivered(input, true);
     countUndelivered(handle, input, -1);
     return input;
@@ -125,28 +126,36 @@ final class QueueTable implements ObjectTable.HandleUser {
   /** Drops the reference of a listed message to its batch. */
   void markStored(int input, TurnInput.MessageId id) {
     inputs.markStored(input, id);
-    rows.addInt(inputs.getHandle(input), STORED_COUNT, 1);
+    addToField(inputs.getHandle(input), STORED_COUNT, 1);
   }
 
-  private void linkInputs(int handle, int first, int second) {
+  private static int getIndex(int handle, int field) { return HeaderTable.PADDING_BYTES / Integer.BYTES + handle * FIELD_COUNT + field; }
+
+private int getField(int handle, int field) { return rows[getIndex(handle, field)]; }
+
+private void setField(int handle, int field, int value) { rows[getIndex(handle, field)] = value; }
+
+private void addToField(int handle, int field, int difference) { rows[getIndex(handle, field)] += difference; }
+
+private void linkInputs(int handle, int first, int second) {
     inputs.linkInputs(first, second);
     if (first == InputPool.NONE) {
-      rows.setInt(handle, FIRST, second);
+      setField(handle, FIRST, second);
     }
     if (second == InputPool.NONE) {
-      rows.setInt(handle, LAST, first);
+      setField(handle, LAST, first);
     }
   }
 
   private void countInput(int handle, int input, int sign) {
-    rows.addInt(handle, SIZE, sign);
-    rows.addInt(handle, KIND_BYTES + inputs.getKind(input), sign * Math.max(MIN_WINDOW_BYTES_PER_MESSAGE, inputs.getByteCount(input)));
+    addToField(handle, SIZE, sign);
+    addToField(handle, KIND_BYTES + inputs.getKind(input), sign * Math.max(MIN_WINDOW_BYTES_PER_MESSAGE, inputs.getByteCount(input)));
     if (inputs.isStored(input)) {
-      rows.addInt(handle, STORED_COUNT, sign);
+      addToField(handle, STORED_COUNT, sign);
     }
   }
 
   private void countUndelivered(int handle, int input, int sign) {
-    rows.addInt(handle, UNDELIVERED_CONTINUATION_COUNT, sign * (inputs.getKind(input) & InputPool.CONTINUATION));
+    addToField(handle, UNDELIVERED_CONTINUATION_COUNT, sign * (inputs.getKind(input) & InputPool.CONTINUATION));
   }
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.state;
 
+import java.util.Arrays;
 import java.nio.LongBuffer;
 
 import org.jspecify.annotations.Nullable;
@@ -64,21 +65,22 @@ public final class HeaderTable {
   /** An object with one of these flags runs no script. */
   public static final int BLOCKED = QUARANTINED | ObjectFlags.MIGRATION_FAILED;
 
-  private final Rows hot = new Rows(HOT_WORD_COUNT);
-  private final Rows cold = new Rows(COLD_WORD_COUNT);
+    /** A large array starts a heap region. Its header and this padding fill a cache line. */
+  public static final int PADDING_BYTES = 48;
+
+  private long[] hot = {};
+  private long[] cold = {};
 
   HeaderTable(int capacity) {
     ensureCapacity(capacity);
   }
 
   void ensureCapacity(int handleCount) {
-    hot.ensureCapacity(handleCount);
-    cold.ensureCapacity(handleCount);
+    hot = Arrays.copyOf(hot, getHotIndex(handleCount)); cold = Arrays.copyOf(cold, Math.multiplyExact(handleCount, COLD_WORD_COUNT));
   }
 
   void clearHeader(int handle) {
-    hot.clearRow(handle);
-    cold.clearRow(handle);
+    Arrays.fill(hot, getHotIndex(handle), getHotIndex(handle + 1), 0); Arrays.fill(cold, handle * COLD_WORD_COUNT, (handle + 1) * COLD_WORD_COUNT, 0);
   }
 
   /** Fills an empty header from its stored form. */
@@ -94,49 +96,49 @@ public final class HeaderTable {
     setWakeTimeMillis(handle, header.wakeTimeMillis());
     setEventCount(handle, header.eventCount());
     setFailureCount(handle, header.failureCount());
-    cold.setLong(handle, FIRST_SEGMENT, row.firstSegment());
-    cold.setLong(handle, CURRENT_SEGMENT, row.endSegment());
-    cold.setLong(handle, SNAPSHOT_SEGMENT, row.snapshotSegment());
-    cold.setLong(handle, LENGTH_BEFORE_SEGMENT, row.logLength());
-    cold.setLong(handle, LENGTH_BEFORE_SNAPSHOT, row.lengthBeforeSnapshot());
+    setCold(handle, FIRST_SEGMENT, row.firstSegment());
+    setCold(handle, CURRENT_SEGMENT, row.endSegment());
+    setCold(handle, SNAPSHOT_SEGMENT, row.snapshotSegment());
+    setCold(handle, LENGTH_BEFORE_SEGMENT, row.logLength());
+    setCold(handle, LENGTH_BEFORE_SNAPSHOT, row.lengthBeforeSnapshot());
     recordSavedKeys(handle);
   }
 
-  public long getVersion(int handle) { return hot.getLong(handle, VERSION); }
+  public long getVersion(int handle) { return getHot(handle, VERSION); }
 
-  void setVersion(int handle, long version) { hot.setLong(handle, VERSION, version); }
+  void setVersion(int handle, long version) { setHot(handle, VERSION, version); }
 
-  long getTickNumber(int handle) { return hot.getLong(handle, TICK_NUMBER); }
+  long getTickNumber(int handle) { return getHot(handle, TICK_NUMBER); }
 
-  void setTickNumber(int handle, long tickNumber) { hot.setLong(handle, TICK_NUMBER, tickNumber); }
+  void setTickNumber(int handle, long tickNumber) { setHot(handle, TICK_NUMBER, tickNumber); }
 
-  long getWakeTimeMillis(int handle) { return hot.getLong(handle, WAKE_TIME_MILLIS); }
+  long getWakeTimeMillis(int handle) { return getHot(handle, WAKE_TIME_MILLIS); }
 
-  void setWakeTimeMillis(int handle, long timeMillis) { hot.setLong(handle, WAKE_TIME_MILLIS, timeMillis); }
+  void setWakeTimeMillis(int handle, long timeMillis) { setHot(handle, WAKE_TIME_MILLIS, timeMillis); }
 
-  public long getEpoch(int handle) { return hot.getLong(handle, EPOCH); }
+  public long getEpoch(int handle) { return getHot(handle, EPOCH); }
 
-  void setEpoch(int handle, long epoch) { hot.setLong(handle, EPOCH, epoch); }
+  void setEpoch(int handle, long epoch) { setHot(handle, EPOCH, epoch); }
 
   /** Returns the ID of the registration that holds the lease, or 0. */
-  public long getOwnerId(int handle) { return hot.getLong(handle, OWNER_ID); }
+  public long getOwnerId(int handle) { return getHot(handle, OWNER_ID); }
 
-  void setOwnerId(int handle, long registrationId) { hot.setLong(handle, OWNER_ID, registrationId); }
+  void setOwnerId(int handle, long registrationId) { setHot(handle, OWNER_ID, registrationId); }
 
   public boolean isLeasedTo(int handle, long registrationId, long expectedEpoch) {
     return registrationId != 0 && getOwnerId(handle) == registrationId && getEpoch(handle) == expectedEpoch;
   }
 
-  int getRelease(int handle) { return hot.getInt(handle, RELEASE); }
+  int getRelease(int handle) { return getHalf(handle, RELEASE); }
 
-  void setRelease(int handle, int release) { hot.setInt(handle, RELEASE, release); }
+  void setRelease(int handle, int release) { setHalf(handle, RELEASE, release); }
 
   /** Returns the {@link ObjectFlags}. */
-  int getFlags(int handle) { return hot.getInt(handle, FLAGS) & ~INTERNAL_FLAGS; }
+  int getFlags(int handle) { return getHalf(handle, FLAGS) & ~INTERNAL_FLAGS; }
 
   void setFlags(int handle, int flags) { replaceFlags(handle, ~INTERNAL_FLAGS, flags); }
 
-  public boolean hasAnyFlag(int handle, int mask) { return (hot.getInt(handle, FLAGS) & mask) != 0; }
+  public boolean hasAnyFlag(int handle, int mask) { return (getHalf(handle, FLAGS) & mask) != 0; }
 
   void setQuarantined(int handle, boolean isQuarantined) { replaceFlags(handle, QUARANTINED, isQuarantined ? QUARANTINED : 0); }
 
@@ -144,67 +146,67 @@ public final class HeaderTable {
   boolean isResident(int handle) { return getOwnerId(handle) != 0 || hasAnyFlag(handle, PENDING_WORK | BLOCKED); }
 
   int getFailureCount(int handle) {
-    return hasAnyFlag(handle, HAS_FAILURES) ? (int) cold.getLong(handle, FAILURE_COUNT) : 0;
+    return hasAnyFlag(handle, HAS_FAILURES) ? (int) getCold(handle, FAILURE_COUNT) : 0;
   }
 
   void setFailureCount(int handle, int failureCount) {
     replaceFlags(handle, HAS_FAILURES, failureCount == 0 ? 0 : HAS_FAILURES);
     if (failureCount != 0) {
-      cold.setLong(handle, FAILURE_COUNT, failureCount);
+      setCold(handle, FAILURE_COUNT, failureCount);
     }
   }
 
   /** Returns the number of the checkpoint that contains, or will contain, the latest change. */
-  int getModifiedGeneration(int handle) { return hot.getInt(handle, MODIFIED_GENERATION); }
+  int getModifiedGeneration(int handle) { return getHalf(handle, MODIFIED_GENERATION); }
 
-  void setModifiedGeneration(int handle, int generation) { hot.setInt(handle, MODIFIED_GENERATION, generation); }
+  void setModifiedGeneration(int handle, int generation) { setHalf(handle, MODIFIED_GENERATION, generation); }
 
-  long getEventCount(int handle) { return cold.getLong(handle, EVENT_COUNT); }
+  long getEventCount(int handle) { return getCold(handle, EVENT_COUNT); }
 
-  void setEventCount(int handle, long eventCount) { cold.setLong(handle, EVENT_COUNT, eventCount); }
+  void setEventCount(int handle, long eventCount) { setCold(handle, EVENT_COUNT, eventCount); }
 
-  long getLastEvent(int handle) { return cold.getLong(handle, LAST_EVENT); }
+  long getLastEvent(int handle) { return getCold(handle, LAST_EVENT); }
 
   /** Adds an event to {@code events}, tagged with its number. */
   void appendEvent(int handle, Arena events, byte[] payload) {
     long number = getEventCount(handle) + 1;
     setEventCount(handle, number);
-    cold.setLong(handle, LAST_EVENT, events.append(getLastEvent(handle), number, payload));
+    setCold(handle, LAST_EVENT, events.append(getLastEvent(handle), number, payload));
   }
 
-  long getLastFragment(int handle) { return hot.getLong(handle, LAST_FRAGMENT); }
+  long getLastFragment(int handle) { return getHot(handle, LAST_FRAGMENT); }
 
-  long getFirstSegment(int handle) { return cold.getLong(handle, FIRST_SEGMENT); }
+  long getFirstSegment(int handle) { return getCold(handle, FIRST_SEGMENT); }
 
   /** Returns the number above that of the last segment with data. */
   long getEndSegment(int handle) {
-    return cold.getLong(handle, CURRENT_SEGMENT) + Integer.signum(hot.getInt(handle, SEGMENT_LENGTH));
+    return getCold(handle, CURRENT_SEGMENT) + Integer.signum(getHalf(handle, SEGMENT_LENGTH));
   }
 
   long getLogLength(int handle) {
-    return cold.getLong(handle, LENGTH_BEFORE_SEGMENT) + hot.getInt(handle, SEGMENT_LENGTH);
+    return getCold(handle, LENGTH_BEFORE_SEGMENT) + getHalf(handle, SEGMENT_LENGTH);
   }
 
   /** Appends to the log and applies the snapshot bits of {@code recordFlags}. */
   void appendLog(int handle, Arena arena, byte[] source, int offset, int length, int recordFlags) {
     if ((recordFlags & ObjectFlags.BEGIN_SNAPSHOT) != 0) {
       endSegment(handle);
-      cold.setLong(handle, SNAPSHOT_SEGMENT, getEndSegment(handle));
-      cold.setLong(handle, LENGTH_BEFORE_SNAPSHOT, getLogLength(handle));
+      setCold(handle, SNAPSHOT_SEGMENT, getEndSegment(handle));
+      setCold(handle, LENGTH_BEFORE_SNAPSHOT, getLogLength(handle));
     }
     if (length > 0) {
-      int segmentLength = hot.getInt(handle, SEGMENT_LENGTH);
-      hot.setLong(handle, LAST_FRAGMENT, arena.append(getLastFragment(handle), segmentLength, source, offset, length));
-      hot.setInt(handle, SEGMENT_LENGTH, segmentLength + length);
+      int segmentLength = getHalf(handle, SEGMENT_LENGTH);
+      setHot(handle, LAST_FRAGMENT, arena.append(getLastFragment(handle), segmentLength, source, offset, length));
+      setHalf(handle, SEGMENT_LENGTH, segmentLength + length);
       if (segmentLength + length >= MAX_SEGMENT_BYTES) {
         endSegment(handle);
       }
     }
     if ((recordFlags & ObjectFlags.END_SNAPSHOT) != 0) {
-      cold.setLong(handle, FIRST_SEGMENT, cold.getLong(handle, SNAPSHOT_SEGMENT));
-      cold.setLong(handle, LENGTH_BEFORE_SEGMENT,
-          cold.getLong(handle, LENGTH_BEFORE_SEGMENT) - cold.getLong(handle, LENGTH_BEFORE_SNAPSHOT));
-      cold.setLong(handle, LENGTH_BEFORE_SNAPSHOT, 0);
+      setCold(handle, FIRST_SEGMENT, getCold(handle, SNAPSHOT_SEGMENT));
+      setCold(handle, LENGTH_BEFORE_SEGMENT,
+          getCold(handle, LENGTH_BEFORE_SEGMENT) - getCold(handle, LENGTH_BEFORE_SNAPSHOT));
+      setCold(handle, LENGTH_BEFORE_SNAPSHOT, 0);
     }
   }
 
@@ -216,44 +218,59 @@ public final class HeaderTable {
   /** Copies the object's part of a checkpoint, for {@link #readChange} of another table. */
   void captureRows(int handle, LongBuffer target) {
     endSegment(handle);
-    hot.writeRow(handle, target);
-    cold.writeRow(handle, target);
+    target.put(hot, getHotIndex(handle), HOT_WORD_COUNT).put(cold, handle * COLD_WORD_COUNT, COLD_WORD_COUNT);
     recordSavedKeys(handle);
   }
 
   /** Interprets the result of {@link #captureRows}. It overwrites this table's first header. */
   ObjectChange readChange(LongBuffer source, String objectId, @Nullable Quarantine quarantine) {
-    hot.readRow(0, source);
-    cold.readRow(0, source);
+    source.get(hot, getHotIndex(0), HOT_WORD_COUNT).get(cold, 0, COLD_WORD_COUNT);
     return new ObjectChange(
         objectId,
         new StoredObject.Row(toHeader(0, objectId, quarantine), getOwnerId(0), getFirstSegment(0), getEndSegment(0),
-            cold.getLong(0, SNAPSHOT_SEGMENT), getLogLength(0), cold.getLong(0, LENGTH_BEFORE_SNAPSHOT)),
+            getCold(0, SNAPSHOT_SEGMENT), getLogLength(0), getCold(0, LENGTH_BEFORE_SNAPSHOT)),
         getLastFragment(0),
-        cold.getLong(0, SAVED_FIRST_SEGMENT),
-        Math.min(cold.getLong(0, SAVED_END_SEGMENT), getFirstSegment(0)),
-        cold.getLong(0, SAVED_AS_RESIDENT) != 0,
+        getCold(0, SAVED_FIRST_SEGMENT),
+        Math.min(getCold(0, SAVED_END_SEGMENT), getFirstSegment(0)),
+        getCold(0, SAVED_AS_RESIDENT) != 0,
         isResident(0),
-        cold.getLong(0, SAVED_TIMER_MILLIS),
+        getCold(0, SAVED_TIMER_MILLIS),
         getIndexedTimerMillis(0));
   }
 
   private long getIndexedTimerMillis(int handle) { return isResident(handle) ? 0 : getWakeTimeMillis(handle); }
 
   private void recordSavedKeys(int handle) {
-    cold.setLong(handle, SAVED_FIRST_SEGMENT, getFirstSegment(handle));
-    cold.setLong(handle, SAVED_END_SEGMENT, getEndSegment(handle));
-    cold.setLong(handle, SAVED_TIMER_MILLIS, getIndexedTimerMillis(handle));
-    cold.setLong(handle, SAVED_AS_RESIDENT, isResident(handle) ? 1 : 0);
+    setCold(handle, SAVED_FIRST_SEGMENT, getFirstSegment(handle));
+    setCold(handle, SAVED_END_SEGMENT, getEndSegment(handle));
+    setCold(handle, SAVED_TIMER_MILLIS, getIndexedTimerMillis(handle));
+    setCold(handle, SAVED_AS_RESIDENT, isResident(handle) ? 1 : 0);
   }
 
   private void endSegment(int handle) {
-    cold.setLong(handle, CURRENT_SEGMENT, getEndSegment(handle));
-    cold.setLong(handle, LENGTH_BEFORE_SEGMENT, getLogLength(handle));
-    hot.setInt(handle, SEGMENT_LENGTH, 0);
+    setCold(handle, CURRENT_SEGMENT, getEndSegment(handle));
+    setCold(handle, LENGTH_BEFORE_SEGMENT, getLogLength(handle));
+    setHalf(handle, SEGMENT_LENGTH, 0);
   }
 
   private void replaceFlags(int handle, int mask, int flags) {
-    hot.setInt(handle, FLAGS, (hot.getInt(handle, FLAGS) & ~mask) | (flags & mask));
-  }
+    setHalf(handle, FLAGS, (getHalf(handle, FLAGS) & ~mask) | (flags & mask)); }
+
+private static int getHotIndex(int handle) { return PADDING_BYTES / Long.BYTES + handle * HOT_WORD_COUNT; }
+
+private long getHot(int handle, int word) { return hot[getHotIndex(handle) + word]; }
+
+private void setHot(int handle, int word, long value) { hot[getHotIndex(handle) + word] = value; }
+
+/** {@code half} is twice the word's number, plus 1 for its upper half. */
+private int getHalf(int handle, int half) { return (int) (getHot(handle, half >> 1) >> ((half & 1) * Integer.SIZE)); }
+
+private void setHalf(int handle, int half, int value) {
+  long difference = Integer.toUnsignedLong(getHalf(handle, half) ^ value);
+  hot[getHotIndex(handle) + (half >> 1)] ^= difference << ((half & 1) * Integer.SIZE);
+}
+
+private long getCold(int handle, int word) { return cold[handle * COLD_WORD_COUNT + word]; }
+
+private void setCold(int handle, int word, long value) { cold[handle * COLD_WORD_COUNT + word] = value; }
 }

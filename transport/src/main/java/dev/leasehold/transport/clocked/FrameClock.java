@@ -1,0 +1,117 @@
+package dev.leasehold.transport.clocked;
+
+import dev.leasehold.transport.EventLoop;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * The batching rule of a store node: it sends each worker at most one frame per period, and each
+ * frame permits one back. Thread-safe.
+ *
+ * <p>A frame costs packets, system calls and wake-ups whatever it holds. A longer period therefore
+ * shortens the queues in the network and before the sequencer, but each hop of a call waits for half
+ * of it. Keeping the period at a multiple of the queueing delay balances the two without a model of
+ * the hardware, and stays small if a delay does not depend on the period. On a nearly idle node it is
+ * 0. See journal/clocked-connection.md.
+ */
+public final class FrameClock {
+  private static final long UPDATE_INTERVAL_NANOS = 20_000_000;
+
+  /** Up to this rate, frames cost too little to be delayed. */
+  private static final int IDLE_FRAMES_PER_SECOND = Integer.getInteger("trial.idleRate", 4_000);
+
+  /** Above that rate, the period grows to at least this, which is less than a commit takes. */
+  private static final long BUSY_PERIOD_NANOS = Integer.getInteger("trial.busyMicros", 2_000) * 1000L;
+
+  private static final long MAX_PERIOD_NANOS = 100_000_000;
+  private static final long MIN_STEP_NANOS = 20_000;
+  private static final int PERIOD_PER_DELAY = Integer.getInteger("trial.periodPerDelay", 3);
+  private static final int STEP_DIVISOR = 10;
+
+  /** No permit is given while a sequencer is this far behind, which bounds its queue. */
+  private static final long MAX_SEQUENCER_DELAY_NANOS = 100_000_000;
+
+  private final List<DelayProbe> probes;
+  private final LongAdder sentCount = new LongAdder();
+  private final LongAdder receivedCount = new LongAdder();
+
+  /** The number of round trips with a high queueing delay, minus the number of the others. */
+  private final LongAdder delayBalance = new LongAdder();
+
+  private volatile long periodNanos;
+  private volatile boolean isPermitWithheld;
+  private volatile long updateNanos;
+  private long previousSentCount;
+
+  /** Measures how long a task waits for one loop. */
+  private static final class DelayProbe {
+    private final EventLoop loop;
+    private long startNanos;
+    private volatile long delayNanos;
+    private volatile boolean isWaiting;
+
+    DelayProbe(EventLoop loop) { this.loop = loop; }
+
+    long measureDelayNanos(long nowNanos) {
+      if (isWaiting) {
+        return nowNanos - startNanos;
+      }
+      // A result from before an idle period says nothing.
+      long latestNanos = nowNanos - startNanos - delayNanos > 2 * UPDATE_INTERVAL_NANOS ? 0 : delayNanos;
+      isWaiting = true;
+      startNanos = nowNanos;
+      loop.execute(() -> { delayNanos = loop.getNanoTime() - nowNanos; isWaiting = false; });
+      return latestNanos;
+    }
+  }
+
+  /** {@code sequencers} are the loops that handle the workers' messages. */
+  public FrameClock(List<? extends EventLoop> sequencers) {
+    probes = sequencers.stream().map(DelayProbe::new).toList();
+    updateNanos = sequencers.getFirst().getNanoTime();
+  }
+
+  public long getPeriodNanos() { return periodNanos; }
+
+  public long getSentCount() { return sentCount.sum(); }
+
+  public long getReceivedCount() { return receivedCount.sum(); }
+
+  /** {@code delayNanos} is the frame's round trip minus the least of its connection. */
+  void countReceivedFrame(long delayNanos) {
+    receivedCount.increment();
+    delayBalance.add(isHigh(delayNanos) ? 1 : -1);
+  }
+
+  /** Returns whether the frame carries a permit. */
+  boolean countSentFrame(long nowNanos) {
+    sentCount.increment();
+    if (nowNanos - updateNanos >= UPDATE_INTERVAL_NANOS) {
+      updatePeriod(nowNanos);
+    }
+    return !isPermitWithheld;
+  }
+
+  private boolean isHigh(long delayNanos) { return PERIOD_PER_DELAY * delayNanos > periodNanos; }
+
+  private synchronized void updatePeriod(long nowNanos) {
+    long elapsedNanos = nowNanos - updateNanos;
+    if (elapsedNanos < UPDATE_INTERVAL_NANOS) {
+      return;
+    }
+    updateNanos = nowNanos;
+    long frameCount = sentCount.sum() - previousSentCount;
+    previousSentCount += frameCount;
+    long sequencerDelayNanos = 0;
+    for (DelayProbe probe : probes) {
+      sequencerDelayNanos = Math.max(sequencerDelayNanos, probe.measureDelayNanos(nowNanos));
+    }
+    isPermitWithheld = sequencerDelayNanos > MAX_SEQUENCER_DELAY_NANOS;
+    boolean isDelayed = delayBalance.sumThenReset() > 0 || sequencerDelayNanos > periodNanos;
+    boolean isBusy = frameCount * 1e9 > (double) IDLE_FRAMES_PER_SECOND * elapsedNanos;
+    long period = periodNanos;
+    long stepNanos = MIN_STEP_NANOS + period / STEP_DIVISOR;
+    long stepCount = isBusy && (isDelayed || period < BUSY_PERIOD_NANOS) ? 1 : -(elapsedNanos / UPDATE_INTERVAL_NANOS);
+    periodNanos = Math.clamp(period + stepCount * stepNanos, 0, MAX_PERIOD_NANOS);
+  }
+}
