@@ -56,7 +56,7 @@ public final class StoreNode implements AutoCloseable {
 /** One for each client loop, and a last one for lease renewals. */
 private final List<StoreServer> servers;
 
-private final FrameClock frameClock;
+private final FrameClock frameClock = new FrameClock(System::nanoTime);
   private final AtomicInteger clientCount = new AtomicInteger();
   private final AtomicInteger workerCount = new AtomicInteger(); private final NodeCoordinator coordinator;
   private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -83,7 +83,7 @@ private final FrameClock frameClock;
         Stream.concat(resources.getClientLoops().stream(), Stream.of(resources.getProbeLoop()))
             .map(loop -> new StoreServer(loop, config.clusterId(), config.shardCount(), addresses))
             .toList();
-    frameClock = new FrameClock(resources.getShardLoops()); coordinator = new NodeCoordinator(config, directory, resources, network, servers, errorHandler);
+     coordinator = new NodeCoordinator(config, directory, resources, network, servers, errorHandler);
   }
 
   /**
@@ -149,7 +149,7 @@ private final FrameClock frameClock;
       hosts.add(new GroupHost(groupId, loop, view -> factory.createStateMachine(context, view)));
     }
     servers.forEach(server -> hosts.forEach(server::addGroup));
-    coordinator.addGroups(hosts, meterRegistry); registerFrameMeters(meterRegistry);
+    coordinator.addGroups(hosts, meterRegistry); hosts.stream().filter(host -> host.getGroupId() != Frame.CONTROL_GROUP_ID).forEach(host -> frameClock.addSequencer(host::executeAfterMessages)); registerFrameMeters(meterRegistry);
 
     // Closing the loop closes the listener.
     network.listenForServices(config.listenAddress(), resources.getPeerLoop(), this::selectService);

@@ -25,6 +25,9 @@ default void sendAll(List<byte[]> frames) { frames.forEach(this::send); }
    */
   default void requestFrame(FrameSource source) { source.writeMessages(); }
 
+/** Returns whether the peer's latest frame reported a standing queue on the way to its sequencer. */
+default boolean isPeerCongested() { return false; }
+
 /** Returns the approximate size of the frames that wait in this process. */
   long getUnsentBytes();
 

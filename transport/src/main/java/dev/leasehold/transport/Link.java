@@ -24,7 +24,10 @@ default void requestFrame(FrameSource source) { source.writeMessages(); }
     return 0;
   }
 
-  /** At a leader's end, closes the connection with all its links. */
+  /** See {@link Connection#isPeerCongested}. */
+default boolean isPeerCongested() { return false; }
+
+/** At a leader's end, closes the connection with all its links. */
   default void closeConnection() {}
 
   /** Returns the link {@code linkId} to or from group {@code groupId} over {@code connection}. */
@@ -33,6 +36,8 @@ default void requestFrame(FrameSource source) { source.writeMessages(); }
 @Override public void send(Message message) { connection.send(Frame.CODEC.encode(new Frame(groupId, linkId, message))); }
 
 @Override public void requestFrame(FrameSource source) { connection.requestFrame(source); }
+
+@Override public boolean isPeerCongested() { return connection.isPeerCongested(); }
 };
   }
 

@@ -1,5 +1,7 @@
 package dev.leasehold.benchmark.store;
 
+import dev.leasehold.transport.clocked.ClockedNetwork;
+import dev.leasehold.transport.netty.NettyNetwork;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Network;
 import dev.leasehold.transport.netty.NettyEventLoop;
@@ -33,9 +35,9 @@ final class SyntheticFleet implements AutoCloseable {
     var worker =
         new SyntheticWorker(
             "synthetic-" + (workers.size() + 1),
-            new ClusterRouter(dataLoop, createDataNetwork(), stores.addresses()),
+            new ClusterRouter(dataLoop, createDataNetwork(dataLoop), stores.addresses()),
             new SyntheticRenewer(
-                new ClusterRouter(leaseLoop, stores.network(), stores.addresses())),
+                new ClusterRouter(leaseLoop, stores.network().selectService(NettyNetwork.LEASE_SERVICE_ID), stores.addresses())),
             link ->
                 new SyntheticRegistration(
                     link::send, new TurnGenerator(world, statistics, random), statistics));
@@ -63,8 +65,7 @@ final class SyntheticFleet implements AutoCloseable {
   }
 
   /** Returns the network for one worker's batches and deliveries. */
-  private Network createDataNetwork() {
-    return stores.network();
+  private Network createDataNetwork(NettyEventLoop loop) { return new ClockedNetwork(stores.network().selectService(ClockedNetwork.SERVICE_ID), loop);
   }
 
   private NettyEventLoop createLoop(String threadName) {

@@ -102,7 +102,7 @@ clientLoops = IntStream.range(0, Math.clamp(processorCount / 2, 1, CLIENT_LOOPS_
     return clientLoops;
   }
 
-  public List<NettyEventLoop> getShardLoops() { return groupLoops; }
+  
 
 public NettyEventLoop getGroupLoop(int groupId) {
     return groupId == Frame.CONTROL_GROUP_ID ? controlLoop : groupLoops.get(groupId % groupLoops.size());

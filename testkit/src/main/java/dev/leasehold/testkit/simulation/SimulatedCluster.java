@@ -414,7 +414,7 @@ SimulatedWorker worker = new SimulatedWorker(process, routerFactory.apply(proces
   }
 
   private void startStore(SimulatedProcess process, Supplier<ClusterRouter> routerFactory) {
-    StoreServer server = new StoreServer(process, "simulation", shards.size(), storeNames); List<EventLoop> sequencers = new ArrayList<>(); for (int shardId = 0; shardId < shards.size(); shardId++) {
+    StoreServer server = new StoreServer(process, "simulation", shards.size(), storeNames); FrameClock clock = new FrameClock(process::getNanoTime); for (int shardId = 0; shardId < shards.size(); shardId++) {
       ShardContext context =
           new ShardContext(
               shardId,
@@ -427,7 +427,7 @@ SimulatedWorker worker = new SimulatedWorker(process, routerFactory.apply(proces
       GroupHost host =
           new GroupHost(shardId, context.loop(), view -> createShard(process.name, context, view));
       shards.get(shardId).startReplica(process.name, host);
-      server.addGroup(host); sequencers.add(context.loop()); } FrameClock clock = new FrameClock(sequencers); network.listen(process.name + CLOCKED_SUFFIX, process, () -> new ClockedAcceptor(process, clock, server::createListener));
+      server.addGroup(host); clock.addSequencer(host::executeAfterMessages); } network.listen(process.name + CLOCKED_SUFFIX, process, () -> new ClockedAcceptor(process, clock, server::createListener));
     network.listen(process.name, process, server::createListener);
   }
 }

@@ -148,7 +148,7 @@ public final class ClockedAcceptor extends FrameReader {
     boolean hasPermit = clock.countSentFrame(nowNanos);
     long periodNanos = clock.getPeriodNanos();
     synchronized (this) {
-      buffer.sendFrame(requireNonNull(connection), FrameHeader.addTime(0, loop.getNanoTime()), (int) (periodNanos / 1000), hasPermit);
+      buffer.sendFrame(requireNonNull(connection), FrameHeader.addTime(0, loop.getNanoTime()), (int) (periodNanos / 1000), hasPermit, clock.isCongested());
     }
     owedPermitCount = hasPermit ? Math.max(0, owedPermitCount - 1) : owedPermitCount;
     long slotNanos = Long.highestOneBit(1 + periodNanos / TIMER_SLOTS_PER_PERIOD);

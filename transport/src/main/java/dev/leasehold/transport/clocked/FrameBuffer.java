@@ -26,8 +26,8 @@ final class FrameBuffer {
   void addOperation(long streamId, int kind) { operations.add(FrameHeader.encodeOperation(streamId, kind)); }
 
   /** Sends and removes all items. The other arguments are those of {@link FrameHeader}. */
-  void sendFrame(Connection connection, int timeMicros, int periodMicros, boolean hasPermit) {
-    messages.addFirst(FrameHeader.CODEC.encode(new FrameHeader(timeMicros, periodMicros, hasPermit, operations)));
+  void sendFrame(Connection connection, int timeMicros, int periodMicros, boolean hasPermit, boolean isCongested) {
+    messages.addFirst(FrameHeader.CODEC.encode(new FrameHeader(timeMicros, periodMicros, hasPermit, isCongested, operations)));
     connection.sendAll(messages);
     operations.clear();
     messages.clear();

@@ -1,6 +1,8 @@
 package dev.leasehold.transport.clocked;
 
-import dev.leasehold.transport.EventLoop;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -31,26 +33,31 @@ public final class FrameClock {
   /** No permit is given while a sequencer is this far behind, which bounds its queue. */
   private static final long MAX_SEQUENCER_DELAY_NANOS = 100_000_000;
 
-  private final List<DelayProbe> probes;
+  /** A queueing delay above this, at two updates in a row, is congestion. */
+private static final long CONGESTION_DELAY_NANOS = Integer.getInteger("trial.congestionMillis", 10) * 1_000_000L;
+
+private final LongSupplier nanoClock; private final List<DelayProbe> probes = new CopyOnWriteArrayList<>();
   private final LongAdder sentCount = new LongAdder();
   private final LongAdder receivedCount = new LongAdder();
 
   /** The number of round trips with a high queueing delay, minus the number of the others. */
   private final LongAdder delayBalance = new LongAdder();
 
-  private volatile long periodNanos;
+  /** As {@link #delayBalance}, for {@link #CONGESTION_DELAY_NANOS}. */
+private final LongAdder congestionBalance = new LongAdder();
+
+private volatile int congestedUpdateCount; private volatile long periodNanos;
   private volatile boolean isPermitWithheld;
   private volatile long updateNanos;
   private long previousSentCount;
 
-  /** Measures how long a task waits for one loop. */
-  private static final class DelayProbe {
-    private final EventLoop loop;
+  /** Measures how long a task waits for one sequencer. */
+private final class DelayProbe { private final Executor sequencer;
     private long startNanos;
     private volatile long delayNanos;
     private volatile boolean isWaiting;
 
-    DelayProbe(EventLoop loop) { this.loop = loop; }
+    DelayProbe(Executor sequencer) { this.sequencer = sequencer; }
 
     long measureDelayNanos(long nowNanos) {
       if (isWaiting) {
@@ -60,16 +67,18 @@ public final class FrameClock {
       long latestNanos = nowNanos - startNanos - delayNanos > 2 * UPDATE_INTERVAL_NANOS ? 0 : delayNanos;
       isWaiting = true;
       startNanos = nowNanos;
-      loop.execute(() -> { delayNanos = loop.getNanoTime() - nowNanos; isWaiting = false; });
+      sequencer.execute(() -> { delayNanos = nanoClock.getAsLong() - nowNanos; isWaiting = false; });
       return latestNanos;
     }
   }
 
-  /** {@code sequencers} are the loops that handle the workers' messages. */
-  public FrameClock(List<? extends EventLoop> sequencers) {
-    probes = sequencers.stream().map(DelayProbe::new).toList();
-    updateNanos = sequencers.getFirst().getNanoTime();
-  }
+  public FrameClock(LongSupplier nanoClock) { this.nanoClock = nanoClock; updateNanos = nanoClock.getAsLong(); }
+
+/** {@code sequencer} runs a task after the workers' messages that wait for one group. */
+public void addSequencer(Executor sequencer) { probes.add(new DelayProbe(sequencer)); }
+
+/** Returns whether workers should begin fewer ticks. */
+boolean isCongested() { return congestedUpdateCount >= 2; }
 
   public long getPeriodNanos() { return periodNanos; }
 
@@ -80,7 +89,7 @@ public final class FrameClock {
   /** {@code delayNanos} is the frame's round trip minus the least of its connection. */
   void countReceivedFrame(long delayNanos) {
     receivedCount.increment();
-    delayBalance.add(isHigh(delayNanos) ? 1 : -1);
+    delayBalance.add(PERIOD_PER_DELAY * delayNanos > periodNanos ? 1 : -1); congestionBalance.add(delayNanos > CONGESTION_DELAY_NANOS ? 1 : -1);
   }
 
   /** Returns whether the frame carries a permit. */
@@ -92,7 +101,7 @@ public final class FrameClock {
     return !isPermitWithheld;
   }
 
-  private boolean isHigh(long delayNanos) { return PERIOD_PER_DELAY * delayNanos > periodNanos; }
+  
 
   private synchronized void updatePeriod(long nowNanos) {
     long elapsedNanos = nowNanos - updateNanos;
@@ -107,7 +116,7 @@ public final class FrameClock {
       sequencerDelayNanos = Math.max(sequencerDelayNanos, probe.measureDelayNanos(nowNanos));
     }
     isPermitWithheld = sequencerDelayNanos > MAX_SEQUENCER_DELAY_NANOS;
-    boolean isDelayed = delayBalance.sumThenReset() > 0 || sequencerDelayNanos > periodNanos;
+    boolean hasLongQueue = congestionBalance.sumThenReset() > 0 || sequencerDelayNanos > CONGESTION_DELAY_NANOS; congestedUpdateCount = hasLongQueue ? Math.min(2, congestedUpdateCount + 1) : 0; boolean isDelayed = delayBalance.sumThenReset() > 0 || sequencerDelayNanos > periodNanos;
     boolean isBusy = frameCount * 1e9 > (double) IDLE_FRAMES_PER_SECOND * elapsedNanos;
     long period = periodNanos;
     long stepNanos = MIN_STEP_NANOS + period / STEP_DIVISOR;

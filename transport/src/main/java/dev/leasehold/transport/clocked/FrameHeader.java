@@ -1,5 +1,7 @@
 package dev.leasehold.transport.clocked;
 
+import dev.leasehold.transport.Connection;
+
 import dev.leasehold.protocol.codec.Codec;
 import java.util.List;
 
@@ -11,9 +13,10 @@ import java.util.List;
  *     for which the worker has had it, so that the store node gets the round trip
  * @param periodMicros from a store node, its current period
  * @param hasPermit from a store node, whether the worker may send one more frame
+ * @param isCongested from a store node, see {@link Connection#isPeerCongested}
  * @param operations for each item in order, the result of {@link #encodeOperation}
  */
-record FrameHeader(int timeMicros, int periodMicros, boolean hasPermit, List<Long> operations) {
+record FrameHeader(int timeMicros, int periodMicros, boolean hasPermit, boolean isCongested, List<Long> operations) {
   static final Codec<FrameHeader> CODEC = Codec.of(FrameHeader.class);
 
   /** A worker starts with this many permits and keeps no more, so that it rarely waits at a low load. */

@@ -124,7 +124,7 @@ final class SharedConnection extends FrameReader {
     if (awaitedCount == 0 || nowNanos - deadlineNanos >= 0) {
       permitCount--;
       int timeMicros = latestHeader == null ? 0 : FrameHeader.addTime(latestHeader.timeMicros(), nowNanos - receiveNanos);
-      buffer.sendFrame(requireNonNull(connection), timeMicros, 0, /* hasPermit= */ false);
+      buffer.sendFrame(requireNonNull(connection), timeMicros, 0, /* hasPermit= */ false, /* isCongested= */ false);
     } else if (!isTimerSet) {
       isTimerSet = true;
       socketLoop.schedule(deadlineNanos - nowNanos, this::endWait);
@@ -198,8 +198,9 @@ final class SharedConnection extends FrameReader {
       }
     }
 
-    @Override
-    public long getUnsentBytes() {
+    @Override public boolean isPeerCongested() { synchronized (SharedConnection.this) { return latestHeader != null && latestHeader.isCongested(); } }
+
+@Override public long getUnsentBytes() {
       synchronized (SharedConnection.this) {
         return buffer.getByteCount() + requireNonNull(connection).getUnsentBytes();
       }

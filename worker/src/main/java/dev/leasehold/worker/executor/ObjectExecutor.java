@@ -100,7 +100,7 @@ public final class ObjectExecutor implements AutoCloseable {
           scheduler.start(
               driver,
               () -> registrations.forEach(ShardRegistration::flush),
-              () -> registrations.stream().anyMatch(ShardRegistration::isShardLagging));
+              this::hasTickCredit);
           publishStatus(loop.getNanoTime(), 0);
           evictUnusedEntries();
         });
@@ -130,7 +130,9 @@ public final class ObjectExecutor implements AutoCloseable {
     return hasLoadedRelease && hasAllLeases();
   }
 
-  private boolean areAllShardsReachable() {
+  private boolean hasTickCredit() { List<ShardRegistration> current = registrations; for (int index = 0; index < current.size(); index++) { if (current.get(index).lacksTickCredit()) { return false; } } return true; }
+
+private boolean areAllShardsReachable() {
     return hasAllLeases() && registrations.stream().noneMatch(ShardRegistration::hasChannelOutage);
   }
 

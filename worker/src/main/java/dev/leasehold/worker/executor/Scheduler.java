@@ -51,13 +51,13 @@ final class Scheduler {
   private final Runnable slice = this::runSlice;
   private @Nullable Tasks tasks;
   private Runnable flushOutput = () -> {};
-  private BooleanSupplier isStoreLagging = () -> false;
+  
 
   /**
    * Whether ticks and timers may use idle time. Overdue ones would otherwise flood a store that is
    * behind.
    */
-  private boolean mayFillIdleTime = true;
+  private BooleanSupplier hasTickCredit = () -> true;
 
   private boolean isSliceRequested;
   private long sliceEndNanos;
@@ -75,8 +75,8 @@ final class Scheduler {
     alarms = new Pacer(ALARM_INTERVAL_NANOS, BURST_ALARM_COUNT, loop.getNanoTime());
   }
 
-  void start(Tasks tasks, Runnable flushOutput, BooleanSupplier isStoreLagging) {
-    this.isStoreLagging = isStoreLagging;
+  void start(Tasks tasks, Runnable flushOutput, BooleanSupplier hasTickCredit) {
+    this.hasTickCredit = hasTickCredit;
     this.tasks = tasks;
     this.flushOutput = flushOutput;
   }
@@ -146,7 +146,7 @@ boolean isSliceOver() {
     }
     clock.refresh();
     sliceEndNanos = clock.getNanoTime() + SLICE_NANOS;
-    mayFillIdleTime = !isStoreLagging.getAsBoolean();
+    
     wheel.advanceTo(clock.getUptimeMillis(), this::wakeNow);
     for (int count = 0; count < MAX_VISITS_PER_SLICE && hasWork() && !isSliceOver(); count++) {
       runRound(current);
@@ -193,8 +193,7 @@ boolean isSliceOver() {
     if (!recoveryQueue.isEmpty()) {
       visitWoken(recoveryQueue.removeFirst(), current);
     }
-    if (!wakeQueue.isEmpty()) {
-      visitWoken(wakeQueue.removeFirst(), current);
+    if (!wakeQueue.isEmpty() && hasTickCredit.getAsBoolean()) { visitWoken(wakeQueue.removeFirst(), current);
     }
   }
 
@@ -207,7 +206,7 @@ boolean isSliceOver() {
     boolean isLate =
         clock.getNanoTime() - wakeQueue.getFirst().getWokenAtNanos() > MAX_WAKE_DELAY_NANOS;
     wakeCreditNanos +=
-        isLate && mayFillIdleTime ? inputNanos : inputNanos / INPUT_TO_WAKE_TIME_RATIO;
+        isLate && hasTickCredit.getAsBoolean() ? inputNanos : inputNanos / INPUT_TO_WAKE_TIME_RATIO;
     wakeCreditNanos = runQueueFor(wakeQueue, wakeCreditNanos, current);
   }
 
@@ -231,7 +230,7 @@ boolean isSliceOver() {
   }
 
   private boolean hasWork() {
-    return hasPendingInputs() || (mayFillIdleTime && !wakeQueue.isEmpty())
+    return hasPendingInputs() || (!wakeQueue.isEmpty() && hasTickCredit.getAsBoolean())
         || !recoveryQueue.isEmpty();
   }
 

@@ -1,7 +1,6 @@
 package dev.leasehold.store.shard.leader;
 
 import java.util.Arrays;
-import dev.leasehold.store.shard.state.HeaderTable;
 import dev.leasehold.store.shard.state.ObjectTable;
 import dev.leasehold.protocol.shard.TurnInput;
 
@@ -129,7 +128,7 @@ private static final int EPOCH_LOW = 0; private static final int EPOCH_HIGH = 1;
     addToField(inputs.getHandle(input), STORED_COUNT, 1);
   }
 
-  private static int getIndex(int handle, int field) { return HeaderTable.PADDING_BYTES / Integer.BYTES + handle * FIELD_COUNT + field; }
+  private static int getIndex(int handle, int field) { return InputPool.PADDING_COUNT + handle * FIELD_COUNT + field; }
 
 private int getField(int handle, int field) { return rows[getIndex(handle, field)]; }
 

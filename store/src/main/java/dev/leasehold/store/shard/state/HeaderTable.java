@@ -66,7 +66,7 @@ public final class HeaderTable {
   public static final int BLOCKED = QUARANTINED | ObjectFlags.MIGRATION_FAILED;
 
     /** A large array starts a heap region. Its header and this padding fill a cache line. */
-  public static final int PADDING_BYTES = 48;
+  private static final int PADDING_BYTES = 48;
 
   private long[] hot = {};
   private long[] cold = {};
@@ -104,7 +104,10 @@ public final class HeaderTable {
     recordSavedKeys(handle);
   }
 
-  public long getVersion(int handle) { return getHot(handle, VERSION); }
+  /** Loads the hot row. The result has no meaning. */
+public long prefetchHeader(int handle) { return getVersion(handle) + getModifiedGeneration(handle); }
+
+public long getVersion(int handle) { return getHot(handle, VERSION); }
 
   void setVersion(int handle, long version) { setHot(handle, VERSION, version); }
 

@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.state;
 
+import java.util.Comparator;
 import java.util.Arrays;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
@@ -33,7 +34,7 @@ public final class MessageBatch extends ObjectKeys {
   private static final int REMOVED = -1;
   private static final int UNCOMMITTED = 0;
 
-  static final MessageBatch NONE = new Builder().build(0, 0);
+  static final Comparator<MessageBatch> COMMIT_ORDER = Comparator.comparingLong(batch -> batch.basePosition); static final MessageBatch NONE = new Builder().build(0, 0);
 
   public final long sourceId;
   public final long batchNumber;
@@ -42,7 +43,11 @@ public final class MessageBatch extends ObjectKeys {
 
   /** Whether each message's index is that in its ID. */
   private final boolean isComplete;
-  private long basePosition;
+  
+/** Belongs to {@link MessageBatchIndex}. */
+@Nullable MessageBatch nextInBucket;
+
+private long basePosition;
   
   /**
    * What the sequencer changes. It allocates the array itself, because each write to a cache line
@@ -214,12 +219,7 @@ public int getContentLength(int index) { return getField(index, CONTENT_LENGTH);
 
   private int[] getStates() { if (states == null) { states = new int[1 + STATE_COUNT * size]; } return states; }
 
-    @Override
-  public boolean equals(@Nullable Object other) { return this == other; }
-
-  /** The first use of an identity hash would call into the JVM. */
-  @Override
-  public int hashCode() { return (int) (sourceId * 0x9E3779B1L + batchNumber); }
+    
 
 private int getField(int index, int field) { return fields[index * FIELD_COUNT + field]; }
 }

@@ -1,0 +1,71 @@
+package dev.leasehold.worker.executor;
+
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import dev.leasehold.protocol.shard.TurnInput;
+
+/**
+ * Limits the ticks and timers whose records one shard has not committed yet. Each begins a chain of
+ * messages, and can wait, so they use only the capacity that messages and commands leave.
+ *
+ * <p>It works like TCP's congestion window with explicit notification. Once per commit, the window
+ * shrinks if the shard reports congestion, and otherwise grows if it was used up. It stays near its
+ * use, so missed ticks do not all start at once after a fault. See journal/tick-credit.md.
+ */
+final class TickCredit {
+  private static final double MIN_WINDOW = 2;
+  private static final double IDLE_WINDOW = 32;
+  private static final double CONGESTION_FACTOR = 0.75;
+  private static final double GROWTH_FACTOR = 1.2;
+  private static final double UNUSED_FACTOR = 0.98;
+
+  /** A commit that takes this long counts as congestion, as of a saturated disk. */
+  private static final long MAX_COMMIT_NANOS = 500_000_000;
+
+  /** The records of each uncommitted batch that count, oldest first. */
+  private final IntArrayFIFOQueue sealedCounts = new IntArrayFIFOQueue();
+
+  private int openCount;
+  private int uncommittedCount;
+  private double window = IDLE_WINDOW;
+  private boolean wasExhausted;
+
+  /** The current round ends once this many more batches are committed; 0 between rounds. */
+  private int roundBatchCount;
+
+  private long roundStartNanos;
+
+  boolean isExhausted() { return uncommittedCount >= window; }
+
+  void addRecord(TurnInput input) {
+    if (input instanceof TurnInput.Tick || input instanceof TurnInput.None) {
+      openCount++;
+      uncommittedCount++;
+      wasExhausted |= isExhausted();
+    }
+  }
+
+  void sealBatch(long nowNanos) {
+    sealedCounts.enqueue(openCount);
+    openCount = 0;
+    if (roundBatchCount == 0) {
+      roundBatchCount = sealedCounts.size();
+      roundStartNanos = nowNanos;
+    }
+  }
+
+  /** Returns the credit of the oldest uncommitted batch. */
+  void commitBatch(boolean isCongested, long nowNanos) {
+    uncommittedCount -= sealedCounts.dequeueInt();
+    if (roundBatchCount == 0 || --roundBatchCount > 0) {
+      return;
+    }
+    if (isCongested || nowNanos - roundStartNanos > MAX_COMMIT_NANOS) {
+      window = Math.max(MIN_WINDOW, window * CONGESTION_FACTOR);
+    } else if (wasExhausted || window < IDLE_WINDOW) {
+      window = window * GROWTH_FACTOR + 1;
+    } else {
+      window *= UNUSED_FACTOR;
+    }
+    wasExhausted = isExhausted();
+  }
+}
