@@ -1,13 +1,5 @@
 package dev.leasehold.store;
 
-import dev.leasehold.transport.clocked.ClockedAcceptor;
-import dev.leasehold.transport.clocked.ClockedNetwork;
-import dev.leasehold.transport.Connection;
-import dev.leasehold.transport.clocked.FrameClock;
-import io.micrometer.core.instrument.FunctionCounter;
-import io.micrometer.core.instrument.Gauge;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.control.ControlStateMachine;
 import dev.leasehold.store.group.GroupHost;
@@ -23,9 +15,15 @@ import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.shard.Shard;
 import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.Connection;
+import dev.leasehold.transport.clocked.ClockedAcceptor;
+import dev.leasehold.transport.clocked.ClockedNetwork;
+import dev.leasehold.transport.clocked.FrameClock;
 import dev.leasehold.transport.control.StoreProber;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,6 +34,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,13 +52,14 @@ public final class StoreNode implements AutoCloseable {
 
   private final DataDirectory directory;
   private final NodeResources resources;
-  
-/** One for each client loop, and a last one for lease renewals. */
-private final List<StoreServer> servers;
 
-private final FrameClock frameClock = new FrameClock(System::nanoTime);
+  /** One for each client loop, and a last one for lease renewals. */
+  private final List<StoreServer> servers;
+
+  private final FrameClock frameClock = new FrameClock(System::nanoTime);
   private final AtomicInteger clientCount = new AtomicInteger();
-  private final AtomicInteger workerCount = new AtomicInteger(); private final NodeCoordinator coordinator;
+  private final AtomicInteger workerCount = new AtomicInteger();
+  private final NodeCoordinator coordinator;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
   /** Creates a group's state machine. {@code context.shardId()} is the group ID. */
@@ -83,7 +84,7 @@ private final FrameClock frameClock = new FrameClock(System::nanoTime);
         Stream.concat(resources.getClientLoops().stream(), Stream.of(resources.getProbeLoop()))
             .map(loop -> new StoreServer(loop, config.clusterId(), config.shardCount(), addresses))
             .toList();
-     coordinator = new NodeCoordinator(config, directory, resources, network, servers, errorHandler);
+    coordinator = new NodeCoordinator(config, directory, resources, network, servers, errorHandler);
   }
 
   /**
@@ -149,7 +150,11 @@ private final FrameClock frameClock = new FrameClock(System::nanoTime);
       hosts.add(new GroupHost(groupId, loop, view -> factory.createStateMachine(context, view)));
     }
     servers.forEach(server -> hosts.forEach(server::addGroup));
-    coordinator.addGroups(hosts, meterRegistry); hosts.stream().filter(host -> host.getGroupId() != Frame.CONTROL_GROUP_ID).forEach(host -> frameClock.addSequencer(host::executeAfterMessages)); registerFrameMeters(meterRegistry);
+    coordinator.addGroups(hosts, meterRegistry);
+    hosts.stream()
+        .filter(host -> host.getGroupId() != Frame.CONTROL_GROUP_ID)
+        .forEach(host -> frameClock.addSequencer(host::executeAfterMessages));
+    registerFrameMeters(meterRegistry);
 
     // Closing the loop closes the listener.
     network.listenForServices(config.listenAddress(), resources.getPeerLoop(), this::selectService);
@@ -157,23 +162,36 @@ private final FrameClock frameClock = new FrameClock(System::nanoTime);
   }
 
   private void registerFrameMeters(MeterRegistry registry) {
-FunctionCounter.builder("leasehold.shard.frames.sent", frameClock, FrameClock::getSentCount).description("Frames to workers").register(registry);
-FunctionCounter.builder("leasehold.shard.frames.received", frameClock, FrameClock::getReceivedCount).description("Frames from workers").register(registry);
-Gauge.builder("leasehold.frame.period", frameClock, clock -> clock.getPeriodNanos() / 1e9).baseUnit("seconds").description("The least time between two frames to one worker").register(registry);
-}
+    FunctionCounter.builder("leasehold.shard.frames.sent", frameClock, FrameClock::getSentCount)
+        .description("Frames to workers")
+        .register(registry);
+    FunctionCounter.builder(
+            "leasehold.shard.frames.received", frameClock, FrameClock::getReceivedCount)
+        .description("Frames from workers")
+        .register(registry);
+    Gauge.builder("leasehold.frame.period", frameClock, clock -> clock.getPeriodNanos() / 1e9)
+        .baseUnit("seconds")
+        .description("The least time between two frames to one worker")
+        .register(registry);
+  }
 
-/** Chooses the handler of a new connection. Clients are spread over the client loops. */
+  /** Chooses the handler of a new connection. Clients are spread over the client loops. */
   private NettyNetwork.@Nullable Service selectService(int serviceId) {
     return switch (serviceId) {
       case NettyNetwork.DEFAULT_SERVICE_ID, ClockedNetwork.SERVICE_ID -> {
-  // The data connections are spread by themselves, because they have nearly all the traffic.
-  boolean isClocked = serviceId == ClockedNetwork.SERVICE_ID;
-  int index = Math.floorMod((isClocked ? workerCount : clientCount).getAndIncrement(), resources.getClientLoops().size());
-  NettyEventLoop loop = resources.getClientLoops().get(index);
-  Supplier<Connection.Listener> listeners = servers.get(index)::createListener;
-  yield new NettyNetwork.Service(loop, isClocked ? () -> new ClockedAcceptor(loop, frameClock, listeners) : listeners);
-}
-case NettyNetwork.LEASE_SERVICE_ID -> new NettyNetwork.Service(resources.getProbeLoop(), servers.getLast()::createListener);
+        // The data connections are spread by themselves, because they have nearly all the traffic.
+        boolean isClocked = serviceId == ClockedNetwork.SERVICE_ID;
+        int index =
+            Math.floorMod(
+                (isClocked ? workerCount : clientCount).getAndIncrement(),
+                resources.getClientLoops().size());
+        NettyEventLoop loop = resources.getClientLoops().get(index);
+        Supplier<Connection.Listener> listeners = servers.get(index)::createListener;
+        yield new NettyNetwork.Service(
+            loop, isClocked ? () -> new ClockedAcceptor(loop, frameClock, listeners) : listeners);
+      }
+      case NettyNetwork.LEASE_SERVICE_ID ->
+          new NettyNetwork.Service(resources.getProbeLoop(), servers.getLast()::createListener);
       case PeerMessage.SERVICE_ID ->
           new NettyNetwork.Service(resources.getPeerLoop(), coordinator::createPeerListener);
       case MaintenanceRequest.SERVICE_ID ->

@@ -12,7 +12,10 @@ public final class BulkWork {
 
   private BulkWork() {}
 
-  /** Calls {@code step} until it returns false. Call it on {@code loop}; the first slice runs at once. */
+  /**
+   * Calls {@code step} until it returns false. Call it on {@code loop}; the first slice runs at
+   * once.
+   */
   public static void runSteps(EventLoop loop, BooleanSupplier step) {
     long endNanos = loop.getNanoTime() + SLICE_NANOS;
     for (int count = 1; step.getAsBoolean(); count++) {

@@ -16,19 +16,27 @@ public interface Connection {
    */
   void send(byte[] frame);
 
-/** As {@link #send}, and writes all of {@code frames} with one system call if possible. */
-default void sendAll(List<byte[]> frames) { frames.forEach(this::send); }
+  /** As {@link #send}, and writes all of {@code frames} with one system call if possible. */
+  default void sendAll(List<byte[]> frames) {
+    frames.forEach(this::send);
+  }
 
-    /**
+  /**
    * Runs {@code source} on the connection's loop when the connection may send. A client calls this
    * on that loop.
    */
-  default void requestFrame(FrameSource source) { source.writeMessages(); }
+  default void requestFrame(FrameSource source) {
+    source.writeMessages();
+  }
 
-/** Returns whether the peer's latest frame reported a standing queue on the way to its sequencer. */
-default boolean isPeerCongested() { return false; }
+  /**
+   * Returns whether the peer's latest frame reported a standing queue on the way to its sequencer.
+   */
+  default boolean isPeerCongested() {
+    return false;
+  }
 
-/** Returns the approximate size of the frames that wait in this process. */
+  /** Returns the approximate size of the frames that wait in this process. */
   long getUnsentBytes();
 
   void close();

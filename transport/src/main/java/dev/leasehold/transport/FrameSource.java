@@ -6,5 +6,7 @@ public interface FrameSource {
   void writeMessages();
 
   /** Returns whether more output will follow shortly, so that the frame should wait for it. */
-  default boolean isBusy() { return false; }
+  default boolean isBusy() {
+    return false;
+  }
 }

@@ -11,8 +11,12 @@ public interface Link {
    */
   void send(Message message);
 
-  /** Runs {@code source} when the link can send, which may be later and on the connection's thread. */
-default void requestFrame(FrameSource source) { source.writeMessages(); }
+  /**
+   * Runs {@code source} when the link can send, which may be later and on the connection's thread.
+   */
+  default void requestFrame(FrameSource source) {
+    source.writeMessages();
+  }
 
   /** Runs {@code task} on the link's thread, once that has read what is waiting in its sockets. */
   default void executeAfterReads(Runnable task) {
@@ -25,20 +29,31 @@ default void requestFrame(FrameSource source) { source.writeMessages(); }
   }
 
   /** See {@link Connection#isPeerCongested}. */
-default boolean isPeerCongested() { return false; }
+  default boolean isPeerCongested() {
+    return false;
+  }
 
-/** At a leader's end, closes the connection with all its links. */
+  /** At a leader's end, closes the connection with all its links. */
   default void closeConnection() {}
 
   /** Returns the link {@code linkId} to or from group {@code groupId} over {@code connection}. */
   static Link create(Connection connection, int groupId, long linkId) {
     return new Link() {
-@Override public void send(Message message) { connection.send(Frame.CODEC.encode(new Frame(groupId, linkId, message))); }
+      @Override
+      public void send(Message message) {
+        connection.send(Frame.CODEC.encode(new Frame(groupId, linkId, message)));
+      }
 
-@Override public void requestFrame(FrameSource source) { connection.requestFrame(source); }
+      @Override
+      public void requestFrame(FrameSource source) {
+        connection.requestFrame(source);
+      }
 
-@Override public boolean isPeerCongested() { return connection.isPeerCongested(); }
-};
+      @Override
+      public boolean isPeerCongested() {
+        return connection.isPeerCongested();
+      }
+    };
   }
 
   /**

@@ -83,7 +83,9 @@ public final class WorkerNode implements AutoCloseable {
 
   private WorkerNode(
       WorkerConfig config,
-      Network network, Network leaseNetwork, ReleaseSource releaseSource,
+      Network network,
+      Network leaseNetwork,
+      ReleaseSource releaseSource,
       MeterRegistry meters,
       Consumer<ScriptLogEntry> scriptLog) {
     this.config = config;
@@ -102,10 +104,13 @@ public final class WorkerNode implements AutoCloseable {
    */
   public static WorkerNode start(
       WorkerConfig config,
-      Network network, Network leaseNetwork, ReleaseSource releaseSource,
+      Network network,
+      Network leaseNetwork,
+      ReleaseSource releaseSource,
       MeterRegistry meters,
       Consumer<ScriptLogEntry> scriptLog) {
-    WorkerNode node = new WorkerNode(config, network, leaseNetwork, releaseSource, meters, scriptLog);
+    WorkerNode node =
+        new WorkerNode(config, network, leaseNetwork, releaseSource, meters, scriptLog);
     node.leaseRenewer.start();
     for (int index = 0; index < config.executorCount(); index++) {
       node.startExecutor();

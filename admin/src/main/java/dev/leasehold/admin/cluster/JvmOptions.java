@@ -69,7 +69,7 @@ public record JvmOptions(int coreCount, long memoryMebibytes) {
                     * (role == NodeRole.WORKER ? processorCount / 2 : 3));
         options.add("-Xmn" + youngMebibytes + "m");
         // In a heap with little room, each large log entry would start a collection.
-options.add("-Xms" + (role == NodeRole.WORKER ? 2 * youngMebibytes : heapMebibytes) + "m");
+        options.add("-Xms" + (role == NodeRole.WORKER ? 2 * youngMebibytes : heapMebibytes) + "m");
         options.add("-XX:ParallelGCThreads=8");
         options.add("-XX:-UseDynamicNumberOfGCThreads");
       }

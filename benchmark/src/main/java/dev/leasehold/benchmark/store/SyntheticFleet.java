@@ -1,10 +1,10 @@
 package dev.leasehold.benchmark.store;
 
-import dev.leasehold.transport.clocked.ClockedNetwork;
-import dev.leasehold.transport.netty.NettyNetwork;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Network;
+import dev.leasehold.transport.clocked.ClockedNetwork;
 import dev.leasehold.transport.netty.NettyEventLoop;
+import dev.leasehold.transport.netty.NettyNetwork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -37,7 +37,10 @@ final class SyntheticFleet implements AutoCloseable {
             "synthetic-" + (workers.size() + 1),
             new ClusterRouter(dataLoop, createDataNetwork(dataLoop), stores.addresses()),
             new SyntheticRenewer(
-                new ClusterRouter(leaseLoop, stores.network().selectService(NettyNetwork.LEASE_SERVICE_ID), stores.addresses())),
+                new ClusterRouter(
+                    leaseLoop,
+                    stores.network().selectService(NettyNetwork.LEASE_SERVICE_ID),
+                    stores.addresses())),
             link ->
                 new SyntheticRegistration(
                     link::send, new TurnGenerator(world, statistics, random), statistics));
@@ -65,7 +68,8 @@ final class SyntheticFleet implements AutoCloseable {
   }
 
   /** Returns the network for one worker's batches and deliveries. */
-  private Network createDataNetwork(NettyEventLoop loop) { return new ClockedNetwork(stores.network().selectService(ClockedNetwork.SERVICE_ID), loop);
+  private Network createDataNetwork(NettyEventLoop loop) {
+    return new ClockedNetwork(stores.network().selectService(ClockedNetwork.SERVICE_ID), loop);
   }
 
   private NettyEventLoop createLoop(String threadName) {

@@ -45,7 +45,10 @@ public record ChainRoot(String objectId, int methodHash) {
     return new ChainRoot(objectId.isEmpty() ? sender : objectId, payload.readInt());
   }
 
-  /** Returns the root of a message to {@code target}, from the content of a {@link Delivery.ObjectMessage}. */
+  /**
+   * Returns the root of a message to {@code target}, from the content of a {@link
+   * Delivery.ObjectMessage}.
+   */
   public static ChainRoot findRoot(ByteReader input, String target) {
     String sender = input.readString();
     try {

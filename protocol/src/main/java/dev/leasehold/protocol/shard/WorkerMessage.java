@@ -132,7 +132,8 @@ public sealed interface WorkerMessage extends Message {
   }
 
   /**
-   * Leader to executor: batches up to {@code committedBatchNumber} are committed, and these inputs are new. The number is 0 if it has not changed.
+   * Leader to executor: batches up to {@code committedBatchNumber} are committed, and these inputs
+   * are new. The number is 0 if it has not changed.
    */
   @Tag(21)
   record Deliveries(long committedBatchNumber, List<Delivery> deliveries)
@@ -141,8 +142,6 @@ public sealed interface WorkerMessage extends Message {
   /** Executor to leader. It follows the batches with the versions that it names. */
   @Tag(22)
   record ReadResponses(List<UnloggedOutput> answers) implements WorkerMessage {}
-
-  
 
   /** Leader to executor: applies to every later delivery. */
   @Tag(23)

@@ -1,13 +1,12 @@
 package dev.leasehold.store.group;
 
-import org.jctools.queues.MpscUnboundedArrayQueue;
-
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.leasehold.transport.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jctools.queues.MpscUnboundedArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes tasks from socket threads to a group's loop, in order. The loop takes them in groups, and
@@ -27,11 +26,14 @@ final class Inbox {
   /** {@code action} runs {@code prepared}, if it is still valid. */
   private record Entry(Runnable action, @Nullable PreparedTask prepared, Object[] references) {}
 
-  Inbox(EventLoop loop) { this.loop = loop; }
+  Inbox(EventLoop loop) {
+    this.loop = loop;
+  }
 
   /** Callable from any thread. */
   void addTask(Runnable action, @Nullable PreparedTask prepared) {
-    entries.add(new Entry(action, prepared, prepared == null ? Prefetch.NO_OBJECTS : prepared.references));
+    entries.add(
+        new Entry(action, prepared, prepared == null ? Prefetch.NO_OBJECTS : prepared.references));
     scheduleGroup();
   }
 
@@ -43,7 +45,9 @@ final class Inbox {
 
   private void runGroup() {
     List<Entry> group = new ArrayList<>(GROUP_SIZE);
-    for (Entry entry = entries.poll(); entry != null; entry = group.size() < GROUP_SIZE ? entries.poll() : null) {
+    for (Entry entry = entries.poll();
+        entry != null;
+        entry = group.size() < GROUP_SIZE ? entries.poll() : null) {
       group.add(entry);
     }
     int index = 0;
@@ -73,7 +77,10 @@ final class Inbox {
   private void prefetchGroup(List<Entry> group) {
     long sum = 0;
     for (Entry entry : group) {
-      sum += (long) Prefetch.loadObject(entry.action()) + Prefetch.loadObject(entry.prepared()) + entry.references().length;
+      sum +=
+          (long) Prefetch.loadObject(entry.action())
+              + Prefetch.loadObject(entry.prepared())
+              + entry.references().length;
     }
     for (Entry entry : group) {
       sum += Prefetch.loadObjects(entry.references());

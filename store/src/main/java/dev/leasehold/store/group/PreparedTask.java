@@ -7,11 +7,15 @@ public abstract class PreparedTask implements Runnable {
   final Object[] references;
 
   /** {@code references} are the objects of the preparing thread that {@link #run} reads. */
-  protected PreparedTask(Object... references) { this.references = references; }
+  protected PreparedTask(Object... references) {
+    this.references = references;
+  }
 
   /**
    * Loads the state that {@link #run} needs; see {@link Prefetch}. Stage 1 may follow the pointers
    * that stage 0 has loaded. Other tasks may run before this one.
    */
-  protected long prefetchState(int stage) { return 0; }
+  protected long prefetchState(int stage) {
+    return 0;
+  }
 }

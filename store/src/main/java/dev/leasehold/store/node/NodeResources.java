@@ -25,11 +25,12 @@ public final class NodeResources implements AutoCloseable {
   private static final Duration CLIENT_WAKE_UP_INTERVAL = Duration.ofNanos(300_000);
 
   /** This many parse and encode more than a sequencer can apply. */
-private static final int CLIENT_LOOPS_PER_SHARD = 6;
+  private static final int CLIENT_LOOPS_PER_SHARD = 6;
 
-private final DatabaseOptions databaseOptions = new DatabaseOptions();
+  private final DatabaseOptions databaseOptions = new DatabaseOptions();
   private final NettyEventLoop peerLoop;
-  private final NettyEventLoop probeLoop; private final NettyEventLoop controlLoop;
+  private final NettyEventLoop probeLoop;
+  private final NettyEventLoop controlLoop;
   private final List<NettyEventLoop> clientLoops;
   private final List<NettyEventLoop> groupLoops = new ArrayList<>();
   private final ThreadPoolExecutor blockingExecutor;
@@ -52,8 +53,13 @@ private final DatabaseOptions databaseOptions = new DatabaseOptions();
       groupLoops.add(new NettyEventLoop("store-group-" + index, errorHandler));
     }
     controlLoop = new NettyEventLoop("store-control", errorHandler);
-clientLoops = IntStream.range(0, Math.clamp(processorCount / 2, 1, CLIENT_LOOPS_PER_SHARD * shardCount))
-  .mapToObj(index -> new NettyEventLoop("store-clients-" + index, CLIENT_WAKE_UP_INTERVAL, fatalErrorHandler)).toList();
+    clientLoops =
+        IntStream.range(0, Math.clamp(processorCount / 2, 1, CLIENT_LOOPS_PER_SHARD * shardCount))
+            .mapToObj(
+                index ->
+                    new NettyEventLoop(
+                        "store-clients-" + index, CLIENT_WAKE_UP_INTERVAL, fatalErrorHandler))
+            .toList();
     blockingExecutor =
         new ThreadPoolExecutor(
             0,
@@ -93,7 +99,10 @@ clientLoops = IntStream.range(0, Math.clamp(processorCount / 2, 1, CLIENT_LOOPS_
     return peerLoop;
   }
 
-  /** Returns the loop for workers' probes and lease renewals, so that a busy leader does not appear unreachable. */
+  /**
+   * Returns the loop for workers' probes and lease renewals, so that a busy leader does not appear
+   * unreachable.
+   */
   public NettyEventLoop getProbeLoop() {
     return probeLoop;
   }
@@ -102,10 +111,10 @@ clientLoops = IntStream.range(0, Math.clamp(processorCount / 2, 1, CLIENT_LOOPS_
     return clientLoops;
   }
 
-  
-
-public NettyEventLoop getGroupLoop(int groupId) {
-    return groupId == Frame.CONTROL_GROUP_ID ? controlLoop : groupLoops.get(groupId % groupLoops.size());
+  public NettyEventLoop getGroupLoop(int groupId) {
+    return groupId == Frame.CONTROL_GROUP_ID
+        ? controlLoop
+        : groupLoops.get(groupId % groupLoops.size());
   }
 
   /** Returns the executor for the state machines' bulk reads. */
@@ -117,7 +126,8 @@ public NettyEventLoop getGroupLoop(int groupId) {
   public void close() {
     clientLoops.forEach(NettyEventLoop::close);
     peerLoop.close();
-    probeLoop.close(); controlLoop.close();
+    probeLoop.close();
+    controlLoop.close();
     groupLoops.forEach(NettyEventLoop::close);
     readExecutor.close();
     blockingExecutor.shutdown();

@@ -1,12 +1,12 @@
 package dev.leasehold.store.replication;
 
-import dev.leasehold.transport.BulkWork;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.store.group.Checkpoint;
 import dev.leasehold.store.group.GroupHost;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.storage.GroupDatabase;
+import dev.leasehold.transport.BulkWork;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,6 @@ import org.slf4j.LoggerFactory;
 final class Checkpointer {
   private static final long LOGGED_DURATION_NANOS = 5_000_000_000L;
   private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
-  
 
   private final GroupHost host;
   private final Executor groupExecutor;
@@ -92,7 +91,8 @@ final class Checkpointer {
     Checkpoint checkpoint = host.captureCheckpoint();
     incompleteCount++;
     CompletableFuture<Boolean> capture = new CompletableFuture<>();
-    BulkWork.runSteps(host.getLoop(), () -> continueCapture(checkpoint, capture)); return CompletableFuture.supplyAsync(
+    BulkWork.runSteps(host.getLoop(), () -> continueCapture(checkpoint, capture));
+    return CompletableFuture.supplyAsync(
         () -> {
           if (!capture.join() || hasFailed) {
             return false;
@@ -158,10 +158,17 @@ final class Checkpointer {
     }
   }
 
-  private boolean continueCapture(Checkpoint checkpoint, CompletableFuture<Boolean> capture) { try { if (!checkpoint.continueCapture()) { capture.complete(true); }
+  private boolean continueCapture(Checkpoint checkpoint, CompletableFuture<Boolean> capture) {
+    try {
+      if (!checkpoint.continueCapture()) {
+        capture.complete(true);
+      }
     } catch (Throwable error) {
       hasFailed = true;
-      capture.complete(false); errorHandler.accept(error); } return !capture.isDone();
+      capture.complete(false);
+      errorHandler.accept(error);
+    }
+    return !capture.isDone();
   }
 
   /** Starts {@code verifier} in the background, unless a verification is in progress. */

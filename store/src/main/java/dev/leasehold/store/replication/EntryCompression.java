@@ -1,32 +1,34 @@
 package dev.leasehold.store.replication;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import dev.leasehold.transport.Connection;
-import java.util.Objects;
-import java.util.Queue;
-import dev.leasehold.protocol.codec.DecodingException;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.transport.Connection;
 import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
 
 /**
- * The stored and replicated form of a proposal: one Zstandard frame. The leader compresses once, which reduces three disk writes and two network transfers. Formats 1 and 2 have the length (4 bytes) and one LZ4 block; no entry is as long as a frame's first bytes would state.
+ * The stored and replicated form of a proposal: one Zstandard frame. The leader compresses once,
+ * which reduces three disk writes and two network transfers. Formats 1 and 2 have the length (4
+ * bytes) and one LZ4 block; no entry is as long as a frame's first bytes would state.
  */
 final class EntryCompression {
   private static final int FRAME_PREFIX = 0x28B52FFD;
 
-/** A Zstandard block of 4 bytes can repeat one byte 128 Ki times. */
-private static final long MAX_FRAME_EXPANSION_FACTOR = 32 << 10;
+  /** A Zstandard block of 4 bytes can repeat one byte 128 Ki times. */
+  private static final long MAX_FRAME_EXPANSION_FACTOR = 32 << 10;
 
-/** A context holds native memory, and the threads that use one come and go. */
-private static final Queue<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedQueue<>();
+  /** A context holds native memory, and the threads that use one come and go. */
+  private static final Queue<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedQueue<>();
 
-private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedQueue<>();
+  private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedQueue<>();
   private static final LZ4SafeDecompressor DECOMPRESSOR =
       LZ4Factory.fastestInstance().safeDecompressor();
 
@@ -36,7 +38,10 @@ private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLink
   private EntryCompression() {}
 
   static byte[] compressEntry(byte[] entry) {
-        ZstdCompressCtx compressor = Objects.requireNonNullElseGet(COMPRESSORS.poll(), () -> new ZstdCompressCtx().setLevel(Integer.getInteger("trial.entryLevel", 1)));
+    ZstdCompressCtx compressor =
+        Objects.requireNonNullElseGet(
+            COMPRESSORS.poll(),
+            () -> new ZstdCompressCtx().setLevel(Integer.getInteger("trial.entryLevel", 1)));
     byte[] stored = compressor.compress(entry);
     COMPRESSORS.add(compressor);
     return stored;
@@ -44,10 +49,15 @@ private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLink
 
   private static byte[] decompressFrame(byte[] stored) {
     long length = Zstd.getFrameContentSize(stored);
-    if (length <= 0 || length > Math.min(2L * Connection.MAX_FRAME_BYTES, MAX_FRAME_EXPANSION_FACTOR * stored.length)) {
-      throw new DecodingException("A Zstandard frame of " + stored.length + " bytes states the length " + length);
+    if (length <= 0
+        || length
+            > Math.min(
+                2L * Connection.MAX_FRAME_BYTES, MAX_FRAME_EXPANSION_FACTOR * stored.length)) {
+      throw new DecodingException(
+          "A Zstandard frame of " + stored.length + " bytes states the length " + length);
     }
-    ZstdDecompressCtx decompressor = Objects.requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
+    ZstdDecompressCtx decompressor =
+        Objects.requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
     try {
       return decompressor.decompress(stored, (int) length);
     } catch (ZstdException error) {
@@ -59,7 +69,10 @@ private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLink
 
   static byte[] decompressEntry(byte[] stored) {
     int expectedLength = stored.length < Integer.BYTES ? 0 : ByteBuffer.wrap(stored).getInt();
-    if (expectedLength == FRAME_PREFIX) { return decompressFrame(stored); } if (expectedLength <= 0 || expectedLength > MAX_EXPANSION_FACTOR * stored.length) {
+    if (expectedLength == FRAME_PREFIX) {
+      return decompressFrame(stored);
+    }
+    if (expectedLength <= 0 || expectedLength > MAX_EXPANSION_FACTOR * stored.length) {
       throw new DecodingException(
           "A compressed log entry of "
               + stored.length

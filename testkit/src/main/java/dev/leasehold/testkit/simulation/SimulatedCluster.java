@@ -1,9 +1,5 @@
 package dev.leasehold.testkit.simulation;
 
-import dev.leasehold.transport.clocked.ClockedAcceptor;
-import dev.leasehold.transport.clocked.ClockedNetwork;
-import dev.leasehold.transport.clocked.FrameClock;
-import dev.leasehold.transport.Network;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -30,6 +26,10 @@ import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.store.shard.state.ShardRestore;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.EventLoop;
+import dev.leasehold.transport.Network;
+import dev.leasehold.transport.clocked.ClockedAcceptor;
+import dev.leasehold.transport.clocked.ClockedNetwork;
+import dev.leasehold.transport.clocked.FrameClock;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import dev.leasehold.worker.executor.WorkerMetrics;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -58,8 +58,8 @@ import java.util.stream.IntStream;
 public final class SimulatedCluster {
   static final long LARGE_HEAP_BYTES = 1L << 31;
 
-/** Follows a store node's name in the address of its clocked service. */
-private static final String CLOCKED_SUFFIX = "/clocked";
+  /** Follows a store node's name in the address of its clocked service. */
+  private static final String CLOCKED_SUFFIX = "/clocked";
 
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
@@ -185,8 +185,16 @@ private static final String CLOCKED_SUFFIX = "/clocked";
     if (storeNames.contains(name)) {
       startStore(process, () -> routerFactory.apply(process));
     } else {
-      Network dataNetwork = new ClockedNetwork((address, loop, listener) -> network.connect(address + CLOCKED_SUFFIX, loop, listener), process);
-SimulatedWorker worker = new SimulatedWorker(process, routerFactory.apply(process), loop -> new ClusterRouter(loop, dataNetwork, storeNames),
+      Network dataNetwork =
+          new ClockedNetwork(
+              (address, loop, listener) ->
+                  network.connect(address + CLOCKED_SUFFIX, loop, listener),
+              process);
+      SimulatedWorker worker =
+          new SimulatedWorker(
+              process,
+              routerFactory.apply(process),
+              loop -> new ClusterRouter(loop, dataNetwork, storeNames),
               random.split(),
               world,
               options.limits(),
@@ -414,7 +422,9 @@ SimulatedWorker worker = new SimulatedWorker(process, routerFactory.apply(proces
   }
 
   private void startStore(SimulatedProcess process, Supplier<ClusterRouter> routerFactory) {
-    StoreServer server = new StoreServer(process, "simulation", shards.size(), storeNames); FrameClock clock = new FrameClock(process::getNanoTime); for (int shardId = 0; shardId < shards.size(); shardId++) {
+    StoreServer server = new StoreServer(process, "simulation", shards.size(), storeNames);
+    FrameClock clock = new FrameClock(process::getNanoTime);
+    for (int shardId = 0; shardId < shards.size(); shardId++) {
       ShardContext context =
           new ShardContext(
               shardId,
@@ -427,7 +437,13 @@ SimulatedWorker worker = new SimulatedWorker(process, routerFactory.apply(proces
       GroupHost host =
           new GroupHost(shardId, context.loop(), view -> createShard(process.name, context, view));
       shards.get(shardId).startReplica(process.name, host);
-      server.addGroup(host); clock.addSequencer(host::executeAfterMessages); } network.listen(process.name + CLOCKED_SUFFIX, process, () -> new ClockedAcceptor(process, clock, server::createListener));
+      server.addGroup(host);
+      clock.addSequencer(host::executeAfterMessages);
+    }
+    network.listen(
+        process.name + CLOCKED_SUFFIX,
+        process,
+        () -> new ClockedAcceptor(process, clock, server::createListener));
     network.listen(process.name, process, server::createListener);
   }
 }

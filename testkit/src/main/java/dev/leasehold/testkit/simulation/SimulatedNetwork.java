@@ -111,7 +111,8 @@ final class SimulatedNetwork implements Network {
           Server server = servers.get(address);
           if (server == null || server.process().isKilled()) {
             listener.onClosed();
-          } else if (isBlocked(process.name, server.process().name) || isBlocked(server.process().name, process.name)) {
+          } else if (isBlocked(process.name, server.process().name)
+              || isBlocked(server.process().name, process.name)) {
             thread.schedule(Scheduler.SECOND, listener::onClosed);
           } else {
             Endpoint client = new Endpoint(thread, listener);

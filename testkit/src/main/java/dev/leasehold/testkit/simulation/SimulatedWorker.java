@@ -29,7 +29,8 @@ final class SimulatedWorker {
 
   SimulatedWorker(
       SimulatedProcess process,
-      ClusterRouter leaseRouter, Function<EventLoop, ClusterRouter> routerFactory,
+      ClusterRouter leaseRouter,
+      Function<EventLoop, ClusterRouter> routerFactory,
       RandomGenerator random,
       SimulatedWorld world,
       ExecutorLimits limits,

@@ -243,7 +243,8 @@ class CrashLoopTest {
     SimulatedProcess process = new SimulatedProcess("worker-1", cluster.scheduler, 0);
     return new SimulatedWorker(
         process,
-        new ClusterRouter(process, cluster.network, cluster.storeNames), loop -> new ClusterRouter(loop, cluster.network, cluster.storeNames),
+        new ClusterRouter(process, cluster.network, cluster.storeNames),
+        loop -> new ClusterRouter(loop, cluster.network, cluster.storeNames),
         cluster.random.split(),
         world,
         ExecutorLimits.DEFAULT,

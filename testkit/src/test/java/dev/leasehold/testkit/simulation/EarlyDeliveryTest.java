@@ -81,12 +81,15 @@ class EarlyDeliveryTest {
   void stopsAfter200MillisecondsWithoutCommit() {
     startCluster(1);
     shard.addCommitDelay(STALL_NANOS);
-    CompletableFuture<ObjectReply> reply = startChain("send", createLongRoute(1_000)); cluster.runFor(Duration.ofMillis(300));
+    CompletableFuture<ObjectReply> reply = startChain("send", createLongRoute(1_000));
+    cluster.runFor(Duration.ofMillis(300));
 
     List<ScriptLogEntry> visits = cluster.getScriptLog();
     assertThat(visits.getLast().timeMillis() - visits.getFirst().timeMillis())
         .as("duration of early delivery")
-        .isBetween(198L, 203L); assertThat(reply).isNotDone(); }
+        .isBetween(198L, 203L);
+    assertThat(reply).isNotDone();
+  }
 
   @Test
   void chainWaitsForOneSlowCommit() {

@@ -58,7 +58,8 @@ class MutationTest {
         Check.P2,
         SHARD + "state/CallTable.java",
         Map.of(
-            "for (FinishedCalls finished : generations) {", "if (entry == null) return null; for (FinishedCalls finished : generations) {"));
+            "for (FinishedCalls finished : generations) {",
+            "if (entry == null) return null; for (FinishedCalls finished : generations) {"));
   }
 
   @Test
@@ -199,7 +200,9 @@ class MutationTest {
         SHARD + "state/BatchParser.java",
         Map.of(
             "batch.registrationId()",
-            "(getObjectId().hashCode() & Integer.MAX_VALUE)", "batch.batchNumber()", "longs.getLong(1)"));
+            "(getObjectId().hashCode() & Integer.MAX_VALUE)",
+            "batch.batchNumber()",
+            "longs.getLong(1)"));
   }
 
   @Test
@@ -217,16 +220,31 @@ class MutationTest {
         "stopsAfter200MillisecondsWithoutCommit",
         "duration of early delivery",
         SHARD + "leader/EarlyDelivery.java",
-        Map.of("> MAX_STALL_NANOS", "> Long.MAX_VALUE")); }
+        Map.of("> MAX_STALL_NANOS", "> Long.MAX_VALUE"));
+  }
 
   @Test
   void detectsEarlyDeliveryThatStopsUnderSlowCommits() throws Exception {
-    assertTestFails("chainWaitsForOneSlowCommit", "duration of 9 turns", SHARD + "leader/EarlyDelivery.java", Map.of("addedMessageCount += addedCount;\n    hasProgressed = true;", "addedMessageCount += addedCount;", "200_000_000", "20_000_000"));
+    assertTestFails(
+        "chainWaitsForOneSlowCommit",
+        "duration of 9 turns",
+        SHARD + "leader/EarlyDelivery.java",
+        Map.of(
+            "addedMessageCount += addedCount;\n    hasProgressed = true;",
+            "addedMessageCount += addedCount;",
+            "200_000_000",
+            "20_000_000"));
   }
 
   @Test
   void detectsHandleThatIsUsedAfterItsReuse() throws Exception {
-    assertFound(FailureSearch.class, "Invariant violated", SHARD + "leader/QueueTable.java", Map.of("return hasInput(handle) || getPlacementState(handle) != PlacementState.NONE;", "return hasInput(handle);"));
+    assertFound(
+        FailureSearch.class,
+        "Invariant violated",
+        SHARD + "leader/QueueTable.java",
+        Map.of(
+            "return hasInput(handle) || getPlacementState(handle) != PlacementState.NONE;",
+            "return hasInput(handle);"));
   }
 
   @Test
@@ -260,7 +278,8 @@ class MutationTest {
         Map.of(
             field,
             field + "private ClientLink subscriber;",
-            "events.prepareSubscription(link,", "events.prepareSubscription(subscriber = link,",
+            "events.prepareSubscription(link,",
+            "events.prepareSubscription(subscriber = link,",
             method,
             method
                 + """

@@ -1,20 +1,21 @@
 package dev.leasehold.transport.clocked;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import dev.leasehold.transport.Connection;
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.FrameSource;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Queue;
-import java.util.function.Supplier;
-import static java.util.Objects.requireNonNull;
 
 /**
  * A store node's end of a worker's {@link ClockedNetwork} connection. It presents each stream as a
@@ -41,7 +42,10 @@ public final class ClockedAcceptor extends FrameReader {
   private final Runnable sendTask = this::sendFrameWhenDue;
   private final Queue<FrameSource> sources = new ConcurrentLinkedQueue<>();
 
-  /** Whether {@link #sendTask} will run. While frames follow each other, no other thread wakes the loop. */
+  /**
+   * Whether {@link #sendTask} will run. While frames follow each other, no other thread wakes the
+   * loop.
+   */
   private final AtomicBoolean isScheduled = new AtomicBoolean();
 
   /** Guarded by this. */
@@ -54,7 +58,8 @@ public final class ClockedAcceptor extends FrameReader {
   private long receiveNanos;
 
   /** The connection and the listeners of its streams run on {@code loop}. */
-  public ClockedAcceptor(EventLoop loop, FrameClock clock, Supplier<Connection.Listener> listenerFactory) {
+  public ClockedAcceptor(
+      EventLoop loop, FrameClock clock, Supplier<Connection.Listener> listenerFactory) {
     this.loop = loop;
     this.clock = clock;
     this.listenerFactory = listenerFactory;
@@ -63,10 +68,14 @@ public final class ClockedAcceptor extends FrameReader {
   }
 
   @Override
-  public void onOpened(Connection opened) { connection = opened; }
+  public void onOpened(Connection opened) {
+    connection = opened;
+  }
 
   @Override
-  public void onClosed() { List.copyOf(streams.keySet()).forEach(this::removeStream); }
+  public void onClosed() {
+    List.copyOf(streams.keySet()).forEach(this::removeStream);
+  }
 
   @Override
   void acceptMessage(long streamId, byte[] message) {
@@ -93,7 +102,10 @@ public final class ClockedAcceptor extends FrameReader {
     if (header.timeMicros() != 0) {
       // The added constant keeps a difference between the clocks' rates from wrapping the result.
       long roundTripNanos = 1000L * FrameHeader.addTime(-header.timeMicros(), nowNanos + 1_000_000);
-      minRoundTripNanos = Math.min(roundTripNanos, minRoundTripNanos + (nowNanos - receiveNanos) / MINIMUM_DRIFT_DIVISOR);
+      minRoundTripNanos =
+          Math.min(
+              roundTripNanos,
+              minRoundTripNanos + (nowNanos - receiveNanos) / MINIMUM_DRIFT_DIVISOR);
       clock.countReceivedFrame(roundTripNanos - minRoundTripNanos);
     }
     receiveNanos = nowNanos;
@@ -138,7 +150,9 @@ public final class ClockedAcceptor extends FrameReader {
     }
   }
 
-  private synchronized boolean hasOutput() { return !sources.isEmpty() || !buffer.isEmpty() || owedPermitCount >= MIN_OWED_COUNT; }
+  private synchronized boolean hasOutput() {
+    return !sources.isEmpty() || !buffer.isEmpty() || owedPermitCount >= MIN_OWED_COUNT;
+  }
 
   private void sendFrame(long nowNanos) {
     // A source that asks again meanwhile waits for the next frame.
@@ -148,11 +162,18 @@ public final class ClockedAcceptor extends FrameReader {
     boolean hasPermit = clock.countSentFrame(nowNanos);
     long periodNanos = clock.getPeriodNanos();
     synchronized (this) {
-      buffer.sendFrame(requireNonNull(connection), FrameHeader.addTime(0, loop.getNanoTime()), (int) (periodNanos / 1000), hasPermit, clock.isCongested());
+      buffer.sendFrame(
+          requireNonNull(connection),
+          FrameHeader.addTime(0, loop.getNanoTime()),
+          (int) (periodNanos / 1000),
+          hasPermit,
+          clock.isCongested());
     }
     owedPermitCount = hasPermit ? Math.max(0, owedPermitCount - 1) : owedPermitCount;
     long slotNanos = Long.highestOneBit(1 + periodNanos / TIMER_SLOTS_PER_PERIOD);
-    dueNanos = (nowNanos + (hasPermit ? periodNanos : Math.max(periodNanos, PERMIT_RETRY_NANOS))) & -slotNanos;
+    dueNanos =
+        (nowNanos + (hasPermit ? periodNanos : Math.max(periodNanos, PERMIT_RETRY_NANOS)))
+            & -slotNanos;
   }
 
   private final class AcceptedStream implements Connection {
@@ -163,7 +184,9 @@ public final class ClockedAcceptor extends FrameReader {
     /** An upper bound of this stream's part of the unsent bytes. Guarded by the acceptor. */
     private long unsentBytes;
 
-    AcceptedStream(long id) { this.id = id; }
+    AcceptedStream(long id) {
+      this.id = id;
+    }
 
     @Override
     public void send(byte[] frame) {
@@ -186,7 +209,8 @@ public final class ClockedAcceptor extends FrameReader {
     @Override
     public long getUnsentBytes() {
       synchronized (ClockedAcceptor.this) {
-        return Math.min(unsentBytes, buffer.getByteCount() + requireNonNull(connection).getUnsentBytes());
+        return Math.min(
+            unsentBytes, buffer.getByteCount() + requireNonNull(connection).getUnsentBytes());
       }
     }
 

@@ -2,13 +2,13 @@ package dev.leasehold.transport.clocked;
 
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.EventLoop;
+import dev.leasehold.transport.Network;
 import java.util.HashMap;
 import java.util.Map;
-import dev.leasehold.transport.Network;
 
 /**
- * Carries all connections of a worker process to one address as streams of a single connection, whose
- * frames the store node's {@link FrameClock} paces. Thread-safe.
+ * Carries all connections of a worker process to one address as streams of a single connection,
+ * whose frames the store node's {@link FrameClock} paces. Thread-safe.
  */
 public final class ClockedNetwork implements Network {
   /** The transport service whose connections a {@link ClockedAcceptor} handles. */
@@ -30,7 +30,8 @@ public final class ClockedNetwork implements Network {
         () -> {
           SharedConnection connection = connections.get(address);
           if (connection == null) {
-            connection = new SharedConnection(socketLoop, closed -> connections.remove(address, closed));
+            connection =
+                new SharedConnection(socketLoop, closed -> connections.remove(address, closed));
             connections.put(address, connection);
             network.connect(address, socketLoop, connection);
           }

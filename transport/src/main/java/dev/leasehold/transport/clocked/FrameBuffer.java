@@ -1,7 +1,7 @@
 package dev.leasehold.transport.clocked;
 
-import java.util.ArrayList;
 import dev.leasehold.transport.Connection;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The items that wait for a connection's next clocked frame. Its owner's lock guards it. */
@@ -10,24 +10,38 @@ final class FrameBuffer {
   private final List<byte[]> messages = new ArrayList<>();
   private long byteCount;
 
-  boolean isEmpty() { return operations.isEmpty(); }
+  boolean isEmpty() {
+    return operations.isEmpty();
+  }
 
-  long getByteCount() { return byteCount; }
+  long getByteCount() {
+    return byteCount;
+  }
 
   void addMessage(long streamId, byte[] message) {
     if (message.length > Connection.MAX_FRAME_BYTES) {
-      throw new IllegalArgumentException("message has " + message.length + " bytes; the limit is " + Connection.MAX_FRAME_BYTES);
+      throw new IllegalArgumentException(
+          "message has " + message.length + " bytes; the limit is " + Connection.MAX_FRAME_BYTES);
     }
     addOperation(streamId, FrameHeader.MESSAGE);
     messages.add(message);
     byteCount += message.length;
   }
 
-  void addOperation(long streamId, int kind) { operations.add(FrameHeader.encodeOperation(streamId, kind)); }
+  void addOperation(long streamId, int kind) {
+    operations.add(FrameHeader.encodeOperation(streamId, kind));
+  }
 
   /** Sends and removes all items. The other arguments are those of {@link FrameHeader}. */
-  void sendFrame(Connection connection, int timeMicros, int periodMicros, boolean hasPermit, boolean isCongested) {
-    messages.addFirst(FrameHeader.CODEC.encode(new FrameHeader(timeMicros, periodMicros, hasPermit, isCongested, operations)));
+  void sendFrame(
+      Connection connection,
+      int timeMicros,
+      int periodMicros,
+      boolean hasPermit,
+      boolean isCongested) {
+    messages.addFirst(
+        FrameHeader.CODEC.encode(
+            new FrameHeader(timeMicros, periodMicros, hasPermit, isCongested, operations)));
     connection.sendAll(messages);
     operations.clear();
     messages.clear();

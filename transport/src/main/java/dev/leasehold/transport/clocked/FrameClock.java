@@ -1,20 +1,20 @@
 package dev.leasehold.transport.clocked;
 
+import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
-import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 
 /**
  * The batching rule of a store node: it sends each worker at most one frame per period, and each
  * frame permits one back. Thread-safe.
  *
  * <p>A frame costs packets, system calls and wake-ups whatever it holds. A longer period therefore
- * shortens the queues in the network and before the sequencer, but each hop of a call waits for half
- * of it. Keeping the period at a multiple of the queueing delay balances the two without a model of
- * the hardware, and stays small if a delay does not depend on the period. On a nearly idle node it is
- * 0. See journal/clocked-connection.md.
+ * shortens the queues in the network and before the sequencer, but each hop of a call waits for
+ * half of it. Keeping the period at a multiple of the queueing delay balances the two without a
+ * model of the hardware, and stays small if a delay does not depend on the period. On a nearly idle
+ * node it is 0. See journal/clocked-connection.md.
  */
 public final class FrameClock {
   private static final long UPDATE_INTERVAL_NANOS = 20_000_000;
@@ -23,7 +23,8 @@ public final class FrameClock {
   private static final int IDLE_FRAMES_PER_SECOND = Integer.getInteger("trial.idleRate", 4_000);
 
   /** Above that rate, the period grows to at least this, which is less than a commit takes. */
-  private static final long BUSY_PERIOD_NANOS = Integer.getInteger("trial.busyMicros", 2_000) * 1000L;
+  private static final long BUSY_PERIOD_NANOS =
+      Integer.getInteger("trial.busyMicros", 2_000) * 1000L;
 
   private static final long MAX_PERIOD_NANOS = 100_000_000;
   private static final long MIN_STEP_NANOS = 20_000;
@@ -34,9 +35,11 @@ public final class FrameClock {
   private static final long MAX_SEQUENCER_DELAY_NANOS = 100_000_000;
 
   /** A queueing delay above this, at two updates in a row, is congestion. */
-private static final long CONGESTION_DELAY_NANOS = Integer.getInteger("trial.congestionMillis", 10) * 1_000_000L;
+  private static final long CONGESTION_DELAY_NANOS =
+      Integer.getInteger("trial.congestionMillis", 10) * 1_000_000L;
 
-private final LongSupplier nanoClock; private final List<DelayProbe> probes = new CopyOnWriteArrayList<>();
+  private final LongSupplier nanoClock;
+  private final List<DelayProbe> probes = new CopyOnWriteArrayList<>();
   private final LongAdder sentCount = new LongAdder();
   private final LongAdder receivedCount = new LongAdder();
 
@@ -44,52 +47,75 @@ private final LongSupplier nanoClock; private final List<DelayProbe> probes = ne
   private final LongAdder delayBalance = new LongAdder();
 
   /** As {@link #delayBalance}, for {@link #CONGESTION_DELAY_NANOS}. */
-private final LongAdder congestionBalance = new LongAdder();
+  private final LongAdder congestionBalance = new LongAdder();
 
-private volatile int congestedUpdateCount; private volatile long periodNanos;
+  private volatile int congestedUpdateCount;
+  private volatile long periodNanos;
   private volatile boolean isPermitWithheld;
   private volatile long updateNanos;
   private long previousSentCount;
 
   /** Measures how long a task waits for one sequencer. */
-private final class DelayProbe { private final Executor sequencer;
+  private final class DelayProbe {
+    private final Executor sequencer;
     private long startNanos;
     private volatile long delayNanos;
     private volatile boolean isWaiting;
 
-    DelayProbe(Executor sequencer) { this.sequencer = sequencer; }
+    DelayProbe(Executor sequencer) {
+      this.sequencer = sequencer;
+    }
 
     long measureDelayNanos(long nowNanos) {
       if (isWaiting) {
         return nowNanos - startNanos;
       }
       // A result from before an idle period says nothing.
-      long latestNanos = nowNanos - startNanos - delayNanos > 2 * UPDATE_INTERVAL_NANOS ? 0 : delayNanos;
+      long latestNanos =
+          nowNanos - startNanos - delayNanos > 2 * UPDATE_INTERVAL_NANOS ? 0 : delayNanos;
       isWaiting = true;
       startNanos = nowNanos;
-      sequencer.execute(() -> { delayNanos = nanoClock.getAsLong() - nowNanos; isWaiting = false; });
+      sequencer.execute(
+          () -> {
+            delayNanos = nanoClock.getAsLong() - nowNanos;
+            isWaiting = false;
+          });
       return latestNanos;
     }
   }
 
-  public FrameClock(LongSupplier nanoClock) { this.nanoClock = nanoClock; updateNanos = nanoClock.getAsLong(); }
+  public FrameClock(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+    updateNanos = nanoClock.getAsLong();
+  }
 
-/** {@code sequencer} runs a task after the workers' messages that wait for one group. */
-public void addSequencer(Executor sequencer) { probes.add(new DelayProbe(sequencer)); }
+  /** {@code sequencer} runs a task after the workers' messages that wait for one group. */
+  public void addSequencer(Executor sequencer) {
+    probes.add(new DelayProbe(sequencer));
+  }
 
-/** Returns whether workers should begin fewer ticks. */
-boolean isCongested() { return congestedUpdateCount >= 2; }
+  /** Returns whether workers should begin fewer ticks. */
+  boolean isCongested() {
+    return congestedUpdateCount >= 2;
+  }
 
-  public long getPeriodNanos() { return periodNanos; }
+  public long getPeriodNanos() {
+    return periodNanos;
+  }
 
-  public long getSentCount() { return sentCount.sum(); }
+  public long getSentCount() {
+    return sentCount.sum();
+  }
 
-  public long getReceivedCount() { return receivedCount.sum(); }
+  public long getReceivedCount() {
+    return receivedCount.sum();
+  }
 
   /** {@code delayNanos} is the frame's round trip minus the least of its connection. */
   void countReceivedFrame(long delayNanos) {
     receivedCount.increment();
-    delayBalance.add(PERIOD_PER_DELAY * delayNanos > periodNanos ? 1 : -1); congestionBalance.add(delayNanos > CONGESTION_DELAY_NANOS ? 1 : -1);
+    delayBalance.add(PERIOD_PER_DELAY * delayNanos > periodNanos ? 1 : -1);
+    congestionBalance.add(delayNanos > CONGESTION_DELAY_NANOS ? 1 : -1);
   }
 
   /** Returns whether the frame carries a permit. */
@@ -100,8 +126,6 @@ boolean isCongested() { return congestedUpdateCount >= 2; }
     }
     return !isPermitWithheld;
   }
-
-  
 
   private synchronized void updatePeriod(long nowNanos) {
     long elapsedNanos = nowNanos - updateNanos;
@@ -116,11 +140,17 @@ boolean isCongested() { return congestedUpdateCount >= 2; }
       sequencerDelayNanos = Math.max(sequencerDelayNanos, probe.measureDelayNanos(nowNanos));
     }
     isPermitWithheld = sequencerDelayNanos > MAX_SEQUENCER_DELAY_NANOS;
-    boolean hasLongQueue = congestionBalance.sumThenReset() > 0 || sequencerDelayNanos > CONGESTION_DELAY_NANOS; congestedUpdateCount = hasLongQueue ? Math.min(2, congestedUpdateCount + 1) : 0; boolean isDelayed = delayBalance.sumThenReset() > 0 || sequencerDelayNanos > periodNanos;
+    boolean hasLongQueue =
+        congestionBalance.sumThenReset() > 0 || sequencerDelayNanos > CONGESTION_DELAY_NANOS;
+    congestedUpdateCount = hasLongQueue ? Math.min(2, congestedUpdateCount + 1) : 0;
+    boolean isDelayed = delayBalance.sumThenReset() > 0 || sequencerDelayNanos > periodNanos;
     boolean isBusy = frameCount * 1e9 > (double) IDLE_FRAMES_PER_SECOND * elapsedNanos;
     long period = periodNanos;
     long stepNanos = MIN_STEP_NANOS + period / STEP_DIVISOR;
-    long stepCount = isBusy && (isDelayed || period < BUSY_PERIOD_NANOS) ? 1 : -(elapsedNanos / UPDATE_INTERVAL_NANOS);
+    long stepCount =
+        isBusy && (isDelayed || period < BUSY_PERIOD_NANOS)
+            ? 1
+            : -(elapsedNanos / UPDATE_INTERVAL_NANOS);
     periodNanos = Math.clamp(period + stepCount * stepNanos, 0, MAX_PERIOD_NANOS);
   }
 }

@@ -1,7 +1,7 @@
 package dev.leasehold.transport.clocked;
 
-import dev.leasehold.transport.Connection;
 import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.transport.Connection;
 import org.jspecify.annotations.Nullable;
 
 /** Splits the clocked frames of one connection into their items. */

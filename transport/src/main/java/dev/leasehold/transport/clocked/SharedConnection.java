@@ -1,22 +1,23 @@
 package dev.leasehold.transport.clocked;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.leasehold.transport.Connection;
-import java.util.function.Consumer;
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.FrameSource;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
- * A worker's end of a clocked connection. Each frame of the store node permits one frame back, which
- * is sent once the streams have handled their part of it, or after half a period. Unused permits are
- * kept, so at a low load nothing waits.
+ * A worker's end of a clocked connection. Each frame of the store node permits one frame back,
+ * which is sent once the streams have handled their part of it, or after half a period. Unused
+ * permits are kept, so at a low load nothing waits.
  */
 final class SharedConnection extends FrameReader {
   private final EventLoop socketLoop;
@@ -76,16 +77,21 @@ final class SharedConnection extends FrameReader {
   }
 
   @Override
-  void acceptOperation(long streamId, int kind) { rejectFrame(new DecodingException("A store node opens and closes no stream")); }
+  void acceptOperation(long streamId, int kind) {
+    rejectFrame(new DecodingException("A store node opens and closes no stream"));
+  }
 
   @Override
-  void rejectFrame(DecodingException error) { throw error; }
+  void rejectFrame(DecodingException error) {
+    throw error;
+  }
 
   @Override
   synchronized void completeFrame(FrameHeader header) {
     latestHeader = header;
     receiveNanos = socketLoop.getNanoTime();
-    permitCount = Math.min(FrameHeader.MAX_PERMIT_COUNT, permitCount + (header.hasPermit() ? 1 : 0));
+    permitCount =
+        Math.min(FrameHeader.MAX_PERMIT_COUNT, permitCount + (header.hasPermit() ? 1 : 0));
     for (ClientStream stream : streams.values()) {
       boolean hasInput = stream.dispatchMessages();
       if (stream.hasRequest || (hasInput && stream.hasEverRequested)) {
@@ -101,7 +107,10 @@ final class SharedConnection extends FrameReader {
     sendFrameIfReady();
   }
 
-  /** Without a permit, a stream's sources go on collecting, so that their messages are few and large. */
+  /**
+   * Without a permit, a stream's sources go on collecting, so that their messages are few and
+   * large.
+   */
   private void awaitOutput(ClientStream stream) {
     if (permitCount == 0 || stream.isAwaited) {
       return;
@@ -123,8 +132,16 @@ final class SharedConnection extends FrameReader {
     long nowNanos = socketLoop.getNanoTime();
     if (awaitedCount == 0 || nowNanos - deadlineNanos >= 0) {
       permitCount--;
-      int timeMicros = latestHeader == null ? 0 : FrameHeader.addTime(latestHeader.timeMicros(), nowNanos - receiveNanos);
-      buffer.sendFrame(requireNonNull(connection), timeMicros, 0, /* hasPermit= */ false, /* isCongested= */ false);
+      int timeMicros =
+          latestHeader == null
+              ? 0
+              : FrameHeader.addTime(latestHeader.timeMicros(), nowNanos - receiveNanos);
+      buffer.sendFrame(
+          requireNonNull(connection),
+          timeMicros,
+          0,
+          /* hasPermit= */ false,
+          /* isCongested= */ false);
     } else if (!isTimerSet) {
       isTimerSet = true;
       socketLoop.schedule(deadlineNanos - nowNanos, this::endWait);
@@ -198,9 +215,15 @@ final class SharedConnection extends FrameReader {
       }
     }
 
-    @Override public boolean isPeerCongested() { synchronized (SharedConnection.this) { return latestHeader != null && latestHeader.isCongested(); } }
+    @Override
+    public boolean isPeerCongested() {
+      synchronized (SharedConnection.this) {
+        return latestHeader != null && latestHeader.isCongested();
+      }
+    }
 
-@Override public long getUnsentBytes() {
+    @Override
+    public long getUnsentBytes() {
       synchronized (SharedConnection.this) {
         return buffer.getByteCount() + requireNonNull(connection).getUnsentBytes();
       }

@@ -1,10 +1,10 @@
 package dev.leasehold.transport.netty;
 
-import dev.leasehold.transport.clocked.ClockedNetwork;
 import dev.leasehold.protocol.FormatVersions;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Network;
+import dev.leasehold.transport.clocked.ClockedNetwork;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -35,9 +35,9 @@ public final class NettyNetwork implements Network {
   public static final int DEFAULT_SERVICE_ID = 0;
 
   /** Carries lease renewals, which a thread without other work answers. */
-public static final int LEASE_SERVICE_ID = 5;
+  public static final int LEASE_SERVICE_ID = 5;
 
-private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class);
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
   /** Name resolution blocks, so it stays off the loops. */
@@ -81,9 +81,12 @@ private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class)
   }
 
   /** Returns a network whose connections are to the service {@code serviceId}. */
-public Network selectService(int serviceId) { return (address, loop, listener) -> connect(address, serviceId, (NettyEventLoop) loop, listener); }
+  public Network selectService(int serviceId) {
+    return (address, loop, listener) ->
+        connect(address, serviceId, (NettyEventLoop) loop, listener);
+  }
 
-public FormatVersions getFormatVersions() {
+  public FormatVersions getFormatVersions() {
     return versions;
   }
 
@@ -129,9 +132,12 @@ public FormatVersions getFormatVersions() {
     if (loop.getNettyLoop().isShuttingDown()) {
       return;
     }
-    // Copying through the loopback interface is cheaper than compressing. Log entries are compressed already.
-boolean isCompressed = (serviceId == ClockedNetwork.SERVICE_ID || serviceId == DEFAULT_SERVICE_ID) && (credentials.hasTls() || !address.getAddress().isLoopbackAddress());
-ChannelFuture attempt =
+    // Copying through the loopback interface is cheaper than compressing. Log entries are
+    // compressed already.
+    boolean isCompressed =
+        (serviceId == ClockedNetwork.SERVICE_ID || serviceId == DEFAULT_SERVICE_ID)
+            && (credentials.hasTls() || !address.getAddress().isLoopbackAddress());
+    ChannelFuture attempt =
         new Bootstrap()
             .group(loop.getNettyLoop())
             .channel(NettyEventLoop.getSocketChannelClass())
@@ -145,7 +151,8 @@ ChannelFuture attempt =
           if (attempt.isSuccess()) {
             attempt
                 .channel()
-                .writeAndFlush(PreambleHandler.encodePreamble(credentials.hasTls(), isCompressed, serviceId));
+                .writeAndFlush(
+                    PreambleHandler.encodePreamble(credentials.hasTls(), isCompressed, serviceId));
             new FramedConnection(attempt.channel(), loop, listener, credentials, versions, true)
                 .start(isCompressed);
           } else {

@@ -26,7 +26,9 @@ final class PreambleHandler extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(PreambleHandler.class);
   private static final int MAGIC = 0x4C534844; // "LSHD"
   private static final short VERSION = Frame.PROTOCOL_VERSION;
-  private static final int TLS_FLAG = 1; private static final int COMPRESSION_FLAG = 2; private static final int PREAMBLE_BYTES = 8;
+  private static final int TLS_FLAG = 1;
+  private static final int COMPRESSION_FLAG = 2;
+  private static final int PREAMBLE_BYTES = 8;
   private static final int TIMEOUT_SECONDS = 10;
 
   private final NodeCredentials credentials;
@@ -44,9 +46,11 @@ final class PreambleHandler extends ChannelInboundHandlerAdapter {
     this.services = services;
   }
 
-  static ByteBuf encodePreamble(boolean hasTls, int serviceId) { return encodePreamble(hasTls, /* isCompressed= */ false, serviceId); }
+  static ByteBuf encodePreamble(boolean hasTls, int serviceId) {
+    return encodePreamble(hasTls, /* isCompressed= */ false, serviceId);
+  }
 
-static ByteBuf encodePreamble(boolean hasTls, boolean isCompressed, int serviceId) {
+  static ByteBuf encodePreamble(boolean hasTls, boolean isCompressed, int serviceId) {
     return Unpooled.buffer(PREAMBLE_BYTES)
         .writeInt(MAGIC)
         .writeShort(VERSION)

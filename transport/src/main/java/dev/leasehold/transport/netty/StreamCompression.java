@@ -1,17 +1,18 @@
 package dev.leasehold.transport.netty;
 
-import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
-import io.netty.channel.ChannelHandlerContext;
 import com.github.luben.zstd.EndDirective;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
+import java.nio.ByteBuffer;
 
 /**
  * Compresses each direction of a connection as one Zstandard stream, which is flushed with every
- * write. A small frame thus refers to the previous ones; Netty's own encoder would start each afresh.
+ * write. A small frame thus refers to the previous ones; Netty's own encoder would start each
+ * afresh.
  */
 final class StreamCompression extends ChannelDuplexHandler {
   /** A store node has two windows for each worker, and they should fit its cache. */
@@ -22,7 +23,12 @@ final class StreamCompression extends ChannelDuplexHandler {
   private static final int MIN_OUTPUT_BYTES = 256;
   private static final int USUAL_RATIO = 6;
 
-  private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(1).setWindowLog(WINDOW_LOG).setHashLog(HASH_LOG).setMinMatch(5);
+  private final ZstdCompressCtx compressor =
+      new ZstdCompressCtx()
+          .setLevel(1)
+          .setWindowLog(WINDOW_LOG)
+          .setHashLog(HASH_LOG)
+          .setMinMatch(5);
   private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx().setLongMax(WINDOW_LOG);
 
   @Override
@@ -32,8 +38,11 @@ final class StreamCompression extends ChannelDuplexHandler {
     try {
       ByteBuffer source = input.nioBuffer();
       for (boolean isFlushed = false; !isFlushed; ) {
-        ByteBuffer target = toWritable(output.ensureWritable(MIN_OUTPUT_BYTES + output.readableBytes()));
-        isFlushed = compressor.compressByteBufferStream(target, source, EndDirective.FLUSH) && !source.hasRemaining();
+        ByteBuffer target =
+            toWritable(output.ensureWritable(MIN_OUTPUT_BYTES + output.readableBytes()));
+        isFlushed =
+            compressor.compressByteBufferStream(target, source, EndDirective.FLUSH)
+                && !source.hasRemaining();
         output.writerIndex(output.capacity() - target.remaining());
       }
       context.write(output.retain(), promise);
@@ -49,8 +58,18 @@ final class StreamCompression extends ChannelDuplexHandler {
     try {
       ByteBuffer source = input.nioBuffer();
       // After a full buffer, the decompressor may hold more output.
-      for (boolean wasFull = false; (wasFull || source.hasRemaining()) && context.channel().isOpen(); ) {
-        ByteBuf output = context.alloc().directBuffer(wasFull ? MAX_OUTPUT_BYTES : Math.clamp((long) USUAL_RATIO * source.remaining(), MIN_OUTPUT_BYTES, MAX_OUTPUT_BYTES));
+      for (boolean wasFull = false;
+          (wasFull || source.hasRemaining()) && context.channel().isOpen(); ) {
+        ByteBuf output =
+            context
+                .alloc()
+                .directBuffer(
+                    wasFull
+                        ? MAX_OUTPUT_BYTES
+                        : Math.clamp(
+                            (long) USUAL_RATIO * source.remaining(),
+                            MIN_OUTPUT_BYTES,
+                            MAX_OUTPUT_BYTES));
         try {
           ByteBuffer target = toWritable(output);
           decompressor.decompressByteBufferStream(target, source);
@@ -72,5 +91,7 @@ final class StreamCompression extends ChannelDuplexHandler {
     decompressor.close();
   }
 
-  private static ByteBuffer toWritable(ByteBuf buffer) { return buffer.nioBuffer(buffer.writerIndex(), buffer.writableBytes()); }
+  private static ByteBuffer toWritable(ByteBuf buffer) {
+    return buffer.nioBuffer(buffer.writerIndex(), buffer.writableBytes());
+  }
 }

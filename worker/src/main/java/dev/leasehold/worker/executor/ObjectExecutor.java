@@ -98,9 +98,7 @@ public final class ObjectExecutor implements AutoCloseable {
     loop.execute(
         () -> {
           scheduler.start(
-              driver,
-              () -> registrations.forEach(ShardRegistration::flush),
-              this::hasTickCredit);
+              driver, () -> registrations.forEach(ShardRegistration::flush), this::hasTickCredit);
           publishStatus(loop.getNanoTime(), 0);
           evictUnusedEntries();
         });
@@ -130,9 +128,17 @@ public final class ObjectExecutor implements AutoCloseable {
     return hasLoadedRelease && hasAllLeases();
   }
 
-  private boolean hasTickCredit() { List<ShardRegistration> current = registrations; for (int index = 0; index < current.size(); index++) { if (current.get(index).lacksTickCredit()) { return false; } } return true; }
+  private boolean hasTickCredit() {
+    List<ShardRegistration> current = registrations;
+    for (int index = 0; index < current.size(); index++) {
+      if (current.get(index).lacksTickCredit()) {
+        return false;
+      }
+    }
+    return true;
+  }
 
-private boolean areAllShardsReachable() {
+  private boolean areAllShardsReachable() {
     return hasAllLeases() && registrations.stream().noneMatch(ShardRegistration::hasChannelOutage);
   }
 

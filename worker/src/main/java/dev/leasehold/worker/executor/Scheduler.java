@@ -51,7 +51,6 @@ final class Scheduler {
   private final Runnable slice = this::runSlice;
   private @Nullable Tasks tasks;
   private Runnable flushOutput = () -> {};
-  
 
   /**
    * Whether ticks and timers may use idle time. Overdue ones would otherwise flood a store that is
@@ -128,9 +127,11 @@ final class Scheduler {
     }
   }
 
-  boolean hasPendingInputs() { return !inputQueue.isEmpty() || !commandQueue.isEmpty(); }
+  boolean hasPendingInputs() {
+    return !inputQueue.isEmpty() || !commandQueue.isEmpty();
+  }
 
-boolean isSliceOver() {
+  boolean isSliceOver() {
     return clock.getNanoTime() - sliceEndNanos >= 0;
   }
 
@@ -146,7 +147,7 @@ boolean isSliceOver() {
     }
     clock.refresh();
     sliceEndNanos = clock.getNanoTime() + SLICE_NANOS;
-    
+
     wheel.advanceTo(clock.getUptimeMillis(), this::wakeNow);
     for (int count = 0; count < MAX_VISITS_PER_SLICE && hasWork() && !isSliceOver(); count++) {
       runRound(current);
@@ -193,7 +194,8 @@ boolean isSliceOver() {
     if (!recoveryQueue.isEmpty()) {
       visitWoken(recoveryQueue.removeFirst(), current);
     }
-    if (!wakeQueue.isEmpty() && hasTickCredit.getAsBoolean()) { visitWoken(wakeQueue.removeFirst(), current);
+    if (!wakeQueue.isEmpty() && hasTickCredit.getAsBoolean()) {
+      visitWoken(wakeQueue.removeFirst(), current);
     }
   }
 
@@ -230,7 +232,8 @@ boolean isSliceOver() {
   }
 
   private boolean hasWork() {
-    return hasPendingInputs() || (!wakeQueue.isEmpty() && hasTickCredit.getAsBoolean())
+    return hasPendingInputs()
+        || (!wakeQueue.isEmpty() && hasTickCredit.getAsBoolean())
         || !recoveryQueue.isEmpty();
   }
 

@@ -1,7 +1,7 @@
 package dev.leasehold.worker.executor;
 
-import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import dev.leasehold.protocol.shard.TurnInput;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 
 /**
  * Limits the ticks and timers whose records one shard has not committed yet. Each begins a chain of
@@ -34,7 +34,9 @@ final class TickCredit {
 
   private long roundStartNanos;
 
-  boolean isExhausted() { return uncommittedCount >= window; }
+  boolean isExhausted() {
+    return uncommittedCount >= window;
+  }
 
   void addRecord(TurnInput input) {
     if (input instanceof TurnInput.Tick || input instanceof TurnInput.None) {

@@ -1,9 +1,9 @@
 package dev.leasehold.store.shard.leader;
 
-import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
-import dev.leasehold.store.shard.state.MessageBatch;
 import dev.leasehold.protocol.shard.TurnInput;
+import dev.leasehold.store.shard.state.MessageBatch;
 import dev.leasehold.store.shard.state.StoredMessages;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
@@ -21,7 +21,9 @@ final class Backlog {
   /** Every stored message before this position has entered the window. */
   private long storedPosition;
 
-  void addMessage(MessageBatch batch, int index) { recent.addLast(batch); recentIndexes.enqueue(index);
+  void addMessage(MessageBatch batch, int index) {
+    recent.addLast(batch);
+    recentIndexes.enqueue(index);
   }
 
   /** Records that the oldest message in memory, or another that precedes it, is in storage. */
@@ -40,7 +42,8 @@ final class Backlog {
   }
 
   /** Removes the next message of a backlog that is not empty and has none in storage. */
-  void takeRecent(ObjIntConsumer<MessageBatch> window) { window.accept(recent.removeFirst(), recentIndexes.dequeueInt());
+  void takeRecent(ObjIntConsumer<MessageBatch> window) {
+    window.accept(recent.removeFirst(), recentIndexes.dequeueInt());
   }
 
   /**
@@ -64,7 +67,9 @@ final class Backlog {
   }
 
   private void dropRemoved() {
-    while (!recent.isEmpty() && recent.getFirst().isRemoved(recentIndexes.firstInt())) { recent.removeFirst(); recentIndexes.dequeueInt();
+    while (!recent.isEmpty() && recent.getFirst().isRemoved(recentIndexes.firstInt())) {
+      recent.removeFirst();
+      recentIndexes.dequeueInt();
     }
   }
 }

@@ -1,10 +1,10 @@
 package dev.leasehold.store.shard.leader;
 
-import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.ChannelMessage;
 import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.PreparedCommand;
+import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.transport.Link;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -68,7 +68,8 @@ final class ChannelReceiver {
       throw new DecodingException("A transfer has no envelopes");
     }
     PreparedCommand prepared =
-        state.prepareCommand(new Command.Receive(transfer.sourceShardId(), transfer.envelopes()), term.shardId);
+        state.prepareCommand(
+            new Command.Receive(transfer.sourceShardId(), transfer.envelopes()), term.shardId);
     return () -> {
       channels[transfer.sourceShardId()].links.add(link);
       if (heldTransfers == null) {
@@ -85,8 +86,7 @@ final class ChannelReceiver {
       return true;
     }
     int shardId = (int) sourceId;
-    return firstSequence
-        < Math.max(channels[shardId].proposedEnd, state.getReceivedEnd(shardId));
+    return firstSequence < Math.max(channels[shardId].proposedEnd, state.getReceivedEnd(shardId));
   }
 
   void closeLink(Link link) {

@@ -1,10 +1,10 @@
 package dev.leasehold.store.shard.leader;
 
-import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.protocol.shard.ChannelMessage;
 import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.Outbox;
+import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.transport.Link;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -121,7 +121,6 @@ final class ChannelSender implements Link.Listener {
           term.requestFlush(this);
         }
       }
-      
     }
   }
 }

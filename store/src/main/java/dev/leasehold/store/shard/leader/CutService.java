@@ -1,10 +1,10 @@
 package dev.leasehold.store.shard.leader;
 
-import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.shard.state.RuntimeRecordReader;
 import dev.leasehold.store.shard.state.StorageKeys;
@@ -143,9 +143,7 @@ final class CutService {
               (_, value) -> {
                 StoredObject.Row row = StoredObject.Row.CODEC.decode(value);
                 if (row.header().flags() != 0) {
-                  images.add(
-                      row
-                          .readImage(view));
+                  images.add(row.readImage(view));
                   byteCount[0] += value.length + row.logLength();
                 }
                 return byteCount[0] < PAGE_BYTES;
@@ -160,8 +158,7 @@ final class CutService {
         request.cutId(),
         callback,
         view ->
-            RuntimeRecordReader.readPage(
-                view, term.shardCount, request.afterKey(), PAGE_BYTES));
+            RuntimeRecordReader.readPage(view, term.shardCount, request.afterKey(), PAGE_BYTES));
   }
 
   private void readCut(
@@ -193,10 +190,6 @@ final class CutService {
   private ShardResponse createFailure(long cutId) {
     return new ShardResponse.Failure(
         ErrorCode.UNAVAILABLE,
-        "Shard "
-            + term.shardId
-            + " has no cut "
-            + cutId
-            + ": it timed out, or the leader changed");
+        "Shard " + term.shardId + " has no cut " + cutId + ": it timed out, or the leader changed");
   }
 }

@@ -38,7 +38,7 @@ final class ExecutorSelector {
   private final LeaderTerm term;
   private final ShardState state;
   private final ObjectQueues queues;
-  
+
   private final List<WorkerSession> sessions;
   private int sessionCursor;
   private int quota = MIN_QUOTA;
@@ -46,11 +46,12 @@ final class ExecutorSelector {
   private int expectedExecutorCount;
   private long expectationEndNanos;
 
-  ExecutorSelector(LeaderTerm term, ShardState state, ObjectQueues queues, AttachedSessions attached) {
+  ExecutorSelector(
+      LeaderTerm term, ShardState state, ObjectQueues queues, AttachedSessions attached) {
     this.term = term;
     this.state = state;
     this.queues = queues;
-    
+
     sessions = attached.listSessions();
     expectedExecutorCount = state.registrations.size();
     expectationEndNanos = term.loop.getNanoTime() + RESTART_NANOS;
@@ -86,7 +87,7 @@ final class ExecutorSelector {
 
   /** Returns whether {@code object} is so large or busy that it should get an idle executor. */
   boolean needsIdleExecutor(StoredObject object) {
-    
+
     return object.getLogLength() >= HEAVY_LOG_BYTES
         || queues.table.getSize(object.getHandle()) >= HEAVY_INPUT_COUNT;
   }
@@ -137,8 +138,7 @@ final class ExecutorSelector {
           visited < sessions.size() && candidateCount < CANDIDATE_COUNT;
           visited++) {
         sessionCursor = (sessionCursor + 1) % sessions.size();
-        WorkerSession session =
-            sessions.get((sessionCursor + term.shardId) % sessions.size());
+        WorkerSession session = sessions.get((sessionCursor + term.shardId) % sessions.size());
         if (canTakeObject(session)) {
           candidateCount++;
           long cost = computeCost(session, needsIdleExecutor);

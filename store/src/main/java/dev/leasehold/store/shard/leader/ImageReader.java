@@ -1,8 +1,8 @@
 package dev.leasehold.store.shard.leader;
 
-import dev.leasehold.store.shard.state.ObjectTable;
 import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.store.shard.state.ObjectLogs;
+import dev.leasehold.store.shard.state.ObjectTable;
 import dev.leasehold.store.shard.state.StoredObject;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,7 +19,10 @@ final class ImageReader {
 
   /** Passes the images of {@code objects} as of now to {@code callback}, in the same order. */
   static void readImages(
-      LeaderTerm term, ObjectTable table, List<StoredObject> objects, Consumer<List<ObjectImage>> callback) {
+      LeaderTerm term,
+      ObjectTable table,
+      List<StoredObject> objects,
+      Consumer<List<ObjectImage>> callback) {
     List<ObjectLogs.PartialImage> partialImages = table.readPartialImages(objects);
     term.readInBackground(
         table.getView(),

@@ -1,11 +1,11 @@
 package dev.leasehold.store.shard.leader;
 
-import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.Registration;
+import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.store.shard.state.StoredObject;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -25,17 +25,18 @@ final class ImportGate {
   private final LeaderTerm term;
   private final ShardState state;
   private final Proposer proposer;
-  
+
   private final Map<Long, ImportPhase> phases;
   private final Consumer<StoredObject> resumeObject;
   private final Map<Long, Long> renewalCounts = new HashMap<>();
   private Set<StoredObject> delayedObjects = new LinkedHashSet<>();
 
-  ImportGate(LeaderTerm term, ShardState state, Proposer proposer,  Consumer<StoredObject> resumeObject) {
+  ImportGate(
+      LeaderTerm term, ShardState state, Proposer proposer, Consumer<StoredObject> resumeObject) {
     this.term = term;
     this.state = state;
     this.proposer = proposer;
-    
+
     this.phases = state.importPhases;
     this.resumeObject = resumeObject;
     phases.keySet().forEach(this::restartTimeout);

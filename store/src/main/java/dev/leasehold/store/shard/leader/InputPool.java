@@ -1,8 +1,8 @@
 package dev.leasehold.store.shard.leader;
 
-import java.util.Arrays;
 import dev.leasehold.protocol.shard.TurnInput;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 
 /**
  * The queued inputs of all objects, as numbered rows. The most recently freed number is used next,
@@ -24,16 +24,17 @@ final class InputPool {
   private static final int KIND = 3;
   private static final int BYTE_COUNT = 4;
   private static final int MESSAGE_INDEX = 5;
-  private static final int SOURCE = 6; private static final int FIELD_COUNT = 8;
+  private static final int SOURCE = 6;
+  private static final int FIELD_COUNT = 8;
 
-/** A bit of the kind's field. */
-private static final int DELIVERED = 4;
+  /** A bit of the kind's field. */
+  private static final int DELIVERED = 4;
 
-/**
- * A large array starts a heap region, and has a header of 12 or 16 bytes. After this many elements,
- * a row that leaves its last one unused lies within one cache line in both cases.
- */
-static final int PADDING_COUNT = 13;
+  /**
+   * A large array starts a heap region, and has a header of 12 or 16 bytes. After this many
+   * elements, a row that leaves its last one unused lies within one cache line in both cases.
+   */
+  static final int PADDING_COUNT = 13;
 
   /** The message index of a message in storage. */
   static final int STORED = -1;
@@ -43,22 +44,19 @@ static final int PADDING_COUNT = 13;
   /** A {@link MessageBatch}, the ID of a message in storage, or an {@link UnloggedInput}. */
   private final SourceTable sources = new SourceTable();
 
-
-
   private final IntArrayList freeInputs = new IntArrayList();
   private int endInput = NONE + 1;
-
-  
 
   /** {@code byteCount} is the approximate memory that the input takes, here or in an executor. */
   int createInput(int handle, int kind, int byteCount, Object source, int messageIndex) {
     int input = freeInputs.isEmpty() ? endInput++ : freeInputs.popInt();
-    if (PADDING_COUNT + input * FIELD_COUNT == rows.length) { rows = Arrays.copyOf(rows, 2 * rows.length - PADDING_COUNT);
+    if (PADDING_COUNT + input * FIELD_COUNT == rows.length) {
+      rows = Arrays.copyOf(rows, 2 * rows.length - PADDING_COUNT);
     }
     setField(input, HANDLE, handle);
     setField(input, KIND, kind);
     setField(input, BYTE_COUNT, byteCount);
-    
+
     setSource(input, source, messageIndex);
     return input;
   }
@@ -73,13 +71,25 @@ static final int PADDING_COUNT = 13;
   }
 
   /** Loads the rows that the next {@code count} inputs will get. The result has no meaning. */
-long prefetchFreeRows(int count) { long sum = 0; for (int index = Math.max(0, freeInputs.size() - count); index < freeInputs.size(); index++) { sum += getHandle(freeInputs.getInt(index)); } return sum; }
+  long prefetchFreeRows(int count) {
+    long sum = 0;
+    for (int index = Math.max(0, freeInputs.size() - count); index < freeInputs.size(); index++) {
+      sum += getHandle(freeInputs.getInt(index));
+    }
+    return sum;
+  }
 
-int size() { return endInput - 1 - freeInputs.size(); }
+  int size() {
+    return endInput - 1 - freeInputs.size();
+  }
 
-  int getNext(int input) { return getField(input, NEXT); }
+  int getNext(int input) {
+    return getField(input, NEXT);
+  }
 
-  int getPrevious(int input) { return getField(input, PREVIOUS); }
+  int getPrevious(int input) {
+    return getField(input, PREVIOUS);
+  }
 
   /** Makes {@code second} follow {@code first}. Either may be {@link #NONE}. */
   void linkInputs(int first, int second) {
@@ -87,30 +97,54 @@ int size() { return endInput - 1 - freeInputs.size(); }
     setField(second, PREVIOUS, first);
   }
 
-  int getHandle(int input) { return getField(input, HANDLE); }
+  int getHandle(int input) {
+    return getField(input, HANDLE);
+  }
 
-  int getKind(int input) { return getField(input, KIND) & ~DELIVERED; }
+  int getKind(int input) {
+    return getField(input, KIND) & ~DELIVERED;
+  }
 
-  int getByteCount(int input) { return getField(input, BYTE_COUNT); }
+  int getByteCount(int input) {
+    return getField(input, BYTE_COUNT);
+  }
 
   /** Returns whether the object's current session has the input. */
-  boolean isDelivered(int input) { return (getField(input, KIND) & DELIVERED) != 0; }
+  boolean isDelivered(int input) {
+    return (getField(input, KIND) & DELIVERED) != 0;
+  }
 
-  void setDelivered(int input, boolean isDelivered) { setField(input, KIND, getKind(input) | (isDelivered ? DELIVERED : 0)); }
+  void setDelivered(int input, boolean isDelivered) {
+    setField(input, KIND, getKind(input) | (isDelivered ? DELIVERED : 0));
+  }
 
-  Object getSource(int input) { return sources.getSource(getField(input, SOURCE)); }
+  Object getSource(int input) {
+    return sources.getSource(getField(input, SOURCE));
+  }
 
-  int getMessageIndex(int input) { return getField(input, MESSAGE_INDEX); }
+  int getMessageIndex(int input) {
+    return getField(input, MESSAGE_INDEX);
+  }
 
-  boolean isStored(int input) { return getMessageIndex(input) == STORED; }
+  boolean isStored(int input) {
+    return getMessageIndex(input) == STORED;
+  }
 
-  void markStored(int input, TurnInput.MessageId id) { sources.removeUse(getField(input, SOURCE)); setSource(input, id, STORED); }
+  void markStored(int input, TurnInput.MessageId id) {
+    sources.removeUse(getField(input, SOURCE));
+    setSource(input, id, STORED);
+  }
 
-private int getField(int input, int field) { return rows[PADDING_COUNT + input * FIELD_COUNT + field]; }
+  private int getField(int input, int field) {
+    return rows[PADDING_COUNT + input * FIELD_COUNT + field];
+  }
 
-private void setField(int input, int field, int value) { rows[PADDING_COUNT + input * FIELD_COUNT + field] = value; }
+  private void setField(int input, int field, int value) {
+    rows[PADDING_COUNT + input * FIELD_COUNT + field] = value;
+  }
 
-private void setSource(int input, Object source, int messageIndex) { setField(input, SOURCE, sources.addUse(source));
+  private void setSource(int input, Object source, int messageIndex) {
+    setField(input, SOURCE, sources.addUse(source));
     setField(input, MESSAGE_INDEX, messageIndex);
   }
 }

@@ -23,26 +23,38 @@ final class LeaderMetrics {
   private final ShardState state;
   private final List<Meter> meters = new ArrayList<>();
 
-    /** From the decoding of a batch on a socket thread until the sequencer takes it. */
+  /** From the decoding of a batch on a socket thread until the sequencer takes it. */
   final DurationSum receiveDelays = new DurationSum();
 
   final DurationSum timerDelays = new DurationSum();
-   long appliedRecordCount;
+  long appliedRecordCount;
 
-LeaderMetrics(ShardContext context, ShardState state, Proposer proposer, Placement placement, CallDispatcher calls) {
- this.state = state;
- registry = context.meterRegistry();
- tags = Tags.of("shard", Integer.toString(context.shardId()));
- addTimer("leasehold.shard.timer.lateness", "Lateness of a periodic timer of the sequencer", tags, timerDelays);
- addCounter("leasehold.shard.records", "Turn records that this leader has applied", _ -> appliedRecordCount);
+  LeaderMetrics(
+      ShardContext context,
+      ShardState state,
+      Proposer proposer,
+      Placement placement,
+      CallDispatcher calls) {
+    this.state = state;
+    registry = context.meterRegistry();
+    tags = Tags.of("shard", Integer.toString(context.shardId()));
+    addTimer(
+        "leasehold.shard.timer.lateness",
+        "Lateness of a periodic timer of the sequencer",
+        tags,
+        timerDelays);
+    addCounter(
+        "leasehold.shard.records",
+        "Turn records that this leader has applied",
+        _ -> appliedRecordCount);
     addTimer(
         "leasehold.shard.commit",
         "Log entries, from proposal to commit",
         tags,
         proposer.commitTimes);
-    addTimer("leasehold.hop", "Stages of a frame", tags.and("stage", "sequencer_queue"), receiveDelays);
-    
-    
+    addTimer(
+        "leasehold.hop", "Stages of a frame", tags.and("stage", "sequencer_queue"), receiveDelays);
+
     addGauge(
         "leasehold.shard.backlog.bytes",
         "Waiting messages that have moved to storage",

@@ -1,10 +1,10 @@
 package dev.leasehold.store.shard.leader;
 
-import dev.leasehold.store.group.ReplicatedLog;
-import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.protocol.shard.WorkerMessage;
+import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.Registration;
+import dev.leasehold.store.shard.state.ShardState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -64,7 +64,13 @@ final class LeaseMonitor {
   /** Permits leases of {@code leaseNanos} that end by {@code endNanos}. */
   private record Confirmation(long endNanos, long leaseNanos, long storeTimeMillis) {}
 
-  LeaseMonitor(LeaderTerm term, ShardState state, ReplicatedLog log, Proposer proposer, WorkerSessions sessions, Preloader preloader) {
+  LeaseMonitor(
+      LeaderTerm term,
+      ShardState state,
+      ReplicatedLog log,
+      Proposer proposer,
+      WorkerSessions sessions,
+      Preloader preloader) {
     this.term = term;
     this.state = state;
     this.log = log;
@@ -230,8 +236,7 @@ final class LeaseMonitor {
         timer -> timer.link != null && !timer.link.isClosed() && timer.hasLapsed(), 2)) {
       return false;
     }
-    LOGGER.warn(
-        "Shard {} hears from few of its workers and transfers leadership", term.shardId);
+    LOGGER.warn("Shard {} hears from few of its workers and transfers leadership", term.shardId);
     hasTransferredLeadership = true;
     timers.values().forEach(LeaseTimer::resetSilence);
     log.transferLeadership();

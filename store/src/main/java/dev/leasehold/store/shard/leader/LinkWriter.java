@@ -1,17 +1,20 @@
 package dev.leasehold.store.shard.leader;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.leasehold.protocol.shard.Delivery;
-import dev.leasehold.transport.FrameSource;
 import dev.leasehold.protocol.shard.GatewayMessage;
-import dev.leasehold.transport.Link;
-import java.util.List;
 import dev.leasehold.protocol.shard.Message;
-import dev.leasehold.store.shard.state.MessageBatch;
 import dev.leasehold.protocol.shard.WorkerMessage;
+import dev.leasehold.store.shard.state.MessageBatch;
+import dev.leasehold.transport.FrameSource;
+import dev.leasehold.transport.Link;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Merges the items of an {@link OutboundQueue} into messages, in order, on the link's socket thread. */
+/**
+ * Merges the items of an {@link OutboundQueue} into messages, in order, on the link's socket
+ * thread.
+ */
 final class LinkWriter implements FrameSource, OutboundQueue.ItemConsumer {
   /** The item whose number is that of a committed batch. */
   static final Object ACKNOWLEDGEMENT = new Object();
@@ -50,7 +53,9 @@ final class LinkWriter implements FrameSource, OutboundQueue.ItemConsumer {
   @Override
   public void acceptItem(Object item, long number, int index) {
     if (item instanceof MessageBatch batch) {
-      deliveries.add(new Delivery.ObjectMessage(batch.getObjectId(index), number, batch.getId(index), batch.copyContent(index)));
+      deliveries.add(
+          new Delivery.ObjectMessage(
+              batch.getObjectId(index), number, batch.getId(index), batch.copyContent(index)));
       countItem(batch.getContentLength(index));
     } else if (item instanceof GatewayMessage.CallResponse response) {
       responses.add(response);

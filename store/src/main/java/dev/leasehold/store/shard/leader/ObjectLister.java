@@ -1,27 +1,27 @@
 package dev.leasehold.store.shard.leader;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import dev.leasehold.store.shard.state.HeaderTable;
-import java.util.List;
-import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.shard.state.HeaderTable;
 import dev.leasehold.store.shard.state.ObjectKeys;
 import dev.leasehold.store.shard.state.ObjectLogs;
 import dev.leasehold.store.shard.state.ObjectTable;
 import dev.leasehold.store.shard.state.Registration;
-import java.util.Set;
-import dev.leasehold.protocol.shard.ShardRequest;
-import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.shard.state.StorageKeys;
-import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.shard.state.StoredObject;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists one page of a shard's objects by merging those in memory with those in storage. The
@@ -46,17 +46,25 @@ final class ObjectLister {
   /** {@code storedHeader} is null for an object that was in memory. */
   private record Candidate(String objectId, @Nullable ObjectHeader storedHeader) {}
 
-  ObjectLister(LeaderTerm term, ObjectTable objects, ShardRequest.ListObjects request, Consumer<ShardResponse> callback) {
+  ObjectLister(
+      LeaderTerm term,
+      ObjectTable objects,
+      ShardRequest.ListObjects request,
+      Consumer<ShardResponse> callback) {
     this.term = term;
     this.objects = objects;
     this.request = request;
     this.callback = callback;
   }
 
-  void start() { term.runSteps(this::scanNextHandles); }
+  void start() {
+    term.runSteps(this::scanNextHandles);
+  }
 
   private boolean scanNextHandles() {
-    for (int end = Math.min(objects.getEndHandle(), nextHandle + HANDLES_PER_STEP); nextHandle < end; nextHandle++) {
+    for (int end = Math.min(objects.getEndHandle(), nextHandle + HANDLES_PER_STEP);
+        nextHandle < end;
+        nextHandle++) {
       if (matchesFilter(nextHandle)) {
         selected.add(objects.getObject(nextHandle));
       } else if (readsStorage() && objects.isLoaded(nextHandle)) {
@@ -67,27 +75,37 @@ final class ObjectLister {
       return true;
     }
     // The view after the scan has every object that was evicted during it.
-    term.readInBackground(objects.getView(), this::selectPage, page -> term.runSteps(() -> summarizeNext(page)));
+    term.readInBackground(
+        objects.getView(), this::selectPage, page -> term.runSteps(() -> summarizeNext(page)));
     return false;
   }
 
   /** Every object that another filter selects is resident. */
-  private boolean readsStorage() { return request.filter() == ShardRequest.ObjectFilter.ALL && request.workerName() == null; }
+  private boolean readsStorage() {
+    return request.filter() == ShardRequest.ObjectFilter.ALL && request.workerName() == null;
+  }
 
   /** Reads only the IDs of the objects in memory, which never change. */
   private ArrayDeque<Candidate> selectPage(StorageView view) {
     int limit = Math.clamp(request.limit(), 1, MAX_PAGE_SIZE);
-    byte[] afterKey = StorageKeys.getSuccessor(StorageKeys.encodeObjectKey(StorageKeys.HEADER, request.afterObjectId()));
+    byte[] afterKey =
+        StorageKeys.getSuccessor(
+            StorageKeys.encodeObjectKey(StorageKeys.HEADER, request.afterObjectId()));
     byte[] prefixKey = StorageKeys.encodeObjectKey(StorageKeys.HEADER, request.prefix());
     byte[] fromKey = Arrays.compareUnsigned(afterKey, prefixKey) > 0 ? afterKey : prefixKey;
     NavigableMap<byte[], Candidate> page = new TreeMap<>(Arrays::compareUnsigned);
     if (readsStorage()) {
-      Set<String> excludedIds = excluded.stream().map(object -> object.id).collect(Collectors.toSet());
-      view.scan(fromKey, StorageKeys.getEndKey(StorageKeys.HEADER),
+      Set<String> excludedIds =
+          excluded.stream().map(object -> object.id).collect(Collectors.toSet());
+      view.scan(
+          fromKey,
+          StorageKeys.getEndKey(StorageKeys.HEADER),
           (key, value) -> {
             ObjectHeader header = StoredObject.Row.CODEC.decode(value).header();
             boolean hasPrefix = header.objectId().startsWith(request.prefix());
-            if (hasPrefix && (header.flags() & ObjectFlags.EXISTS) != 0 && !excludedIds.contains(header.objectId())) {
+            if (hasPrefix
+                && (header.flags() & ObjectFlags.EXISTS) != 0
+                && !excludedIds.contains(header.objectId())) {
               page.put(key, new Candidate(header.objectId(), header));
             }
             return hasPrefix && page.size() < limit;
@@ -95,7 +113,8 @@ final class ObjectLister {
     }
     for (StoredObject object : selected) {
       byte[] key = StorageKeys.encodeObjectKey(StorageKeys.HEADER, object.id);
-      if (object.id.startsWith(request.prefix()) && Arrays.compareUnsigned(key, fromKey) >= 0
+      if (object.id.startsWith(request.prefix())
+          && Arrays.compareUnsigned(key, fromKey) >= 0
           && (page.size() < limit || Arrays.compareUnsigned(key, page.lastKey()) <= 0)) {
         page.put(key, new Candidate(object.id, null));
         if (page.size() > limit) {
@@ -106,7 +125,9 @@ final class ObjectLister {
     return new ArrayDeque<>(page.values());
   }
 
-  /** An object that has stopped matching since the scan is still listed, with its current header. */
+  /**
+   * An object that has stopped matching since the scan is still listed, with its current header.
+   */
   private boolean summarizeNext(ArrayDeque<Candidate> page) {
     for (int count = 0; count < SUMMARIES_PER_STEP && !page.isEmpty(); count++) {
       Candidate candidate = page.removeFirst();
@@ -136,7 +157,8 @@ final class ObjectLister {
     return new ShardResponse.ObjectPage(found);
   }
 
-  static void readObjects(LeaderTerm term, ObjectTable objects, ObjectKeys keys, Consumer<ShardResponse> callback) {
+  static void readObjects(
+      LeaderTerm term, ObjectTable objects, ObjectKeys keys, Consumer<ShardResponse> callback) {
     List<ObjectLogs.PartialImage> images = new ArrayList<>();
     long byteCount = 0;
     while (images.size() < keys.size() && byteCount < IMAGE_PAGE_BYTES) {
@@ -145,22 +167,29 @@ final class ObjectLister {
       byteCount += object.getLogLength();
       objects.evictIfUnused(object);
     }
-    term.readInBackground(objects.getView(),
-        view -> new ShardResponse.ImagePage(images.stream().map(image -> image.readImage(view)).toList()), callback);
+    term.readInBackground(
+        objects.getView(),
+        view ->
+            new ShardResponse.ImagePage(
+                images.stream().map(image -> image.readImage(view)).toList()),
+        callback);
   }
 
   private static ShardResponse.ObjectSummary createSummary(StoredObject object) {
-    return new ShardResponse.ObjectSummary(object.toHeader(), object.getOwner() == null ? null : object.getOwner().workerName);
+    return new ShardResponse.ObjectSummary(
+        object.toHeader(), object.getOwner() == null ? null : object.getOwner().workerName);
   }
 
   private boolean matchesFilter(int handle) {
     HeaderTable headers = objects.headers;
-    boolean hasFlags = switch (request.filter()) {
-      case ALL -> headers.hasAnyFlag(handle, ObjectFlags.EXISTS);
-      case ACTIVE -> headers.hasAnyFlag(handle, ObjectFlags.EXISTS) && headers.getOwnerId(handle) != 0;
-      case OPEN_WORK -> headers.hasAnyFlag(handle, ObjectFlags.OPEN_WORK);
-      case QUARANTINED -> headers.hasAnyFlag(handle, HeaderTable.BLOCKED);
-    };
+    boolean hasFlags =
+        switch (request.filter()) {
+          case ALL -> headers.hasAnyFlag(handle, ObjectFlags.EXISTS);
+          case ACTIVE ->
+              headers.hasAnyFlag(handle, ObjectFlags.EXISTS) && headers.getOwnerId(handle) != 0;
+          case OPEN_WORK -> headers.hasAnyFlag(handle, ObjectFlags.OPEN_WORK);
+          case QUARANTINED -> headers.hasAnyFlag(handle, HeaderTable.BLOCKED);
+        };
     if (!hasFlags || request.workerName() == null) {
       return hasFlags;
     }

@@ -1,7 +1,8 @@
 package dev.leasehold.store.shard.leader;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes items from the sequencer to one socket thread. An item is a reference and two numbers, so
@@ -31,7 +32,9 @@ final class OutboundQueue {
     Chunk chunk;
     long takenCount;
 
-    Cursor(Chunk chunk) { this.chunk = chunk; }
+    Cursor(Chunk chunk) {
+      this.chunk = chunk;
+    }
   }
 
   void addItem(Object item, long number, int index) {
@@ -47,7 +50,9 @@ final class OutboundQueue {
   }
 
   /** Lets the socket thread take the items that were added so far. */
-void publishItems() { publishedCount = addedCount; }
+  void publishItems() {
+    publishedCount = addedCount;
+  }
 
   /** Removes the published items. Runs on the socket thread. */
   void takeItems(ItemConsumer consumer) {

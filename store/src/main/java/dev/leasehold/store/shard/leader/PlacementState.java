@@ -1,6 +1,9 @@
 package dev.leasehold.store.shard.leader;
 
-/** An unowned object passes these in order, and may skip any of the first three that follow {@link #NONE}. */
+/**
+ * An unowned object passes these in order, and may skip any of the first three that follow {@link
+ * #NONE}.
+ */
 enum PlacementState {
   NONE,
   READING_HEADER,

@@ -1,13 +1,13 @@
 package dev.leasehold.store.shard.leader;
 
-import java.util.Arrays;
-import dev.leasehold.store.shard.state.ObjectTable;
 import dev.leasehold.protocol.shard.TurnInput;
+import dev.leasehold.store.shard.state.ObjectTable;
+import java.util.Arrays;
 
 /**
  * The leader's row for each object in memory, by handle: the list of its queued inputs, their
- * counts, and the session that gets them. A row is one cache line. The delivered inputs are a prefix
- * of the list.
+ * counts, and the session that gets them. A row is one cache line. The delivered inputs are a
+ * prefix of the list.
  */
 final class QueueTable implements ObjectTable.HandleUser {
   /** For requests, and again for continuations. Each message counts as at least a 1,024th of it. */
@@ -17,7 +17,8 @@ final class QueueTable implements ObjectTable.HandleUser {
   private static final PlacementState[] PLACEMENT_STATES = PlacementState.values();
 
   // The fields of a row.
-private static final int EPOCH_LOW = 0; private static final int EPOCH_HIGH = 1;
+  private static final int EPOCH_LOW = 0;
+  private static final int EPOCH_HIGH = 1;
   private static final int SESSION_NUMBER = 2;
   private static final int FIRST = 3;
   private static final int LAST = 4;
@@ -39,61 +40,102 @@ private static final int EPOCH_LOW = 0; private static final int EPOCH_HIGH = 1;
   private int[] rows = {};
 
   @Override
-  public void ensureCapacity(int handleCount) { rows = Arrays.copyOf(rows, getIndex(handleCount, 0)); }
+  public void ensureCapacity(int handleCount) {
+    rows = Arrays.copyOf(rows, getIndex(handleCount, 0));
+  }
 
   @Override
-  public boolean isPinned(int handle) { return hasInput(handle) || getPlacementState(handle) != PlacementState.NONE; }
+  public boolean isPinned(int handle) {
+    return hasInput(handle) || getPlacementState(handle) != PlacementState.NONE;
+  }
 
-  boolean hasInput(int handle) { return getSize(handle) > 0 || hasBacklog(handle); }
+  boolean hasInput(int handle) {
+    return getSize(handle) > 0 || hasBacklog(handle);
+  }
 
-  boolean hasBacklog(int handle) { return hasBacklog(handle, InputPool.REQUEST) || hasBacklog(handle, InputPool.CONTINUATION); }
+  boolean hasBacklog(int handle) {
+    return hasBacklog(handle, InputPool.REQUEST) || hasBacklog(handle, InputPool.CONTINUATION);
+  }
 
-  boolean hasBacklog(int handle, int kind) { return getField(handle, HAS_BACKLOG + kind) != 0; }
+  boolean hasBacklog(int handle, int kind) {
+    return getField(handle, HAS_BACKLOG + kind) != 0;
+  }
 
-  void setHasBacklog(int handle, int kind, boolean hasBacklog) { setField(handle, HAS_BACKLOG + kind, hasBacklog ? 1 : 0); }
+  void setHasBacklog(int handle, int kind, boolean hasBacklog) {
+    setField(handle, HAS_BACKLOG + kind, hasBacklog ? 1 : 0);
+  }
 
-  PlacementState getPlacementState(int handle) { return PLACEMENT_STATES[getField(handle, PLACEMENT_STATE)]; }
+  PlacementState getPlacementState(int handle) {
+    return PLACEMENT_STATES[getField(handle, PLACEMENT_STATE)];
+  }
 
-  void setPlacementState(int handle, PlacementState state) { setField(handle, PLACEMENT_STATE, state.ordinal()); }
+  void setPlacementState(int handle, PlacementState state) {
+    setField(handle, PLACEMENT_STATE, state.ordinal());
+  }
 
   /** Returns the session that was granted the current lease, which may have closed since, or 0. */
-  int getSessionNumber(int handle) { return getField(handle, SESSION_NUMBER); }
+  int getSessionNumber(int handle) {
+    return getField(handle, SESSION_NUMBER);
+  }
 
-  long getEpoch(int handle) { return ((long) getField(handle, EPOCH_HIGH) << Integer.SIZE) | Integer.toUnsignedLong(getField(handle, EPOCH_LOW)); }
+  long getEpoch(int handle) {
+    return ((long) getField(handle, EPOCH_HIGH) << Integer.SIZE)
+        | Integer.toUnsignedLong(getField(handle, EPOCH_LOW));
+  }
 
-  int getFirst(int handle) { return getField(handle, FIRST); }
+  int getFirst(int handle) {
+    return getField(handle, FIRST);
+  }
 
-  int getFirstUndelivered(int handle) { return getField(handle, FIRST_UNDELIVERED); }
+  int getFirstUndelivered(int handle) {
+    return getField(handle, FIRST_UNDELIVERED);
+  }
 
-  int getSize(int handle) { return getField(handle, SIZE); }
+  int getSize(int handle) {
+    return getField(handle, SIZE);
+  }
 
-  int getUndeliveredContinuationCount(int handle) { return getField(handle, UNDELIVERED_CONTINUATION_COUNT); }
+  int getUndeliveredContinuationCount(int handle) {
+    return getField(handle, UNDELIVERED_CONTINUATION_COUNT);
+  }
 
   /** Returns the number of listed messages that are in storage. */
-  int getStoredCount(int handle) { return getField(handle, STORED_COUNT); }
+  int getStoredCount(int handle) {
+    return getField(handle, STORED_COUNT);
+  }
 
   /** Returns the part of a window that the listed inputs of {@code kind} take. */
-  int getKindBytes(int handle, int kind) { return getField(handle, KIND_BYTES + kind); }
+  int getKindBytes(int handle, int kind) {
+    return getField(handle, KIND_BYTES + kind);
+  }
 
   /** Makes every input undelivered, and returns the size of those that were delivered. */
   long setSession(int handle, int sessionNumber, long epoch) {
     long byteCount = 0;
-    for (int input = getFirst(handle); input != getFirstUndelivered(handle); input = inputs.getNext(input)) {
+    for (int input = getFirst(handle);
+        input != getFirstUndelivered(handle);
+        input = inputs.getNext(input)) {
       inputs.setDelivered(input, false);
       countUndelivered(handle, input, 1);
       byteCount += inputs.getByteCount(input);
     }
     setField(handle, FIRST_UNDELIVERED, getFirst(handle));
     setField(handle, SESSION_NUMBER, sessionNumber);
-    setField(handle, EPOCH_LOW, (int) epoch); setField(handle, EPOCH_HIGH, (int) (epoch >>> Integer.SIZE));
+    setField(handle, EPOCH_LOW, (int) epoch);
+    setField(handle, EPOCH_HIGH, (int) (epoch >>> Integer.SIZE));
     return byteCount;
   }
 
-  void addLast(int handle, int input) { insertInput(handle, input, InputPool.NONE); }
+  void addLast(int handle, int input) {
+    insertInput(handle, input, InputPool.NONE);
+  }
 
   /** Inserts an undelivered input before {@code successor}, which is undelivered too. */
   void insertInput(int handle, int input, int successor) {
-    linkInputs(handle, successor == InputPool.NONE ? getField(handle, LAST) : inputs.getPrevious(successor), input);
+    linkInputs(
+        handle,
+        successor == InputPool.NONE ? getField(handle, LAST) : inputs.getPrevious(successor),
+        input);
     linkInputs(handle, input, successor);
     if (getFirstUndelivered(handle) == successor) {
       setField(handle, FIRST_UNDELIVERED, input);
@@ -128,15 +170,23 @@ private static final int EPOCH_LOW = 0; private static final int EPOCH_HIGH = 1;
     addToField(inputs.getHandle(input), STORED_COUNT, 1);
   }
 
-  private static int getIndex(int handle, int field) { return InputPool.PADDING_COUNT + handle * FIELD_COUNT + field; }
+  private static int getIndex(int handle, int field) {
+    return InputPool.PADDING_COUNT + handle * FIELD_COUNT + field;
+  }
 
-private int getField(int handle, int field) { return rows[getIndex(handle, field)]; }
+  private int getField(int handle, int field) {
+    return rows[getIndex(handle, field)];
+  }
 
-private void setField(int handle, int field, int value) { rows[getIndex(handle, field)] = value; }
+  private void setField(int handle, int field, int value) {
+    rows[getIndex(handle, field)] = value;
+  }
 
-private void addToField(int handle, int field, int difference) { rows[getIndex(handle, field)] += difference; }
+  private void addToField(int handle, int field, int difference) {
+    rows[getIndex(handle, field)] += difference;
+  }
 
-private void linkInputs(int handle, int first, int second) {
+  private void linkInputs(int handle, int first, int second) {
     inputs.linkInputs(first, second);
     if (first == InputPool.NONE) {
       setField(handle, FIRST, second);
@@ -148,13 +198,19 @@ private void linkInputs(int handle, int first, int second) {
 
   private void countInput(int handle, int input, int sign) {
     addToField(handle, SIZE, sign);
-    addToField(handle, KIND_BYTES + inputs.getKind(input), sign * Math.max(MIN_WINDOW_BYTES_PER_MESSAGE, inputs.getByteCount(input)));
+    addToField(
+        handle,
+        KIND_BYTES + inputs.getKind(input),
+        sign * Math.max(MIN_WINDOW_BYTES_PER_MESSAGE, inputs.getByteCount(input)));
     if (inputs.isStored(input)) {
       addToField(handle, STORED_COUNT, sign);
     }
   }
 
   private void countUndelivered(int handle, int input, int sign) {
-    addToField(handle, UNDELIVERED_CONTINUATION_COUNT, sign * (inputs.getKind(input) & InputPool.CONTINUATION));
+    addToField(
+        handle,
+        UNDELIVERED_CONTINUATION_COUNT,
+        sign * (inputs.getKind(input) & InputPool.CONTINUATION));
   }
 }

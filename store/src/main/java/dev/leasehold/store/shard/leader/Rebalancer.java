@@ -24,7 +24,8 @@ final class Rebalancer {
   private final Placement placement;
   private final ExecutorSelector selector;
 
-  Rebalancer(LeaderTerm term, AttachedSessions attached, Placement placement, ExecutorSelector selector) {
+  Rebalancer(
+      LeaderTerm term, AttachedSessions attached, Placement placement, ExecutorSelector selector) {
     this.selector = selector;
     this.term = term;
     this.attached = attached;

@@ -1,6 +1,5 @@
 package dev.leasehold.store.shard.leader;
 
-import dev.leasehold.store.shard.state.ObjectKeys;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.shard.Frame;
@@ -10,6 +9,7 @@ import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.store.shard.state.Command;
+import dev.leasehold.store.shard.state.ObjectKeys;
 import dev.leasehold.store.shard.state.Registration;
 import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.store.shard.state.StoredObject;
@@ -38,7 +38,10 @@ final class RequestHandler {
   private final ClusterRouter router;
 
   RequestHandler(
-      LeaderTerm term, ShardState state, Proposer proposer, ObjectQueues queues,
+      LeaderTerm term,
+      ShardState state,
+      Proposer proposer,
+      ObjectQueues queues,
       Placement placement,
       WorkerSessions sessions,
       CallDispatcher calls,
@@ -61,19 +64,23 @@ final class RequestHandler {
     switch (request) {
       case ShardRequest.GetStatus _ -> readState(this::getStatus, callback);
       case ShardRequest.ListObjects list ->
-          proposer.confirmLeadership(() -> new ObjectLister(term, state.objects, list, callback).start());
+          proposer.confirmLeadership(
+              () -> new ObjectLister(term, state.objects, list, callback).start());
       case ShardRequest.ReadObjects read ->
-          readObjects(read.objectIds(), keys -> ObjectLister.readObjects(term, state.objects, keys, callback));
+          readObjects(
+              read.objectIds(),
+              keys -> ObjectLister.readObjects(term, state.objects, keys, callback));
       case ShardRequest.FindObjects find ->
-          readObjects(find.objectIds(), keys -> callback.accept(ObjectLister.findObjects(state.objects, keys)));
+          readObjects(
+              find.objectIds(),
+              keys -> callback.accept(ObjectLister.findObjects(state.objects, keys)));
       case ShardRequest.ListDeadLetters list ->
           readState(
               () -> new ShardResponse.DeadLetterPage(state.deadLetters.listPage(list)), callback);
       case ShardRequest.SetSettings set ->
           proposer.propose(new Command.SetSettings(set.settings()), callback);
       case ShardRequest.SetQuarantine set ->
-          proposer.propose(
-              new Command.SetQuarantine(set.objectId(), set.quarantine()), callback);
+          proposer.propose(new Command.SetQuarantine(set.objectId(), set.quarantine()), callback);
       case ShardRequest.ReportSurvivedProbe report ->
           proposer.propose(new Command.ResetProbes(report.objectId()), callback);
       case ShardRequest.DeleteDeadLetter delete ->
@@ -126,12 +133,14 @@ final class RequestHandler {
     proposer.confirmLeadership(() -> callback.accept(reader.get()));
   }
 
-    /** As {@link #readState}, after another thread has read the headers. */
+  /** As {@link #readState}, after another thread has read the headers. */
   private void readObjects(List<String> objectIds, Consumer<ObjectKeys> reader) {
-    term.runInBackground(() -> state.objects.prepareLoads(ObjectKeys.of(objectIds)), keys -> proposer.confirmLeadership(() -> reader.accept(keys)));
+    term.runInBackground(
+        () -> state.objects.prepareLoads(ObjectKeys.of(objectIds)),
+        keys -> proposer.confirmLeadership(() -> reader.accept(keys)));
   }
 
-private ShardResponse getStatus() {
+  private ShardResponse getStatus() {
     List<ShardResponse.RegistrationStatus> registrations = new ArrayList<>();
     for (Registration registration : state.registrations.values()) {
       WorkerSession session = sessions.getSession(registration);
@@ -174,7 +183,9 @@ private ShardResponse getStatus() {
         return;
       }
     }
-    term.runInBackground(() -> state.prepareCommand(command, term.shardId), prepared -> proposer.propose(prepared, callback));
+    term.runInBackground(
+        () -> state.prepareCommand(command, term.shardId),
+        prepared -> proposer.propose(prepared, callback));
   }
 
   private void moveObject(

@@ -1,10 +1,10 @@
 package dev.leasehold.store.shard.leader;
 
-import dev.leasehold.store.shard.state.RecordBatch;
-import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.shard.state.PreparedCommand;
+import dev.leasehold.store.shard.state.RecordBatch;
 import dev.leasehold.store.shard.state.Registration;
+import dev.leasehold.store.shard.state.ShardState;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -57,8 +57,8 @@ final class ResentBatchGate {
   }
 
   void submitBatch(PreparedCommand prepared) {
-    RecordBatch batch = prepared.records; if (batch == null
-        || !state.registrations.containsKey(batch.registrationId)) {
+    RecordBatch batch = prepared.records;
+    if (batch == null || !state.registrations.containsKey(batch.registrationId)) {
       proposer.propose(prepared, _ -> {});
     } else if (batch.isResent) {
       if (heldBatches.isEmpty()) {
@@ -113,7 +113,11 @@ final class ResentBatchGate {
   private boolean isReady(HeldBatch held) {
     long heldNanos = term.loop.getNanoTime() - held.arrivalNanos;
     for (; held.recordIndex < held.batch.size(); held.recordIndex++) {
-      if (held.batch.consumesMessage(held.recordIndex) && heldNanos < getTimeoutNanos(held.batch.getInputSource(held.recordIndex), held.batch.getInputNumber(held.recordIndex))) {
+      if (held.batch.consumesMessage(held.recordIndex)
+          && heldNanos
+              < getTimeoutNanos(
+                  held.batch.getInputSource(held.recordIndex),
+                  held.batch.getInputNumber(held.recordIndex))) {
         return false;
       }
     }
@@ -124,7 +128,8 @@ final class ResentBatchGate {
   private long getTimeoutNanos(long sourceId, long batchNumber) {
     long registrationId = sourceId - Frame.MAX_SHARD_COUNT;
     if (registrationId < 0
-        ? receiver.hasProposed(sourceId, batchNumber) : batchNumber <= getProposedNumber(registrationId)) {
+        ? receiver.hasProposed(sourceId, batchNumber)
+        : batchNumber <= getProposedNumber(registrationId)) {
       return 0;
     }
     return heldBatches.containsKey(registrationId) ? MAX_HOLD_NANOS : SOURCE_TIMEOUT_NANOS;

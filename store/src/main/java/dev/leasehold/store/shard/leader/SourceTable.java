@@ -1,14 +1,15 @@
 package dev.leasehold.store.shard.leader;
 
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives numbers to objects, and counts their uses. Consecutive uses of one object share a number,
- * because the collector makes each store of a reference into a long-lived array wait for all earlier
- * stores.
+ * because the collector makes each store of a reference into a long-lived array wait for all
+ * earlier stores.
  */
 final class SourceTable {
   private @Nullable Object[] sources = new Object[1];
@@ -37,8 +38,12 @@ final class SourceTable {
     }
   }
 
-  Object getSource(int number) { return requireNonNull(sources[number], "The number is free"); }
+  Object getSource(int number) {
+    return requireNonNull(sources[number], "The number is free");
+  }
 
   @SuppressWarnings("ReferenceEquality")
-  private boolean isLatest(Object source) { return sources[latestNumber] == source; }
+  private boolean isLatest(Object source) {
+    return sources[latestNumber] == source;
+  }
 }

@@ -1,17 +1,17 @@
 package dev.leasehold.store.shard.leader;
 
-import java.util.List;
-import dev.leasehold.store.shard.state.ObjectKeys;
-import java.util.Objects;
 import dev.leasehold.store.group.ReplicatedLog;
+import dev.leasehold.store.shard.state.ObjectKeys;
 import dev.leasehold.store.shard.state.ShardState;
-import java.util.stream.Stream;
 import dev.leasehold.store.shard.state.StorageKeys;
 import dev.leasehold.store.shard.state.StoredObject;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,11 +87,19 @@ final class TimerScanner {
 
   private void activateDueObjects() {
     nowMillis = Math.max(term.loop.getTimeMillis(), log.getMajorityTimeMillis());
-        List<DueTimer> due = Stream.generate(() -> takeDueTimer(nowMillis + CHECK_INTERVAL_MILLIS)).takeWhile(Objects::nonNull).limit(MAX_TIMERS_PER_STEP).toList();
+    List<DueTimer> due =
+        Stream.generate(() -> takeDueTimer(nowMillis + CHECK_INTERVAL_MILLIS))
+            .takeWhile(Objects::nonNull)
+            .limit(MAX_TIMERS_PER_STEP)
+            .toList();
     if (due.isEmpty()) {
       term.schedule(TimeUnit.MILLISECONDS.toNanos(CHECK_INTERVAL_MILLIS), this::activateDueObjects);
     } else {
-      term.runInBackground(() -> state.objects.prepareLoads(ObjectKeys.of(due.stream().map(DueTimer::objectId).toList())), keys -> requestOwners(due, keys));
+      term.runInBackground(
+          () ->
+              state.objects.prepareLoads(
+                  ObjectKeys.of(due.stream().map(DueTimer::objectId).toList())),
+          keys -> requestOwners(due, keys));
     }
   }
 

@@ -1,10 +1,10 @@
 package dev.leasehold.store.shard.state;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls that finished between two checkpoints. Each is a key fragment in an arena, whose tag is
@@ -15,19 +15,27 @@ final class FinishedCalls {
 
   private final LongArrayList keyPositions;
 
-  /** The key's hash above the size that {@link #keyPositions} had with it, or 0 in an empty slot. */
+  /**
+   * The key's hash above the size that {@link #keyPositions} had with it, or 0 in an empty slot.
+   */
   private long[] slots;
 
   FinishedCalls(int expectedCount) {
     // The intervals between checkpoints vary by almost a factor of two.
     keyPositions = new LongArrayList(expectedCount);
-    slots = new long[HashCommon.nextPowerOfTwo(SLOTS_PER_CALL * (expectedCount + expectedCount / 2 + 1))];
+    slots =
+        new long
+            [HashCommon.nextPowerOfTwo(SLOTS_PER_CALL * (expectedCount + expectedCount / 2 + 1))];
   }
 
-  int size() { return keyPositions.size(); }
+  int size() {
+    return keyPositions.size();
+  }
 
   void addCall(Arena arena, StoredCallKey call, long digest, byte[] reply) {
-    keyPositions.add(arena.append(Arena.NO_POSITION, arena.append(Arena.NO_POSITION, digest, reply), call.bytes));
+    keyPositions.add(
+        arena.append(
+            Arena.NO_POSITION, arena.append(Arena.NO_POSITION, digest, reply), call.bytes));
     if (size() * SLOTS_PER_CALL > slots.length) {
       long[] previous = slots;
       slots = new long[2 * previous.length];
@@ -52,10 +60,14 @@ final class FinishedCalls {
     return null;
   }
 
-  long getEntry(int slot) { return slots[slot & (slots.length - 1)]; }
+  long getEntry(int slot) {
+    return slots[slot & (slots.length - 1)];
+  }
 
   /** Returns the key fragments in the order in which the calls finished. */
-  Stream<Arena.Fragment> readKeys(Arena arena) { return keyPositions.longStream().mapToObj(arena::read); }
+  Stream<Arena.Fragment> readKeys(Arena arena) {
+    return keyPositions.longStream().mapToObj(arena::read);
+  }
 
   static CallTable.SavedCall readCall(Arena arena, Arena.Fragment key) {
     Arena.Fragment reply = arena.read(key.tag());

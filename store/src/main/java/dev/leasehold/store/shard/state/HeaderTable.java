@@ -1,12 +1,11 @@
 package dev.leasehold.store.shard.state;
 
-import java.util.Arrays;
-import java.nio.LongBuffer;
-
-import org.jspecify.annotations.Nullable;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.Quarantine;
+import java.nio.LongBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The header and the position of the log of each object in memory, by handle. A usual record needs
@@ -65,7 +64,7 @@ public final class HeaderTable {
   /** An object with one of these flags runs no script. */
   public static final int BLOCKED = QUARANTINED | ObjectFlags.MIGRATION_FAILED;
 
-    /** A large array starts a heap region. Its header and this padding fill a cache line. */
+  /** A large array starts a heap region. Its header and this padding fill a cache line. */
   private static final int PADDING_BYTES = 48;
 
   private long[] hot = {};
@@ -76,11 +75,13 @@ public final class HeaderTable {
   }
 
   void ensureCapacity(int handleCount) {
-    hot = Arrays.copyOf(hot, getHotIndex(handleCount)); cold = Arrays.copyOf(cold, Math.multiplyExact(handleCount, COLD_WORD_COUNT));
+    hot = Arrays.copyOf(hot, getHotIndex(handleCount));
+    cold = Arrays.copyOf(cold, Math.multiplyExact(handleCount, COLD_WORD_COUNT));
   }
 
   void clearHeader(int handle) {
-    Arrays.fill(hot, getHotIndex(handle), getHotIndex(handle + 1), 0); Arrays.fill(cold, handle * COLD_WORD_COUNT, (handle + 1) * COLD_WORD_COUNT, 0);
+    Arrays.fill(hot, getHotIndex(handle), getHotIndex(handle + 1), 0);
+    Arrays.fill(cold, handle * COLD_WORD_COUNT, (handle + 1) * COLD_WORD_COUNT, 0);
   }
 
   /** Fills an empty header from its stored form. */
@@ -105,48 +106,86 @@ public final class HeaderTable {
   }
 
   /** Loads the hot row. The result has no meaning. */
-public long prefetchHeader(int handle) { return getVersion(handle) + getModifiedGeneration(handle); }
-
-public long getVersion(int handle) { return getHot(handle, VERSION); }
-
-  void setVersion(int handle, long version) { setHot(handle, VERSION, version); }
-
-  long getTickNumber(int handle) { return getHot(handle, TICK_NUMBER); }
-
-  void setTickNumber(int handle, long tickNumber) { setHot(handle, TICK_NUMBER, tickNumber); }
-
-  long getWakeTimeMillis(int handle) { return getHot(handle, WAKE_TIME_MILLIS); }
-
-  void setWakeTimeMillis(int handle, long timeMillis) { setHot(handle, WAKE_TIME_MILLIS, timeMillis); }
-
-  public long getEpoch(int handle) { return getHot(handle, EPOCH); }
-
-  void setEpoch(int handle, long epoch) { setHot(handle, EPOCH, epoch); }
-
-  /** Returns the ID of the registration that holds the lease, or 0. */
-  public long getOwnerId(int handle) { return getHot(handle, OWNER_ID); }
-
-  void setOwnerId(int handle, long registrationId) { setHot(handle, OWNER_ID, registrationId); }
-
-  public boolean isLeasedTo(int handle, long registrationId, long expectedEpoch) {
-    return registrationId != 0 && getOwnerId(handle) == registrationId && getEpoch(handle) == expectedEpoch;
+  public long prefetchHeader(int handle) {
+    return getVersion(handle) + getModifiedGeneration(handle);
   }
 
-  int getRelease(int handle) { return getHalf(handle, RELEASE); }
+  public long getVersion(int handle) {
+    return getHot(handle, VERSION);
+  }
 
-  void setRelease(int handle, int release) { setHalf(handle, RELEASE, release); }
+  void setVersion(int handle, long version) {
+    setHot(handle, VERSION, version);
+  }
+
+  long getTickNumber(int handle) {
+    return getHot(handle, TICK_NUMBER);
+  }
+
+  void setTickNumber(int handle, long tickNumber) {
+    setHot(handle, TICK_NUMBER, tickNumber);
+  }
+
+  long getWakeTimeMillis(int handle) {
+    return getHot(handle, WAKE_TIME_MILLIS);
+  }
+
+  void setWakeTimeMillis(int handle, long timeMillis) {
+    setHot(handle, WAKE_TIME_MILLIS, timeMillis);
+  }
+
+  public long getEpoch(int handle) {
+    return getHot(handle, EPOCH);
+  }
+
+  void setEpoch(int handle, long epoch) {
+    setHot(handle, EPOCH, epoch);
+  }
+
+  /** Returns the ID of the registration that holds the lease, or 0. */
+  public long getOwnerId(int handle) {
+    return getHot(handle, OWNER_ID);
+  }
+
+  void setOwnerId(int handle, long registrationId) {
+    setHot(handle, OWNER_ID, registrationId);
+  }
+
+  public boolean isLeasedTo(int handle, long registrationId, long expectedEpoch) {
+    return registrationId != 0
+        && getOwnerId(handle) == registrationId
+        && getEpoch(handle) == expectedEpoch;
+  }
+
+  int getRelease(int handle) {
+    return getHalf(handle, RELEASE);
+  }
+
+  void setRelease(int handle, int release) {
+    setHalf(handle, RELEASE, release);
+  }
 
   /** Returns the {@link ObjectFlags}. */
-  int getFlags(int handle) { return getHalf(handle, FLAGS) & ~INTERNAL_FLAGS; }
+  int getFlags(int handle) {
+    return getHalf(handle, FLAGS) & ~INTERNAL_FLAGS;
+  }
 
-  void setFlags(int handle, int flags) { replaceFlags(handle, ~INTERNAL_FLAGS, flags); }
+  void setFlags(int handle, int flags) {
+    replaceFlags(handle, ~INTERNAL_FLAGS, flags);
+  }
 
-  public boolean hasAnyFlag(int handle, int mask) { return (getHalf(handle, FLAGS) & mask) != 0; }
+  public boolean hasAnyFlag(int handle, int mask) {
+    return (getHalf(handle, FLAGS) & mask) != 0;
+  }
 
-  void setQuarantined(int handle, boolean isQuarantined) { replaceFlags(handle, QUARANTINED, isQuarantined ? QUARANTINED : 0); }
+  void setQuarantined(int handle, boolean isQuarantined) {
+    replaceFlags(handle, QUARANTINED, isQuarantined ? QUARANTINED : 0);
+  }
 
   /** Returns whether every replica keeps the object in memory. */
-  boolean isResident(int handle) { return getOwnerId(handle) != 0 || hasAnyFlag(handle, PENDING_WORK | BLOCKED); }
+  boolean isResident(int handle) {
+    return getOwnerId(handle) != 0 || hasAnyFlag(handle, PENDING_WORK | BLOCKED);
+  }
 
   int getFailureCount(int handle) {
     return hasAnyFlag(handle, HAS_FAILURES) ? (int) getCold(handle, FAILURE_COUNT) : 0;
@@ -160,15 +199,25 @@ public long getVersion(int handle) { return getHot(handle, VERSION); }
   }
 
   /** Returns the number of the checkpoint that contains, or will contain, the latest change. */
-  int getModifiedGeneration(int handle) { return getHalf(handle, MODIFIED_GENERATION); }
+  int getModifiedGeneration(int handle) {
+    return getHalf(handle, MODIFIED_GENERATION);
+  }
 
-  void setModifiedGeneration(int handle, int generation) { setHalf(handle, MODIFIED_GENERATION, generation); }
+  void setModifiedGeneration(int handle, int generation) {
+    setHalf(handle, MODIFIED_GENERATION, generation);
+  }
 
-  long getEventCount(int handle) { return getCold(handle, EVENT_COUNT); }
+  long getEventCount(int handle) {
+    return getCold(handle, EVENT_COUNT);
+  }
 
-  void setEventCount(int handle, long eventCount) { setCold(handle, EVENT_COUNT, eventCount); }
+  void setEventCount(int handle, long eventCount) {
+    setCold(handle, EVENT_COUNT, eventCount);
+  }
 
-  long getLastEvent(int handle) { return getCold(handle, LAST_EVENT); }
+  long getLastEvent(int handle) {
+    return getCold(handle, LAST_EVENT);
+  }
 
   /** Adds an event to {@code events}, tagged with its number. */
   void appendEvent(int handle, Arena events, byte[] payload) {
@@ -177,9 +226,13 @@ public long getVersion(int handle) { return getHot(handle, VERSION); }
     setCold(handle, LAST_EVENT, events.append(getLastEvent(handle), number, payload));
   }
 
-  long getLastFragment(int handle) { return getHot(handle, LAST_FRAGMENT); }
+  long getLastFragment(int handle) {
+    return getHot(handle, LAST_FRAGMENT);
+  }
 
-  long getFirstSegment(int handle) { return getCold(handle, FIRST_SEGMENT); }
+  long getFirstSegment(int handle) {
+    return getCold(handle, FIRST_SEGMENT);
+  }
 
   /** Returns the number above that of the last segment with data. */
   long getEndSegment(int handle) {
@@ -199,7 +252,10 @@ public long getVersion(int handle) { return getHot(handle, VERSION); }
     }
     if (length > 0) {
       int segmentLength = getHalf(handle, SEGMENT_LENGTH);
-      setHot(handle, LAST_FRAGMENT, arena.append(getLastFragment(handle), segmentLength, source, offset, length));
+      setHot(
+          handle,
+          LAST_FRAGMENT,
+          arena.append(getLastFragment(handle), segmentLength, source, offset, length));
       setHalf(handle, SEGMENT_LENGTH, segmentLength + length);
       if (segmentLength + length >= MAX_SEGMENT_BYTES) {
         endSegment(handle);
@@ -207,21 +263,34 @@ public long getVersion(int handle) { return getHot(handle, VERSION); }
     }
     if ((recordFlags & ObjectFlags.END_SNAPSHOT) != 0) {
       setCold(handle, FIRST_SEGMENT, getCold(handle, SNAPSHOT_SEGMENT));
-      setCold(handle, LENGTH_BEFORE_SEGMENT,
+      setCold(
+          handle,
+          LENGTH_BEFORE_SEGMENT,
           getCold(handle, LENGTH_BEFORE_SEGMENT) - getCold(handle, LENGTH_BEFORE_SNAPSHOT));
       setCold(handle, LENGTH_BEFORE_SNAPSHOT, 0);
     }
   }
 
   ObjectHeader toHeader(int handle, String objectId, @Nullable Quarantine quarantine) {
-    return new ObjectHeader(objectId, getEpoch(handle), getVersion(handle), getRelease(handle), getTickNumber(handle),
-        getFlags(handle), getWakeTimeMillis(handle), getEventCount(handle), getFailureCount(handle), quarantine);
+    return new ObjectHeader(
+        objectId,
+        getEpoch(handle),
+        getVersion(handle),
+        getRelease(handle),
+        getTickNumber(handle),
+        getFlags(handle),
+        getWakeTimeMillis(handle),
+        getEventCount(handle),
+        getFailureCount(handle),
+        quarantine);
   }
 
   /** Copies the object's part of a checkpoint, for {@link #readChange} of another table. */
   void captureRows(int handle, LongBuffer target) {
     endSegment(handle);
-    target.put(hot, getHotIndex(handle), HOT_WORD_COUNT).put(cold, handle * COLD_WORD_COUNT, COLD_WORD_COUNT);
+    target
+        .put(hot, getHotIndex(handle), HOT_WORD_COUNT)
+        .put(cold, handle * COLD_WORD_COUNT, COLD_WORD_COUNT);
     recordSavedKeys(handle);
   }
 
@@ -230,8 +299,14 @@ public long getVersion(int handle) { return getHot(handle, VERSION); }
     source.get(hot, getHotIndex(0), HOT_WORD_COUNT).get(cold, 0, COLD_WORD_COUNT);
     return new ObjectChange(
         objectId,
-        new StoredObject.Row(toHeader(0, objectId, quarantine), getOwnerId(0), getFirstSegment(0), getEndSegment(0),
-            getCold(0, SNAPSHOT_SEGMENT), getLogLength(0), getCold(0, LENGTH_BEFORE_SNAPSHOT)),
+        new StoredObject.Row(
+            toHeader(0, objectId, quarantine),
+            getOwnerId(0),
+            getFirstSegment(0),
+            getEndSegment(0),
+            getCold(0, SNAPSHOT_SEGMENT),
+            getLogLength(0),
+            getCold(0, LENGTH_BEFORE_SNAPSHOT)),
         getLastFragment(0),
         getCold(0, SAVED_FIRST_SEGMENT),
         Math.min(getCold(0, SAVED_END_SEGMENT), getFirstSegment(0)),
@@ -241,7 +316,9 @@ public long getVersion(int handle) { return getHot(handle, VERSION); }
         getIndexedTimerMillis(0));
   }
 
-  private long getIndexedTimerMillis(int handle) { return isResident(handle) ? 0 : getWakeTimeMillis(handle); }
+  private long getIndexedTimerMillis(int handle) {
+    return isResident(handle) ? 0 : getWakeTimeMillis(handle);
+  }
 
   private void recordSavedKeys(int handle) {
     setCold(handle, SAVED_FIRST_SEGMENT, getFirstSegment(handle));
@@ -257,23 +334,36 @@ public long getVersion(int handle) { return getHot(handle, VERSION); }
   }
 
   private void replaceFlags(int handle, int mask, int flags) {
-    setHalf(handle, FLAGS, (getHalf(handle, FLAGS) & ~mask) | (flags & mask)); }
+    setHalf(handle, FLAGS, (getHalf(handle, FLAGS) & ~mask) | (flags & mask));
+  }
 
-private static int getHotIndex(int handle) { return PADDING_BYTES / Long.BYTES + handle * HOT_WORD_COUNT; }
+  private static int getHotIndex(int handle) {
+    return PADDING_BYTES / Long.BYTES + handle * HOT_WORD_COUNT;
+  }
 
-private long getHot(int handle, int word) { return hot[getHotIndex(handle) + word]; }
+  private long getHot(int handle, int word) {
+    return hot[getHotIndex(handle) + word];
+  }
 
-private void setHot(int handle, int word, long value) { hot[getHotIndex(handle) + word] = value; }
+  private void setHot(int handle, int word, long value) {
+    hot[getHotIndex(handle) + word] = value;
+  }
 
-/** {@code half} is twice the word's number, plus 1 for its upper half. */
-private int getHalf(int handle, int half) { return (int) (getHot(handle, half >> 1) >> ((half & 1) * Integer.SIZE)); }
+  /** {@code half} is twice the word's number, plus 1 for its upper half. */
+  private int getHalf(int handle, int half) {
+    return (int) (getHot(handle, half >> 1) >> ((half & 1) * Integer.SIZE));
+  }
 
-private void setHalf(int handle, int half, int value) {
-  long difference = Integer.toUnsignedLong(getHalf(handle, half) ^ value);
-  hot[getHotIndex(handle) + (half >> 1)] ^= difference << ((half & 1) * Integer.SIZE);
-}
+  private void setHalf(int handle, int half, int value) {
+    long difference = Integer.toUnsignedLong(getHalf(handle, half) ^ value);
+    hot[getHotIndex(handle) + (half >> 1)] ^= difference << ((half & 1) * Integer.SIZE);
+  }
 
-private long getCold(int handle, int word) { return cold[handle * COLD_WORD_COUNT + word]; }
+  private long getCold(int handle, int word) {
+    return cold[handle * COLD_WORD_COUNT + word];
+  }
 
-private void setCold(int handle, int word, long value) { cold[handle * COLD_WORD_COUNT + word] = value; }
+  private void setCold(int handle, int word, long value) {
+    cold[handle * COLD_WORD_COUNT + word] = value;
+  }
 }

@@ -1,14 +1,15 @@
 package dev.leasehold.store.shard.state;
 
-import java.util.Comparator;
-import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.shard.ChainRoot;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.jspecify.annotations.Nullable;
 import dev.leasehold.protocol.shard.TurnInput;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The messages to this shard that one batch or envelope sends, in primitive arrays. Its keys are
@@ -22,7 +23,7 @@ public final class MessageBatch extends ObjectKeys {
   private static final int CONTENT_LENGTH = 3;
   private static final int IS_REQUEST = 4;
 
-    private static final int FIELD_COUNT = 5;
+  private static final int FIELD_COUNT = 5;
 
   // The states begin with the number of committed messages, and then have two for each message.
   private static final int COMMITTED_COUNT = 0;
@@ -34,7 +35,9 @@ public final class MessageBatch extends ObjectKeys {
   private static final int REMOVED = -1;
   private static final int UNCOMMITTED = 0;
 
-  static final Comparator<MessageBatch> COMMIT_ORDER = Comparator.comparingLong(batch -> batch.basePosition); static final MessageBatch NONE = new Builder().build(0, 0);
+  static final Comparator<MessageBatch> COMMIT_ORDER =
+      Comparator.comparingLong(batch -> batch.basePosition);
+  static final MessageBatch NONE = new Builder().build(0, 0);
 
   public final long sourceId;
   public final long batchNumber;
@@ -43,12 +46,12 @@ public final class MessageBatch extends ObjectKeys {
 
   /** Whether each message's index is that in its ID. */
   private final boolean isComplete;
-  
-/** Belongs to {@link MessageBatchIndex}. */
-@Nullable MessageBatch nextInBucket;
 
-private long basePosition;
-  
+  /** Belongs to {@link MessageBatchIndex}. */
+  @Nullable MessageBatch nextInBucket;
+
+  private long basePosition;
+
   /**
    * What the sequencer changes. It allocates the array itself, because each write to a cache line
    * that a socket thread has read waits for that core.
@@ -65,7 +68,9 @@ private long basePosition;
     private int contentLength;
     private boolean isRequest;
 
-    int size() { return idRanges.size() / 2; }
+    int size() {
+      return idRanges.size() / 2;
+    }
 
     void setContent(int firstIdIndex, byte[] content) {
       int offset = bytes.size();
@@ -97,11 +102,16 @@ private long basePosition;
       fields.add(contentOffset);
       fields.add(contentLength);
       fields.add(isRequest ? 1 : 0);
-      
     }
 
     MessageBatch build(long sourceId, long batchNumber) {
-      MessageBatch batch = new MessageBatch(sourceId, batchNumber, bytes.toByteArray(), idRanges.toIntArray(), fields.toIntArray());
+      MessageBatch batch =
+          new MessageBatch(
+              sourceId,
+              batchNumber,
+              bytes.toByteArray(),
+              idRanges.toIntArray(),
+              fields.toIntArray());
       clear();
       return batch;
     }
@@ -113,19 +123,26 @@ private long basePosition;
     }
   }
 
-  private MessageBatch(long sourceId, long batchNumber, byte[] bytes, int[] idRanges, int[] fields) {
+  private MessageBatch(
+      long sourceId, long batchNumber, byte[] bytes, int[] idRanges, int[] fields) {
     super(bytes, idRanges);
     this.sourceId = sourceId;
     this.batchNumber = batchNumber;
-    this.fields = fields; isComplete = size == 0 || fields[(size - 1) * FIELD_COUNT + ID_INDEX] == size - 1;
-    byteCount = bytes.length + Integer.BYTES * (idRanges.length + fields.length + (1 + STATE_COUNT) * size);
+    this.fields = fields;
+    isComplete = size == 0 || fields[(size - 1) * FIELD_COUNT + ID_INDEX] == size - 1;
+    byteCount =
+        bytes.length + Integer.BYTES * (idRanges.length + fields.length + (1 + STATE_COUNT) * size);
   }
 
   /** Returns the memory that the batch takes until its last message is removed. */
-  int getByteCount() { return byteCount; }
+  int getByteCount() {
+    return byteCount;
+  }
 
   /** Callable from any thread. */
-  public TurnInput.MessageId getId(int index) { return new TurnInput.MessageId(sourceId, batchNumber, getField(index, ID_INDEX)); }
+  public TurnInput.MessageId getId(int index) {
+    return new TurnInput.MessageId(sourceId, batchNumber, getField(index, ID_INDEX));
+  }
 
   /** Returns the content of a {@code Delivery.ObjectMessage}. Callable from any thread. */
   public byte[] copyContent(int index) {
@@ -133,29 +150,48 @@ private long basePosition;
     return Arrays.copyOfRange(bytes, offset, offset + getContentLength(index));
   }
 
-  public ByteReader readContent(int index) { return new ByteReader(bytes, getField(index, CONTENT_OFFSET), getContentLength(index)); }
+  public ByteReader readContent(int index) {
+    return new ByteReader(bytes, getField(index, CONTENT_OFFSET), getContentLength(index));
+  }
 
-public int getContentLength(int index) { return getField(index, CONTENT_LENGTH); }
+  public int getContentLength(int index) {
+    return getField(index, CONTENT_LENGTH);
+  }
 
-  /** Returns the index in the ID of the first message of the same send, which shares its content. */
-  int getContentIndex(int index) { return getField(index, CONTENT_INDEX); }
+  /**
+   * Returns the index in the ID of the first message of the same send, which shares its content.
+   */
+  int getContentIndex(int index) {
+    return getField(index, CONTENT_INDEX);
+  }
 
   /** See {@link ChainRoot#isRequest}. */
-  public boolean isRequest(int index) { return getField(index, IS_REQUEST) != 0; }
+  public boolean isRequest(int index) {
+    return getField(index, IS_REQUEST) != 0;
+  }
 
-  public boolean isCommitted(int index) { return getState(index, RANK) > UNCOMMITTED; }
+  public boolean isCommitted(int index) {
+    return getState(index, RANK) > UNCOMMITTED;
+  }
 
   /** Returns whether the message was consumed, moved to storage, or rejected with its record. */
-  public boolean isRemoved(int index) { return getState(index, RANK) == REMOVED; }
+  public boolean isRemoved(int index) {
+    return getState(index, RANK) == REMOVED;
+  }
 
   /** Returns the leader's number for the message, or 0. It is not replicated. */
-  public int getAttachment(int index) { return getState(index, ATTACHMENT); }
+  public int getAttachment(int index) {
+    return getState(index, ATTACHMENT);
+  }
 
-  public void setAttachment(int index, int attachment) { getStates()[index * STATE_COUNT + ATTACHMENT] = attachment; }
+  public void setAttachment(int index, int attachment) {
+    getStates()[index * STATE_COUNT + ATTACHMENT] = attachment;
+  }
 
   /** Returns the index of the message whose ID has {@code idIndex}, or a negative number. */
   int findIndex(int idIndex) {
-    if (isComplete) { return idIndex < size ? idIndex : -1;
+    if (isComplete) {
+      return idIndex < size ? idIndex : -1;
     }
     // A batch from a checkpoint lacks the messages that were consumed before.
     int low = 0;
@@ -171,10 +207,14 @@ public int getContentLength(int index) { return getField(index, CONTENT_LENGTH);
     return low < size && getField(low, ID_INDEX) == idIndex ? low : -1;
   }
 
-  int getCommittedCount() { return getStates()[COMMITTED_COUNT]; }
+  int getCommittedCount() {
+    return getStates()[COMMITTED_COUNT];
+  }
 
   /** Returns the rank of a committed message among all messages of the shard. */
-  long getPosition(int index) { return basePosition + getState(index, RANK); }
+  long getPosition(int index) {
+    return basePosition + getState(index, RANK);
+  }
 
   /** Returns each message's position, or 0 unless it is committed. */
   long[] copyPositions() {
@@ -209,17 +249,32 @@ public int getContentLength(int index) { return getField(index, CONTENT_LENGTH);
     return sum;
   }
 
-    /** Loads the states of all messages. The result has no meaning. */
-  long prefetchStates() { long sum = 0; for (int index = 0; index < size; index += 4) { sum += getAttachment(index); } return sum; }
+  /** Loads the states of all messages. The result has no meaning. */
+  long prefetchStates() {
+    long sum = 0;
+    for (int index = 0; index < size; index += 4) {
+      sum += getAttachment(index);
+    }
+    return sum;
+  }
 
   /** Loads what the consumption of a message needs. The result has no meaning. */
-  long prefetchState(int index) { return (long) handles[index] + getAttachment(index); }
+  long prefetchState(int index) {
+    return (long) handles[index] + getAttachment(index);
+  }
 
-  private int getState(int index, int state) { return getStates()[index * STATE_COUNT + state]; }
+  private int getState(int index, int state) {
+    return getStates()[index * STATE_COUNT + state];
+  }
 
-  private int[] getStates() { if (states == null) { states = new int[1 + STATE_COUNT * size]; } return states; }
+  private int[] getStates() {
+    if (states == null) {
+      states = new int[1 + STATE_COUNT * size];
+    }
+    return states;
+  }
 
-    
-
-private int getField(int index, int field) { return fields[index * FIELD_COUNT + field]; }
+  private int getField(int index, int field) {
+    return fields[index * FIELD_COUNT + field];
+  }
 }

@@ -1,10 +1,11 @@
 package dev.leasehold.store.shard.state;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * The batches that have a committed message in memory, by source and number: a hash table with
@@ -17,7 +18,9 @@ final class MessageBatchIndex {
   private int size;
 
   /** Returns the likely result of {@link #findBatch}, without touching it. */
-  @Nullable MessageBatch guessBatch(long sourceId, long batchNumber) { return buckets[getBucket(sourceId, batchNumber)]; }
+  @Nullable MessageBatch guessBatch(long sourceId, long batchNumber) {
+    return buckets[getBucket(sourceId, batchNumber)];
+  }
 
   @Nullable MessageBatch findBatch(long sourceId, long batchNumber) {
     MessageBatch batch = guessBatch(sourceId, batchNumber);
@@ -79,5 +82,7 @@ final class MessageBatchIndex {
   }
 
   /** The recent batches of a source share a cache line of buckets. */
-  private int getBucket(long sourceId, long batchNumber) { return (int) (HashCommon.mix(sourceId) + batchNumber) & (buckets.length - 1); }
+  private int getBucket(long sourceId, long batchNumber) {
+    return (int) (HashCommon.mix(sourceId) + batchNumber) & (buckets.length - 1);
+  }
 }

@@ -1,10 +1,11 @@
 package dev.leasehold.store.shard.state;
 
-import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.leasehold.protocol.codec.ByteWriter;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
  * Object IDs as ranges of one buffer, with their handles. The thread that creates an instance looks
@@ -47,18 +48,27 @@ public class ObjectKeys {
     return new ObjectKeys(output.getBuffer(), ranges);
   }
 
-  public final int size() { return size; }
+  public final int size() {
+    return size;
+  }
 
   /** Callable from any thread. */
-  public final String getObjectId(int index) { return new String(bytes, getIdOffset(index), getIdLength(index), UTF_8); }
+  public final String getObjectId(int index) {
+    return new String(bytes, getIdOffset(index), getIdLength(index), UTF_8);
+  }
 
-  final int getIdOffset(int index) { return ranges[2 * index]; }
+  final int getIdOffset(int index) {
+    return ranges[2 * index];
+  }
 
-  final int getIdLength(int index) { return ranges[2 * index + 1]; }
+  final int getIdLength(int index) {
+    return ranges[2 * index + 1];
+  }
 
   final boolean hasId(int index, byte @Nullable [] id) {
     int offset = getIdOffset(index);
-    return id != null && Arrays.equals(bytes, offset, offset + getIdLength(index), id, 0, id.length);
+    return id != null
+        && Arrays.equals(bytes, offset, offset + getIdLength(index), id, 0, id.length);
   }
 
   final byte[] copyId(int index) {

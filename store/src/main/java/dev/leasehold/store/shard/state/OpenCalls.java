@@ -1,11 +1,12 @@
 package dev.leasehold.store.shard.state;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.store.group.Prefetch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.leasehold.store.group.Prefetch;
-import static java.util.Objects.requireNonNull;
 
 /**
  * The calls that are running, or that the leader has admitted: a hash table with chaining. None of
@@ -39,7 +40,8 @@ public final class OpenCalls {
 
   public @Nullable Entry findEntry(StoredCallKey key) {
     Entry entry = getFirst(key);
-    while (entry != null && (entry.hash != key.hashCode() || !Arrays.equals(entry.keyBytes, key.bytes))) {
+    while (entry != null
+        && (entry.hash != key.hashCode() || !Arrays.equals(entry.keyBytes, key.bytes))) {
       entry = entry.next;
     }
     return entry;
@@ -68,7 +70,9 @@ public final class OpenCalls {
     }
   }
 
-  public void detachEntries() { listEntries().forEach(this::detachEntry); }
+  public void detachEntries() {
+    listEntries().forEach(this::detachEntry);
+  }
 
   void closeEntry(Entry entry) {
     entry.isOpen = false;
@@ -96,16 +100,22 @@ public final class OpenCalls {
     return entries;
   }
 
-  /** See {@link Prefetch}. Stage 0 loads the likely entry of {@code key}, and stage 1 its content. */
+  /**
+   * See {@link Prefetch}. Stage 0 loads the likely entry of {@code key}, and stage 1 its content.
+   */
   long prefetchEntry(StoredCallKey key, int stage) {
     Entry entry = getFirst(key);
     if (entry == null) {
       return 0;
     }
-    return stage == 0 ? entry.hash : (long) entry.keyBytes.length + Prefetch.loadObject(entry.attachment);
+    return stage == 0
+        ? entry.hash
+        : (long) entry.keyBytes.length + Prefetch.loadObject(entry.attachment);
   }
 
-  private @Nullable Entry getFirst(StoredCallKey key) { return buckets[key.hashCode() & (buckets.length - 1)]; }
+  private @Nullable Entry getFirst(StoredCallKey key) {
+    return buckets[key.hashCode() & (buckets.length - 1)];
+  }
 
   private void linkEntry(Entry entry) {
     int bucket = entry.hash & (buckets.length - 1);

@@ -4,8 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The turn records of one batch as the sequencer needs them: in primitive arrays, with the
- * keys of their objects. Their data stays in the batch's buffer.
+ * The turn records of one batch as the sequencer needs them: in primitive arrays, with the keys of
+ * their objects. Their data stays in the batch's buffer.
  */
 public final class RecordBatch extends ObjectKeys {
   // The tags of TurnInput.
@@ -41,7 +41,9 @@ public final class RecordBatch extends ObjectKeys {
   private final int[] ints;
   private final @Nullable SideEffects[] sideEffects;
 
-  /** Every object of the side effects, so that they can be prefetched without following pointers. */
+  /**
+   * Every object of the side effects, so that they can be prefetched without following pointers.
+   */
   final Object[] references;
 
   /** The calls that the records consume or finish. */
@@ -60,7 +62,14 @@ public final class RecordBatch extends ObjectKeys {
 
   record Reply(StoredCallKey call, byte[] reply) {}
 
-  RecordBatch(Command.Batch batch, int[] idRanges, long[] longs, int[] ints, @Nullable SideEffects[] sideEffects, Object[] references, StoredCallKey[] calls) {
+  RecordBatch(
+      Command.Batch batch,
+      int[] idRanges,
+      long[] longs,
+      int[] ints,
+      @Nullable SideEffects[] sideEffects,
+      Object[] references,
+      StoredCallKey[] calls) {
     super(batch.records(), idRanges);
     registrationId = batch.registrationId();
     batchNumber = batch.batchNumber();
@@ -68,39 +77,69 @@ public final class RecordBatch extends ObjectKeys {
     settingsVersion = batch.settingsVersion();
     this.longs = longs;
     this.ints = ints;
-    this.sideEffects = sideEffects; this.references = references; this.calls = calls;
+    this.sideEffects = sideEffects;
+    this.references = references;
+    this.calls = calls;
   }
 
-  public long getEpoch(int index) { return longs[index * LONG_COUNT + EPOCH]; }
+  public long getEpoch(int index) {
+    return longs[index * LONG_COUNT + EPOCH];
+  }
 
-  long getVersion(int index) { return longs[index * LONG_COUNT + VERSION]; }
+  long getVersion(int index) {
+    return longs[index * LONG_COUNT + VERSION];
+  }
 
-  public boolean consumesMessage(int index) { return getInputTag(index) == MESSAGE; }
+  public boolean consumesMessage(int index) {
+    return getInputTag(index) == MESSAGE;
+  }
 
-  int getInputTag(int index) { return ints[index * INT_COUNT + INPUT_TAG]; }
+  int getInputTag(int index) {
+    return ints[index * INT_COUNT + INPUT_TAG];
+  }
 
   /** Returns the source of a message. */
-  public long getInputSource(int index) { return longs[index * LONG_COUNT + INPUT_SOURCE]; }
+  public long getInputSource(int index) {
+    return longs[index * LONG_COUNT + INPUT_SOURCE];
+  }
 
   /** Returns a tick's number, a call's digest, or a message's batch or sequence number. */
-  public long getInputNumber(int index) { return longs[index * LONG_COUNT + INPUT_NUMBER]; }
+  public long getInputNumber(int index) {
+    return longs[index * LONG_COUNT + INPUT_NUMBER];
+  }
 
-  int getInputIndex(int index) { return ints[index * INT_COUNT + INPUT_INDEX]; }
+  int getInputIndex(int index) {
+    return ints[index * INT_COUNT + INPUT_INDEX];
+  }
 
-  long getWakeTimeMillis(int index) { return longs[index * LONG_COUNT + WAKE_TIME_MILLIS]; }
+  long getWakeTimeMillis(int index) {
+    return longs[index * LONG_COUNT + WAKE_TIME_MILLIS];
+  }
 
-  int getRelease(int index) { return ints[index * INT_COUNT + RELEASE]; }
+  int getRelease(int index) {
+    return ints[index * INT_COUNT + RELEASE];
+  }
 
-  int getFlags(int index) { return ints[index * INT_COUNT + FLAGS]; }
+  int getFlags(int index) {
+    return ints[index * INT_COUNT + FLAGS];
+  }
 
-  int getDataOffset(int index) { return ints[index * INT_COUNT + DATA_OFFSET]; }
+  int getDataOffset(int index) {
+    return ints[index * INT_COUNT + DATA_OFFSET];
+  }
 
-  int getDataLength(int index) { return ints[index * INT_COUNT + DATA_LENGTH]; }
+  int getDataLength(int index) {
+    return ints[index * INT_COUNT + DATA_LENGTH];
+  }
 
   /** Returns the end of the record's part of the batch's {@link MessageBatch}. */
-  public int getMessageEndIndex(int index) { return ints[index * INT_COUNT + MESSAGE_END_INDEX]; }
+  public int getMessageEndIndex(int index) {
+    return ints[index * INT_COUNT + MESSAGE_END_INDEX];
+  }
 
-  @Nullable SideEffects getSideEffects(int index) { return sideEffects[index]; }
+  @Nullable SideEffects getSideEffects(int index) {
+    return sideEffects[index];
+  }
 
   /** Loads the arrays, which another thread has written. The result has no meaning. */
   public long prefetchFields() {

@@ -1,9 +1,9 @@
 package dev.leasehold.store.shard.state;
 
-import org.jspecify.annotations.Nullable;
 import dev.leasehold.store.group.StorageView;
-import java.util.function.Supplier;
 import java.io.UncheckedIOException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The latest checkpoint of a shard, from which other threads read ahead for the sequencer. */
 final class SharedView {
@@ -14,17 +14,24 @@ final class SharedView {
   /** What a key had in {@code view}. */
   record Value(StorageView view, byte @Nullable [] bytes) {}
 
-  SharedView(StorageView view) { this.view = view; }
+  SharedView(StorageView view) {
+    this.view = view;
+  }
 
   /** Reads {@code key} from {@code view}, unless {@code earlier} is the result of that. */
-  static byte @Nullable [] readValue(StorageView view, Supplier<byte[]> key, @Nullable Value earlier) {
+  static byte @Nullable [] readValue(
+      StorageView view, Supplier<byte[]> key, @Nullable Value earlier) {
     return earlier != null && earlier.view().equals(view) ? earlier.bytes() : view.get(key.get());
   }
 
-  StorageView getView() { return view; }
+  StorageView getView() {
+    return view;
+  }
 
   /** Other threads can retain the previous view until this returns. */
-  synchronized void replaceView(StorageView newView) { view = newView; }
+  synchronized void replaceView(StorageView newView) {
+    view = newView;
+  }
 
   synchronized void close() {
     isClosed = true;

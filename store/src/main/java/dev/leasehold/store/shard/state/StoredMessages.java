@@ -15,8 +15,8 @@ public final class StoredMessages {
 
   record Totals(long count, long byteCount) {}
 
-/** A message that was read from storage. */
-public record Message(TurnInput.MessageId id, String target, byte[] content) {}
+  /** A message that was read from storage. */
+  public record Message(TurnInput.MessageId id, String target, byte[] content) {}
 
   private record Row(
       String target, boolean isRequest, long position, int contentIndex, int contentLength) {
@@ -39,7 +39,13 @@ public record Message(TurnInput.MessageId id, String target, byte[] content) {}
 
   void addMessage(MessageBatch batch, int index) {
     TurnInput.MessageId id = batch.getId(index);
-    Row row = new Row(batch.getObjectId(index), batch.isRequest(index), batch.getPosition(index), batch.getContentIndex(index), batch.getContentLength(index));
+    Row row =
+        new Row(
+            batch.getObjectId(index),
+            batch.isRequest(index),
+            batch.getPosition(index),
+            batch.getContentIndex(index),
+            batch.getContentLength(index));
     byte[] key = encodeKey(StorageKeys.MESSAGE, id, id.index());
     table.put(key, Row.CODEC.encode(row));
     table.put(encodeQueueKey(row.target(), row.isRequest(), row.position()), key);

@@ -39,7 +39,10 @@ class RebalancerTest {
     for (int load : loadsPermille) {
       var registration = new Registration(new Registration.Row(sessions.size(), "worker", 0));
       var session =
-          new WorkerSession(1, new ClientLink(message -> messagesByLoad.put(load, message), ClientLink::flush), registration);
+          new WorkerSession(
+              1,
+              new ClientLink(message -> messagesByLoad.put(load, message), ClientLink::flush),
+              registration);
       session.loadPermille = load;
       session.acquiringCount = 100;
       sessions.add(session);

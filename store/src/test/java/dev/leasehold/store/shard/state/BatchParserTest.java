@@ -1,6 +1,5 @@
 package dev.leasehold.store.shard.state;
 
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -40,10 +40,13 @@ class BatchParserTest {
       PreparedCommand batch =
           PreparedCommand.prepare(new Command.Batch(5, 9, false, 0, buffer), 0, shardCount);
 
-      assertThat(batch.records.size()).isEqualTo(records.size()); MessageBatch messages = batch.messages.getFirst();
+      assertThat(batch.records.size()).isEqualTo(records.size());
+      MessageBatch messages = batch.messages.getFirst();
       int messageIndex = 0;
       for (int index = 0; index < records.size(); index++) {
-        compareFields(batch.records, index, records.get(index)); compareMessages(batch, index, messageIndex, records.get(index), shardCount); messageIndex = batch.records.getMessageEndIndex(index);
+        compareFields(batch.records, index, records.get(index));
+        compareMessages(batch, index, messageIndex, records.get(index), shardCount);
+        messageIndex = batch.records.getMessageEndIndex(index);
       }
       assertThat(IntStream.range(0, messages.size()).mapToObj(messages::getId).toList())
           .isEqualTo(
@@ -58,28 +61,46 @@ class BatchParserTest {
     for (int round = 0; round < 10; round++) {
       byte[] buffer = TurnRecord.CODEC.encode(drawRecord());
       for (int length = 1; length < buffer.length; length++) {
-        var batch = new Command.Batch(5, 9, false, 0, Arrays.copyOf(buffer, length)); assertThatThrownBy(() -> BatchParser.parseBatch(batch, 0, 1)).isInstanceOf(DecodingException.class);
+        var batch = new Command.Batch(5, 9, false, 0, Arrays.copyOf(buffer, length));
+        assertThatThrownBy(() -> BatchParser.parseBatch(batch, 0, 1))
+            .isInstanceOf(DecodingException.class);
       }
     }
   }
 
-    private static RecordBatch.SideEffects getSideEffects(RecordBatch records, int index) { return Objects.requireNonNullElse(records.getSideEffects(index), new RecordBatch.SideEffects()); }
+  private static RecordBatch.SideEffects getSideEffects(RecordBatch records, int index) {
+    return Objects.requireNonNullElse(records.getSideEffects(index), new RecordBatch.SideEffects());
+  }
 
   private static TurnInput rebuildInput(RecordBatch parsed, int index, TurnInput expected) {
     long number = parsed.getInputNumber(index);
     return switch (parsed.getInputTag(index)) {
       case RecordBatch.TICK -> new TurnInput.Tick(number);
       case RecordBatch.CALL -> new TurnInput.Call(((TurnInput.Call) expected).key(), number);
-      case RecordBatch.CHANNEL_POSITION -> new TurnInput.ChannelPosition((int) parsed.getInputSource(index), number);
-      case RecordBatch.MESSAGE -> new TurnInput.MessageId(parsed.getInputSource(index), number, parsed.getInputIndex(index));
+      case RecordBatch.CHANNEL_POSITION ->
+          new TurnInput.ChannelPosition((int) parsed.getInputSource(index), number);
+      case RecordBatch.MESSAGE ->
+          new TurnInput.MessageId(
+              parsed.getInputSource(index), number, parsed.getInputIndex(index));
       default -> TurnInput.NONE;
     };
   }
 
-private static void compareFields(RecordBatch parsed, int index, TurnRecord expected) {
- RecordBatch.SideEffects extras = getSideEffects(parsed, index);
- TurnRecord rebuilt = new TurnRecord(parsed.getObjectId(index), parsed.getEpoch(index), parsed.getVersion(index), parsed.getRelease(index), rebuildInput(parsed, index, expected.input()), parsed.getFlags(index), parsed.getWakeTimeMillis(index),
- Arrays.copyOfRange(parsed.bytes, parsed.getDataOffset(index), parsed.getDataOffset(index) + parsed.getDataLength(index)),
+  private static void compareFields(RecordBatch parsed, int index, TurnRecord expected) {
+    RecordBatch.SideEffects extras = getSideEffects(parsed, index);
+    TurnRecord rebuilt =
+        new TurnRecord(
+            parsed.getObjectId(index),
+            parsed.getEpoch(index),
+            parsed.getVersion(index),
+            parsed.getRelease(index),
+            rebuildInput(parsed, index, expected.input()),
+            parsed.getFlags(index),
+            parsed.getWakeTimeMillis(index),
+            Arrays.copyOfRange(
+                parsed.bytes,
+                parsed.getDataOffset(index),
+                parsed.getDataOffset(index) + parsed.getDataLength(index)),
             expected.messages(),
             expected.replies(),
             extras.events,
@@ -121,7 +142,9 @@ private static void compareFields(RecordBatch parsed, int index, TurnRecord expe
       }
     }
     Map<Integer, List<String>> actual = new HashMap<>();
-    MessageBatch local = batch.messages.getFirst(); IntStream.range(firstMessageIndex, batch.records.getMessageEndIndex(index)).forEach(next -> addMessage(actual, 0, local.getObjectId(next), local.copyContent(next)));
+    MessageBatch local = batch.messages.getFirst();
+    IntStream.range(firstMessageIndex, batch.records.getMessageEndIndex(index))
+        .forEach(next -> addMessage(actual, 0, local.getObjectId(next), local.copyContent(next)));
     for (RecordBatch.RemoteMessage message : getSideEffects(batch.records, index).remoteMessages) {
       assertThat(message.shardId()).isPositive();
       for (String target : message.targets()) {

@@ -84,9 +84,11 @@ class CallTableTest {
     }
   }
 
-  private static CallTable createTable(StorageView view, CallTable.Row row) { return new CallTable(view, row, new Arena(new PagePool(Runnable::run))); }
+  private static CallTable createTable(StorageView view, CallTable.Row row) {
+    return new CallTable(view, row, new Arena(new PagePool(Runnable::run)));
+  }
 
-private static StoredCallKey createIdentity(String callId) {
+  private static StoredCallKey createIdentity(String callId) {
     return new StoredCallKey("orc/1", new CallKey("player/1", callId));
   }
 }

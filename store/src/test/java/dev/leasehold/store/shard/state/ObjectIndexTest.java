@@ -1,12 +1,12 @@
 package dev.leasehold.store.shard.state;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -14,12 +14,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ObjectIndexTest {
-  
+
   private static final List<String> ID_PARTS = List.of("a", "/", "Aa", "BB", "\0", "é", "😀");
 
   private final SplittableRandom random = new SplittableRandom(1);
 
-    @ParameterizedTest
+  @ParameterizedTest
   @ValueSource(ints = {50, 500})
   void behavesLikeAMap(int keyCount) {
     ObjectKeys keys = ObjectKeys.of(createObjectIds().subList(0, keyCount));
@@ -46,7 +46,14 @@ class ObjectIndexTest {
     int validCount = 0;
     try (var threads = Executors.newFixedThreadPool(2)) {
       for (int round = 0; round < 2_000; round++) {
-        results.put(CompletableFuture.supplyAsync(() -> { ObjectKeys keys = ObjectKeys.of(objectIds); index.findHandles(keys); return keys; }, threads));
+        results.put(
+            CompletableFuture.supplyAsync(
+                () -> {
+                  ObjectKeys keys = ObjectKeys.of(objectIds);
+                  index.findHandles(keys);
+                  return keys;
+                },
+                threads));
         for (int step = 0; step < 40; step++) {
           toggleKey(index, ownKeys, random.nextInt(ownKeys.size));
         }
@@ -76,7 +83,7 @@ class ObjectIndexTest {
     return ObjectIndex.NO_HANDLE;
   }
 
-private List<String> createObjectIds() {
+  private List<String> createObjectIds() {
     return Stream.generate(
             () ->
                 "x".repeat(random.nextInt(18))

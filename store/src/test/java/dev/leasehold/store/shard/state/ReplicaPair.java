@@ -54,7 +54,8 @@ final class ReplicaPair implements ShardObserver, AutoCloseable {
   }
 
   static void applyCommand(ShardState target, ShardObserver observer, Command command) {
-    new CommandApplier(target, observer).applyEntry(List.of(target.prepareCommand(command, 0)), _ -> {});
+    new CommandApplier(target, observer)
+        .applyEntry(List.of(target.prepareCommand(command, 0)), _ -> {});
   }
 
   void applyCommand(Command command) {
