@@ -47,6 +47,16 @@ final class EntryCompression {
     return stored;
   }
 
+  /** Returns the length that {@code stored} states for its entry, unchecked. */
+  static long readLength(byte[] stored) {
+    int prefix = readPrefix(stored);
+    return prefix == FRAME_PREFIX ? Zstd.getFrameContentSize(stored) : prefix;
+  }
+
+  private static int readPrefix(byte[] stored) {
+    return stored.length < Integer.BYTES ? 0 : ByteBuffer.wrap(stored).getInt();
+  }
+
   private static byte[] decompressFrame(byte[] stored) {
     long length = Zstd.getFrameContentSize(stored);
     if (length <= 0
@@ -68,7 +78,7 @@ final class EntryCompression {
   }
 
   static byte[] decompressEntry(byte[] stored) {
-    int expectedLength = stored.length < Integer.BYTES ? 0 : ByteBuffer.wrap(stored).getInt();
+    int expectedLength = readPrefix(stored);
     if (expectedLength == FRAME_PREFIX) {
       return decompressFrame(stored);
     }

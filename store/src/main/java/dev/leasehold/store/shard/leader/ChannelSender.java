@@ -21,7 +21,7 @@ final class ChannelSender implements Link.Listener {
   private static final long MAX_UNACKNOWLEDGED_BYTES = 16 << 20;
 
   private final LeaderTerm term;
-  private final ShardState state;
+
   private final Proposer proposer;
   private final Channel[] channels;
 
@@ -29,7 +29,7 @@ final class ChannelSender implements Link.Listener {
 
   ChannelSender(LeaderTerm term, ShardState state, Proposer proposer) {
     this.term = term;
-    this.state = state;
+
     this.proposer = proposer;
     channels = Arrays.stream(state.outboxes).map(Channel::new).toArray(Channel[]::new);
   }
