@@ -79,17 +79,17 @@ public record JvmOptions(int coreCount, long memoryMebibytes) {
       // journal/cold-cluster-on-two-cores.md.
       options.add("-Dleasehold.maxEntriesInFlight=1");
     }
-    if (workerCount + storeCount >= 2 * coreCount) {
+    boolean isOversubscribed = workerCount + storeCount >= 2 * coreCount;
+    if (isOversubscribed) {
       // Each JVM would repeat the same optimizing compilation, on cores that the load needs.
       options.add("-XX:TieredStopAtLevel=1");
-    } else {
-      if (role == NodeRole.WORKER) {
-        options.add(formatFileOption("worker.options"));
-      }
-      // Under load, much of a turn's time goes to cache and TLB misses.
-      if (IS_LINUX) {
-        options.add("-XX:+UseTransparentHugePages");
-      }
+    } else if (role == NodeRole.WORKER) {
+      options.add(formatFileOption("worker.options"));
+    }
+    // Under load, much of a turn's time goes to cache and TLB misses. A killed store node also
+    // closes its sockets sooner; see journal/store-exit-time.md.
+    if (IS_LINUX && (role == NodeRole.STORE || !isOversubscribed)) {
+      options.add("-XX:+UseTransparentHugePages");
     }
     options.addAll(overrides);
     return options;
