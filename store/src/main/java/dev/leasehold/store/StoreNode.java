@@ -153,7 +153,7 @@ public final class StoreNode implements AutoCloseable {
     coordinator.addGroups(hosts, meterRegistry);
     hosts.stream()
         .filter(host -> host.getGroupId() != Frame.CONTROL_GROUP_ID)
-        .forEach(host -> frameClock.addSequencer(host::executeAfterMessages));
+        .forEach(host -> frameClock.addSequencer(host::executeAfterMessages, host::isLeading));
     registerFrameMeters(meterRegistry);
 
     // Closing the loop closes the listener.

@@ -5,6 +5,16 @@ public interface FrameSource {
   /** Sends what has accumulated. Runs on the connection's loop. */
   void writeMessages();
 
+  /** A failed source may have lost messages, which {@code connection} may do only by closing. */
+  default void writeMessagesOrClose(Connection connection) {
+    try {
+      writeMessages();
+    } catch (RuntimeException | Error error) {
+      connection.close();
+      throw error;
+    }
+  }
+
   /** Returns whether more output will follow shortly, so that the frame should wait for it. */
   default boolean isBusy() {
     return false;

@@ -438,7 +438,7 @@ public final class SimulatedCluster {
           new GroupHost(shardId, context.loop(), view -> createShard(process.name, context, view));
       shards.get(shardId).startReplica(process.name, host);
       server.addGroup(host);
-      clock.addSequencer(host::executeAfterMessages);
+      clock.addSequencer(host::executeAfterMessages, host::isLeading);
     }
     network.listen(
         process.name + CLOCKED_SUFFIX,

@@ -2,9 +2,12 @@ package dev.leasehold.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.CallIds;
+import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
@@ -222,6 +225,34 @@ class EarlyDeliveryTest {
 
     assertVisitedOnceInOrder(1, 2, 3);
     assertThat(listReloadedObjects()).containsExactly("box/2", "box/3");
+  }
+
+  @Test
+  void wrongPredictionHasNoEffectAndPausesEarlyDelivery() {
+    startCluster(1);
+    shard.addCommitDelay(10 * Scheduler.MILLISECOND);
+    // The call ID expires while its delivery waits, so the applier rejects a record with a valid
+    // lease.
+    cluster.pauseNode("worker-1");
+    String callId =
+        CallIds.createUuidV7(cluster.getProcess("worker-0").getTimeMillis(), cluster.random);
+    CompletableFuture<ObjectReply> reply =
+        cluster.submitCall("box/1", "send", "{\"route\":[2,3]}", new CallKey("service", callId));
+    cluster.runFor(Duration.ofMillis(5));
+    cluster.storeNames.forEach(
+        name -> cluster.getProcess(name).setClockOffsetMillis(2 * CallIds.RETENTION_MILLIS));
+    cluster.runFor(Duration.ofMillis(300));
+    cluster.resumeNode("worker-1");
+    waitForVisits(3);
+
+    assertThat(((ObjectReply.Failure) cluster.waitFor(reply)).code())
+        .isEqualTo(ErrorCode.CALL_ID_EXPIRED);
+    assertThat(Stream.of(1, 2, 3).map(box -> readField(box, "visitCount"))).containsOnly(0L);
+    assertThat(listReloadedObjects()).containsExactly("box/1", "box/2", "box/3");
+    assertThat(measureChainMicros()).as("9 turns during the pause").isGreaterThan(90_000);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(measureChainMicros()).as("9 turns after the pause").isLessThan(20_000);
+    cluster.waitUntilIdle();
   }
 
   private void startCluster(int shardCount) {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MutantClassLoader extends ClassLoader {
   private static final Pattern SHARED_CLASSES =
-      Pattern.compile("dev.leasehold.(protocol|transport|script)\\.");
+      Pattern.compile("dev.leasehold.(protocol|script)\\.");
   private static @Nullable ClassLoader sharedParent;
 
   private final Map<String, byte[]> changedClasses;

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -26,6 +27,7 @@ class MutationTest {
   private static final String OBJECT = "object/src/main/java/dev/leasehold/object/";
   private static final String WORKER = "worker/src/main/java/dev/leasehold/worker/";
   private static final String GATEWAY = "gateway/src/main/java/dev/leasehold/gateway/";
+  private static final String CLOCKED = "transport/src/main/java/dev/leasehold/transport/clocked/";
   private static final int MAX_SEED = 60;
 
   @TempDir Path classDirectory;
@@ -237,6 +239,24 @@ class MutationTest {
   }
 
   @Test
+  void detectsRejectedMessageThatStaysQueued() throws Exception {
+    assertTestFails(
+        "wrongPredictionHasNoEffectAndPausesEarlyDelivery",
+        "Invariant violated",
+        SHARD + "leader/EarlyDelivery.java",
+        Map.of("prepared.messages.forEach(this::removeRejected);", ""));
+  }
+
+  @Test
+  void detectsEarlyDeliveryAfterAWrongPrediction() throws Exception {
+    assertTestFails(
+        "wrongPredictionHasNoEffectAndPausesEarlyDelivery",
+        "during the pause",
+        SHARD + "leader/EarlyDelivery.java",
+        Map.of("+ MISPREDICTION_PAUSE_NANOS", ""));
+  }
+
+  @Test
   void detectsHandleThatIsUsedAfterItsReuse() throws Exception {
     assertFound(
         FailureSearch.class,
@@ -370,6 +390,38 @@ class MutationTest {
         .cause()
         .hasMessageContaining(expectedMessage);
     invokeMethod(test, "closeWorld");
+  }
+
+  @ParameterizedTest(name = "{0}: {3}")
+  @CsvSource(
+      delimiter = '#',
+      textBlock =
+          """
+          returnsPermitsToAWorkerThatGetsNoMessages # messages without replies # ClockedAcceptor # ++owedPermitCount >= MIN_OWED_COUNT # ++owedPermitCount < 0
+          withholdsPermitsUntilAStalledSequencerResumes # messages during the stall # SharedConnection # permitCount--; # ''
+          withholdsPermitsUntilAStalledSequencerResumes # messages after the stall # ClockedAcceptor # owedPermitCount = hasPermit ? # owedPermitCount = true ?
+          withholdsPermitsUntilAStalledSequencerResumes # messages after the stall # SharedConnection # stream.hasRequest || # ''
+          stalledFollowerWithholdsNoPermit # messages to other shards # FrameClock # !isLeading.getAsBoolean() # false
+          requestDuringAFrameGetsTheNextFrame # messages of the second request # ClockedAcceptor # if (hasOutput()) # if (false)
+          sendsTheOutputOfASourceThatStaysBusy # messages of the busy source # SharedConnection # awaitOutput(this); # ''
+          sendsNoFrameWhileIdle # frames while idle # ClockedAcceptor # owedPermitCount - 1 # owedPermitCount
+          periodGrowsUnderLoadAndReturnsToZero # frames under load # ClockedAcceptor # clock.getPeriodNanos() # 0
+          stalledStreamDelaysNoOtherStream # messages of the other stream # SharedConnection # !isTimerSet # false
+          sendsTheOutputOfASourceThatStaysBusy # messages of the busy source # SharedConnection # loop.getNanoTime() - endNanos < 0 # true
+          closingAStreamLeavesTheOthersOpen # closed ends # SharedConnection # buffer.addOperation(stream.id, FrameHeader.CLOSE); # ''
+          failedSourceOfAWorkerClosesItsStream # closed ends # SharedConnection # writeMessagesOrClose(this) # writeMessages()
+          failedSourceOfAStoreClosesItsStream # closed ends # ClockedAcceptor # writeMessagesOrClose(requireNonNull(connection)) # writeMessages()
+          boundsTheInputOfAStalledStream # closes of the stalled stream # SharedConnection # > MAX_UNDELIVERED_BYTES # < 0
+          """)
+  void detectsDefectOfClockedConnection(
+      String testMethod, String expectedMessage, String className, String rule, String defect)
+      throws Exception {
+    Object test =
+        createInMutant(
+            ClockedConnectionTest.class, CLOCKED + className + ".java", Map.of(rule, defect));
+    assertThatThrownBy(() -> invokeMethod(test, testMethod))
+        .cause()
+        .hasMessageContaining(expectedMessage);
   }
 
   @SuppressWarnings("unchecked")

@@ -157,7 +157,7 @@ public final class ClockedAcceptor extends FrameReader {
   private void sendFrame(long nowNanos) {
     // A source that asks again meanwhile waits for the next frame.
     for (int count = sources.size(); count > 0; count--) {
-      sources.remove().writeMessages();
+      sources.remove().writeMessagesOrClose(requireNonNull(connection));
     }
     boolean hasPermit = clock.countSentFrame(nowNanos);
     long periodNanos = clock.getPeriodNanos();

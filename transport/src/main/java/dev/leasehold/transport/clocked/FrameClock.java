@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -58,15 +59,20 @@ public final class FrameClock {
   /** Measures how long a task waits for one sequencer. */
   private final class DelayProbe {
     private final Executor sequencer;
+    private final BooleanSupplier isLeading;
     private long startNanos;
     private volatile long delayNanos;
     private volatile boolean isWaiting;
 
-    DelayProbe(Executor sequencer) {
+    DelayProbe(Executor sequencer, BooleanSupplier isLeading) {
+      this.isLeading = isLeading;
       this.sequencer = sequencer;
     }
 
     long measureDelayNanos(long nowNanos) {
+      if (!isLeading.getAsBoolean()) {
+        return 0;
+      }
       if (isWaiting) {
         return nowNanos - startNanos;
       }
@@ -89,9 +95,12 @@ public final class FrameClock {
     updateNanos = nanoClock.getAsLong();
   }
 
-  /** {@code sequencer} runs a task after the workers' messages that wait for one group. */
-  public void addSequencer(Executor sequencer) {
-    probes.add(new DelayProbe(sequencer));
+  /**
+   * {@code sequencer} runs a task after the workers' messages that wait for one group. Its delay
+   * counts only while {@code isLeading}, so a follower that catches up stops no other shard.
+   */
+  public void addSequencer(Executor sequencer, BooleanSupplier isLeading) {
+    probes.add(new DelayProbe(sequencer, isLeading));
   }
 
   /** Returns whether workers should begin fewer ticks. */

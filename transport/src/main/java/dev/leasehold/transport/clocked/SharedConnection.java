@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,12 @@ import org.jspecify.annotations.Nullable;
  * permits are kept, so at a low load nothing waits.
  */
 final class SharedConnection extends FrameReader {
+  /**
+   * The socket is read even if one stream's loop is stalled, so TCP does not bound that stream's
+   * input. It is closed once this much waits for its loop.
+   */
+  private static final long MAX_UNDELIVERED_BYTES = Connection.MAX_FRAME_BYTES * 3L / 2;
+
   private final EventLoop socketLoop;
   private final Consumer<SharedConnection> closeCallback;
 
@@ -172,6 +179,7 @@ final class SharedConnection extends FrameReader {
     private final EventLoop loop;
     private final Listener listener;
     private final AtomicBoolean isClosed = new AtomicBoolean();
+    private final AtomicLong undeliveredBytes = new AtomicLong();
 
     /** The messages of the frame that the socket's loop is reading. */
     private List<byte[]> received = new ArrayList<>();
@@ -249,8 +257,25 @@ final class SharedConnection extends FrameReader {
         return false;
       }
       received = new ArrayList<>();
-      loop.execute(() -> messages.forEach(this::deliverMessage));
+      long byteCount = countBytes(messages);
+      if (undeliveredBytes.getAndAdd(byteCount) > MAX_UNDELIVERED_BYTES) {
+        close();
+        return false;
+      }
+      loop.execute(
+          () -> {
+            undeliveredBytes.addAndGet(-byteCount);
+            messages.forEach(this::deliverMessage);
+          });
       return true;
+    }
+
+    private static long countBytes(List<byte[]> messages) {
+      long byteCount = 0;
+      for (byte[] message : messages) {
+        byteCount += message.length;
+      }
+      return byteCount;
     }
 
     private void deliverMessage(byte[] message) {
@@ -271,7 +296,7 @@ final class SharedConnection extends FrameReader {
         return;
       }
       while (!sources.isEmpty()) {
-        sources.removeFirst().writeMessages();
+        sources.removeFirst().writeMessagesOrClose(this);
       }
       finishOutput();
     }

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import java.nio.ByteBuffer;
+import java.util.function.BooleanSupplier;
 
 /**
  * Compresses each direction of a connection as one Zstandard stream, which is flushed with every
@@ -30,6 +31,12 @@ final class StreamCompression extends ChannelDuplexHandler {
           .setHashLog(HASH_LOG)
           .setMinMatch(5);
   private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx().setLongMax(WINDOW_LOG);
+  private final BooleanSupplier isClosed;
+
+  /** {@code isClosed} stops decompression at once; the channel itself closes in a later task. */
+  StreamCompression(BooleanSupplier isClosed) {
+    this.isClosed = isClosed;
+  }
 
   @Override
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
@@ -59,7 +66,7 @@ final class StreamCompression extends ChannelDuplexHandler {
       ByteBuffer source = input.nioBuffer();
       // After a full buffer, the decompressor may hold more output.
       for (boolean wasFull = false;
-          (wasFull || source.hasRemaining()) && context.channel().isOpen(); ) {
+          (wasFull || source.hasRemaining()) && !isClosed.getAsBoolean(); ) {
         ByteBuf output =
             context
                 .alloc()

@@ -1,0 +1,145 @@
+package dev.leasehold.store.shard.leader;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.protocol.shard.Frame;
+import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.protocol.shard.GatewayMessage.Results;
+import dev.leasehold.protocol.shard.Message;
+import dev.leasehold.protocol.shard.WorkerMessage;
+import dev.leasehold.transport.FrameSource;
+import dev.leasehold.transport.Link;
+import dev.leasehold.transport.netty.NettyEventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A {@link ClientLink} with its {@link OutboundQueue} and {@link LinkWriter}. */
+class LinkWriterTest {
+  private final BlockingQueue<Message> sent = new LinkedBlockingQueue<>();
+  private final List<Runnable> frameTasks = new ArrayList<>();
+  private Executor socketThread = frameTasks::add;
+  private Runnable sendListener = () -> {};
+  private long unsentBytes;
+  private boolean isClosed;
+  private final ClientLink link =
+      new ClientLink(
+          new Link() {
+            @Override
+            public void send(Message message) {
+              sent.add(Frame.CODEC.decode(Frame.CODEC.encode(new Frame(0, 1, message))).message());
+              sendListener.run();
+            }
+
+            @Override
+            public void requestFrame(FrameSource source) {
+              socketThread.execute(source::writeMessages);
+            }
+
+            @Override
+            public long getUnsentBytes() {
+              return unsentBytes;
+            }
+
+            @Override
+            public void closeConnection() {
+              isClosed = true;
+            }
+          },
+          _ -> {});
+
+  @Test
+  void passesEveryItemInOrderToAnotherThread() throws Exception {
+    try (NettyEventLoop loop = new NettyEventLoop("socket")) {
+      socketThread = loop;
+      for (int id = 1; id <= 210_000; id++) {
+        sendResponse(id, 0);
+        if (id % 7 == 0) {
+          link.flush();
+        }
+      }
+      for (long expectedId = 1; expectedId <= 210_000; ) {
+        for (var response : ((Results) sent.poll(20, SECONDS)).responses()) {
+          assertThat(response.requestId()).isEqualTo(expectedId++);
+        }
+      }
+    }
+  }
+
+  @Test
+  void requestsOneFrameAndWritesOnlyFlushedItems() {
+    for (int id = 1; id <= 2; id++) {
+      sendResponse(id, 0);
+      link.flush();
+    }
+    sendResponse(3, 0);
+    writeFrame();
+    assertThat(listResponseCounts()).containsExactly(2);
+  }
+
+  @Test
+  void flushDuringAWriteRequestsAnotherFrame() {
+    sendResponse(1, 0);
+    link.flush();
+    sendResponse(2, 0);
+    sendListener = link::flush;
+    writeFrame();
+    writeFrame();
+    assertThat(listResponseCounts()).containsExactly(1, 1);
+  }
+
+  @Test
+  void mergesNothingAcrossAnotherMessage() {
+    Message outage = new WorkerMessage.ChannelOutage(1);
+    link.sendAcknowledgement(1);
+    link.sendAcknowledgement(2);
+    link.send(outage);
+    link.sendAcknowledgement(3);
+    link.flush();
+    writeFrame();
+    assertThat(sent)
+        .containsExactly(
+            new WorkerMessage.Deliveries(2, List.of()),
+            outage,
+            new WorkerMessage.Deliveries(3, List.of()));
+  }
+
+  @Test
+  void splitsLargeOutputIntoSeveralMessages() {
+    IntStream.range(0, 3).forEach(id -> sendResponse(id, 4 << 20));
+    link.flush();
+    writeFrame();
+    assertThat(listResponseCounts()).containsExactly(1, 1, 1);
+  }
+
+  @Test
+  void onlyEventsCloseAConnectionThatIsNotRead() {
+    unsentBytes = ClientLink.MAX_UNSENT_BYTES + 1;
+    sendResponse(1, 0);
+    link.flush();
+    writeFrame();
+    assertThat(isClosed).isFalse();
+    link.sendEvent(new GatewayMessage.Event("box/1", 1, new byte[1]));
+    link.flush();
+    writeFrame();
+    assertThat(isClosed).isTrue();
+  }
+
+  private void sendResponse(long requestId, int byteCount) {
+    link.sendResponse(requestId, GatewayMessage.Verdict.REPLY, new byte[byteCount]);
+  }
+
+  private void writeFrame() {
+    assertThat(frameTasks).as("requested frames").hasSize(1);
+    frameTasks.removeFirst().run();
+  }
+
+  private List<Integer> listResponseCounts() {
+    return sent.stream().map(message -> ((Results) message).responses().size()).toList();
+  }
+}
