@@ -65,12 +65,10 @@ public interface ScriptInstance {
    */
   void setStateJson(byte[] json, int stateVersion);
 
-  /**
-   * Reads memory that the next step needs and that is {@code level} pointers away, from 0 to 4.
-   * Calling it for several instances, one level at a time, overlaps their cache misses. The caller
-   * must use the result, which has no meaning.
-   */
-  int prefetch(int level);
+  /** Loads the memory that the next step of each instance reads. See {@link Prefetch}. */
+  static long prefetchInstances(ScriptInstance[] instances) {
+    return LoggedInstance.prefetchInstances(instances);
+  }
 
   int getHandlerCount();
 

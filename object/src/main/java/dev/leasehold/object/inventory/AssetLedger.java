@@ -50,6 +50,11 @@ public final class AssetLedger implements LedgerView {
   private @Nullable List<UnwrittenChange> unwrittenChanges;
   private @Nullable NavigableMap<Long, MoveRecord> moveRecords;
   private @Nullable String holder;
+
+  // The sizes of inventory and balances, which every turn reads. Each saves two cache misses.
+  private int heldItemCount;
+  private int currencyCount;
+
   private long moveCount;
   private long lastSequence;
   private long snapshotSequence;
@@ -128,8 +133,7 @@ public final class AssetLedger implements LedgerView {
   /** Returns the number of items that are not reserved. */
   @Override
   public int getItemCount() {
-    return (inventory == null ? 0 : inventory.size())
-        - (reservedItems == null ? 0 : reservedItems.size());
+    return heldItemCount - (reservedItems == null ? 0 : reservedItems.size());
   }
 
   /** Returns the move count with which {@code item}, which must be held, arrived here. */
@@ -225,7 +229,7 @@ public final class AssetLedger implements LedgerView {
   }
 
   public int getCurrencyCount() {
-    return balances == null ? 0 : balances.getCurrencyCount();
+    return currencyCount;
   }
 
   /** Returns the positive amounts that are not reserved, sorted by currency. */
@@ -256,6 +260,7 @@ public final class AssetLedger implements LedgerView {
   public void adjustReservedBalance(
       String currency, long reservedDifference, long incomingDifference) {
     getOrCreateBalances().adjustReservations(currency, reservedDifference, incomingDifference);
+    updateCounts();
   }
 
   /** Returns whether this object has no item and no balance, reserved ones included. */
@@ -400,6 +405,12 @@ public final class AssetLedger implements LedgerView {
       }
       case AddMoveRecord(MoveRecord move) -> applyMove(move);
     }
+    updateCounts();
+  }
+
+  private void updateCounts() {
+    heldItemCount = inventory == null ? 0 : inventory.size();
+    currencyCount = balances == null ? 0 : balances.getCurrencyCount();
   }
 
   private void applyMove(MoveRecord move) {

@@ -46,6 +46,14 @@ public final class Schedule {
   private long timerBytes;
   private boolean hasUnwrittenTicks;
 
+  /**
+   * Whether a tick with {@link #latenessMillis} precedes {@link #unwrittenChanges}. Storing a list
+   * in every tick would make each young collection scan every schedule.
+   */
+  private boolean hasUnwrittenCompletion;
+
+  private long latenessMillis;
+
   /** Null while there is no timer. */
   private @Nullable TimerIndex timers;
 
@@ -112,7 +120,20 @@ public final class Schedule {
 
   /** Records that the planned tick ran at {@code nowMillis}. The next one keeps the phase. */
   public void completeTick(long nowMillis) {
-    recordChange(new ScheduleChange.CompleteTick(nowMillis - nextTickMillis));
+    var completion = new ScheduleChange.CompleteTick(nowMillis - nextTickMillis);
+    if (hasChanges()) {
+      recordChange(completion);
+    } else {
+      hasUnwrittenCompletion = true;
+      latenessMillis = completion.latenessMillis();
+      advanceTick(nowMillis);
+    }
+  }
+
+  private void advanceTick(long timeMillis) {
+    elapsedMillis = computeElapsedMillis(timeMillis);
+    lastTickMillis = timeMillis;
+    nextTickMillis += intervalMillis;
   }
 
   /** Sets {@code timer}, replacing one with the same name. */
@@ -170,7 +191,7 @@ public final class Schedule {
   }
 
   public boolean hasChanges() {
-    return unwrittenChanges != null;
+    return hasUnwrittenCompletion || unwrittenChanges != null;
   }
 
   /**
@@ -194,6 +215,11 @@ public final class Schedule {
 
   /** Writes each unwritten change as a section that begins with {@code sectionTag}. */
   public void writeChanges(ByteWriter output, int sectionTag) {
+    if (hasUnwrittenCompletion) {
+      output.writeByte(sectionTag);
+      ScheduleChange.CODEC.write(output, new ScheduleChange.CompleteTick(latenessMillis));
+      hasUnwrittenCompletion = false;
+    }
     if (hasUnwrittenTicks) {
       // It comes last and is absolute, so it corrects a CompleteTick that had another base.
       recordChange(
@@ -212,12 +238,7 @@ public final class Schedule {
 
   public void applyChange(ScheduleChange change) {
     switch (change) {
-      case ScheduleChange.CompleteTick(long latenessMillis) -> {
-        long timeMillis = nextTickMillis + latenessMillis;
-        elapsedMillis = computeElapsedMillis(timeMillis);
-        lastTickMillis = timeMillis;
-        nextTickMillis += intervalMillis;
-      }
+      case ScheduleChange.CompleteTick tick -> advanceTick(nextTickMillis + tick.latenessMillis());
       case ScheduleChange.SetTicks ticks -> {
         isStopped = ticks.isStopped();
         intervalMillis = ticks.intervalMillis();

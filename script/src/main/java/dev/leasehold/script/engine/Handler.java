@@ -1,10 +1,13 @@
 package dev.leasehold.script.engine;
 
+import static dev.leasehold.script.Prefetch.loadHeader;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.Invocation;
+import dev.leasehold.script.Prefetch;
 import dev.leasehold.script.SuspendedHandler;
+import dev.leasehold.script.graal.Promises;
 import dev.leasehold.script.replay.LogEntry;
 import dev.leasehold.script.replay.Observation;
 import dev.leasehold.script.replay.StepInput;
@@ -97,16 +100,41 @@ final class Handler {
         "The handler " + invocation.name() + " exceeded its limit of " + limit);
   }
 
-  /** See {@link ScriptInstance#prefetch}. */
-  int prefetch(int level) {
-    if (level == 0 || continuation == null) {
-      return stepCount;
+  /** Loads what resuming the first {@code count} handlers reads. See {@link Prefetch}. */
+  static long prefetchHandlers(Handler[] handlers, int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      Handler handler = handlers[index];
+      sum +=
+          handler.id
+              + loadHeader(handler.invocation)
+              + loadHeader(handler.attachment)
+              + loadHeader(handler.continuation);
     }
-    return switch (level) {
-      case 1 -> continuation.outstandingCount + requireNonNull(attachment).length;
-      case 2 -> continuation.operations.size() + continuation.views.size();
-      default -> continuation.findOperation(continuation.operations.size() - 1) == null ? 0 : 1;
-    };
+    for (int index = 0; index < count; index++) {
+      Continuation continuation = handlers[index].continuation;
+      if (continuation != null) {
+        sum += continuation.views.prefetchFirstView() + loadHeader(continuation.returnedValue);
+      }
+    }
+    Object[] promises = new Object[count];
+    int promiseCount = 0;
+    for (int index = 0; index < count; index++) {
+      sum += loadHeader(handlers[index].findLastOperation());
+    }
+    for (int index = 0; index < count; index++) {
+      Continuation.Operation operation = handlers[index].findLastOperation();
+      if (operation != null) {
+        promises[promiseCount++] = operation.promise;
+      }
+    }
+    return sum + Promises.prefetchAwaitingCalls(promises, promiseCount);
+  }
+
+  private Continuation.@Nullable Operation findLastOperation() {
+    return continuation == null
+        ? null
+        : continuation.findOperation(continuation.operations.size() - 1);
   }
 
   SuspendedHandler describe() {

@@ -31,7 +31,7 @@ abstract class HandlerTable {
    * into its owner's table, so a discarded object is not retained for long.
    */
   static final class Ring {
-    static final int CAPACITY = 1024;
+    static final int CAPACITY = 4096;
 
     private final @Nullable Handler[] handlers = new Handler[CAPACITY];
     private final @Nullable HandlerTable[] owners = new HandlerTable[CAPACITY];

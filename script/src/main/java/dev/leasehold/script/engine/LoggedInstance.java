@@ -1,5 +1,6 @@
 package dev.leasehold.script.engine;
 
+import static dev.leasehold.script.Prefetch.loadHeader;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ErrorCode;
@@ -569,13 +570,30 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     setStateVersion(version);
   }
 
-  @Override
-  public int prefetch(int level) {
-    if (level == 0 || tree == null) {
-      return stateVersion + (snapshot == null ? 0 : 1);
+  /** See {@link ScriptInstance#prefetchInstances}. */
+  public static long prefetchInstances(ScriptInstance[] instances) {
+    long sum = 0;
+    for (ScriptInstance instance : instances) {
+      sum += loadHeader(((LoggedInstance) instance).tree);
     }
-    Handler handler = findRingHandler();
-    return tree.prefetch(level - 1) + (handler == null ? 0 : handler.prefetch(level - 1));
+    StateTree[] trees = new StateTree[instances.length];
+    Handler[] handlers = new Handler[instances.length];
+    int treeCount = 0;
+    int handlerCount = 0;
+    for (ScriptInstance element : instances) {
+      LoggedInstance instance = (LoggedInstance) element;
+      if (instance.tree != null) {
+        trees[treeCount++] = instance.tree;
+      }
+      Handler handler = instance.findRingHandler();
+      if (handler != null) {
+        handlers[handlerCount++] = handler;
+      }
+      sum += loadHeader(instance.unloggedQueries);
+    }
+    return sum
+        + StateTree.prefetchTrees(trees, treeCount)
+        + Handler.prefetchHandlers(handlers, handlerCount);
   }
 
   @Override

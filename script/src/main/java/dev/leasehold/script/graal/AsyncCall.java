@@ -1,9 +1,12 @@
 package dev.leasehold.script.graal;
 
+import static dev.leasehold.script.Prefetch.loadHeader;
+
 import com.oracle.truffle.js.runtime.builtins.JSPromiseObject;
 import com.oracle.truffle.js.runtime.objects.AsyncContext;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.Undefined;
+import dev.leasehold.script.Prefetch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +85,11 @@ public final class AsyncCall {
   void setOutcome(boolean wasFulfilled, Object value) {
     isFulfilled = wasFulfilled;
     outcome = value;
+  }
+
+  /** See {@link Prefetch}. */
+  int prefetchFields() {
+    return loadHeader(locals) + loadHeader(promise);
   }
 
   void resume() {

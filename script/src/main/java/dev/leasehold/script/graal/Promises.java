@@ -1,5 +1,7 @@
 package dev.leasehold.script.graal;
 
+import static dev.leasehold.script.Prefetch.loadHeader;
+
 import com.oracle.truffle.api.CallTarget;
 import com.oracle.truffle.api.object.HiddenKey;
 import com.oracle.truffle.api.object.Shape;
@@ -24,6 +26,7 @@ import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.PromiseReactionRecord;
 import com.oracle.truffle.js.runtime.objects.Undefined;
 import com.oracle.truffle.js.runtime.util.SimpleArrayList;
+import dev.leasehold.script.Prefetch;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -239,6 +242,35 @@ public final class Promises {
     }
     call.setOutcome(reaction.isFulfill(), value);
     return call;
+  }
+
+  /** Loads the calls that await the first {@code count} promises. See {@link Prefetch}. */
+  public static long prefetchAwaitingCalls(Object[] promises, int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += loadHeader(findFirstReaction(promises[index]));
+    }
+    for (int index = 0; index < count; index++) {
+      sum += loadHeader(findFirstCallback(promises[index]));
+    }
+    for (int index = 0; index < count; index++) {
+      if (findFirstCallback(promises[index]) instanceof AsyncCall call) {
+        sum += call.prefetchFields();
+      }
+    }
+    return sum;
+  }
+
+  private static @Nullable PromiseReactionRecord findFirstReaction(Object promise) {
+    var reactions = ((JSPromiseObject) promise).getPromiseFulfillReactions();
+    return reactions == null || reactions.size() == 0 ? null : reactions.get(0);
+  }
+
+  private static @Nullable Object findFirstCallback(Object promise) {
+    PromiseReactionRecord reaction = findFirstReaction(promise);
+    return reaction == null || reaction.getHandler() == null
+        ? null
+        : reaction.getHandler().callback();
   }
 
   public void runJobs() {

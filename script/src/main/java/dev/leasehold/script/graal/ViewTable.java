@@ -1,10 +1,12 @@
 package dev.leasehold.script.graal;
 
+import static dev.leasehold.script.Prefetch.loadHeader;
 import static java.util.Objects.requireNonNull;
 
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.Null;
 import com.oracle.truffle.js.runtime.objects.Undefined;
+import dev.leasehold.script.Prefetch;
 import dev.leasehold.script.state.Constant;
 import dev.leasehold.script.state.InvalidValueException;
 import dev.leasehold.script.state.Node;
@@ -84,6 +86,11 @@ public final class ViewTable {
 
   public int size() {
     return viewCount;
+  }
+
+  /** See {@link Prefetch}. */
+  public long prefetchFirstView() {
+    return viewCount == 0 ? 0 : loadHeader(views[0]);
   }
 
   public void endStep() {

@@ -1,5 +1,6 @@
 package dev.leasehold.script.state;
 
+import static dev.leasehold.script.Prefetch.loadHeader;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.codec.DecodingException;
@@ -59,14 +60,24 @@ public final class ObjectNode extends Node {
     return value == UNBOXED ? Numbers.boxNumber(requireNonNull(numbers)[slot]) : value;
   }
 
-  /** Reads memory that is {@code level} pointers away, from 0 to 2, and returns any number. */
-  int prefetch(int level) {
-    if (level == 0) {
-      return changeIndex;
-    }
-    int sum = numbers == null ? 0 : (int) numbers[numbers.length - 1];
+  // The stages of StateTree.prefetchTrees.
+
+  int prefetchArrays() {
+    return values.length + loadHeader(numbers);
+  }
+
+  long prefetchArrayEnds() {
+    long sum = values.length == 0 || values[values.length - 1] == null ? 0 : 1;
+    return numbers == null
+        ? sum
+        : sum
+            + Double.doubleToRawLongBits(numbers[numbers.length / 2] + numbers[numbers.length - 1]);
+  }
+
+  int prefetchValues() {
+    int sum = 0;
     for (int slot = 0; slot < Math.min(values.length, MAX_PREFETCHED_SLOT_COUNT); slot++) {
-      sum += (level == 1 ? values[slot] == null : values[slot] instanceof Node) ? 1 : 0;
+      sum += loadHeader(values[slot]);
     }
     return sum;
   }

@@ -1,8 +1,10 @@
 package dev.leasehold.script.state;
 
+import static dev.leasehold.script.Prefetch.loadHeader;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.script.Prefetch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.function.Consumer;
@@ -142,13 +144,29 @@ public final class StateTree {
     }
   }
 
-  /** Reads memory that is {@code level} pointers away, from 0 to 3, and returns any number. */
-  public int prefetch(int level) {
-    if (level == 0 || cachedState == null) {
-      return (int) nextNodeId;
+  /** Loads the top level of the first {@code count} trees. See {@link Prefetch}. */
+  public static long prefetchTrees(StateTree[] trees, int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += trees[index].root.byteSize + loadHeader(trees[index].cachedState);
     }
-    return root.height
-        + (cachedState instanceof ObjectNode object ? object.prefetch(level - 1) : 0);
+    for (int index = 0; index < count; index++) {
+      if (trees[index].cachedState instanceof ObjectNode state) {
+        sum += state.prefetchArrays();
+      }
+    }
+    for (int index = 0; index < count; index++) {
+      if (trees[index].cachedState instanceof ObjectNode state) {
+        sum +=
+            state.prefetchArrayEnds() + trees[index].root.id + loadHeader(trees[index].root.parent);
+      }
+    }
+    for (int index = 0; index < count; index++) {
+      if (trees[index].cachedState instanceof ObjectNode state) {
+        sum += state.prefetchValues();
+      }
+    }
+    return sum;
   }
 
   public void setState(Transaction transaction, Object state) {

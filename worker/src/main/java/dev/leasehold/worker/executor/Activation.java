@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * <p>The states are fields of this object, because a turn would miss the cache on any other one.
  */
 final class Activation extends SchedulerEntry {
-  /** The number of references that {@link #prefetchFields} follows. */
-  static final int PREFETCH_DEPTH = 7;
-
   private enum Existence {
     ABSENT,
     EXISTING,
@@ -54,7 +51,7 @@ final class Activation extends SchedulerEntry {
   final String objectId;
   final long epoch;
   final @Nullable Quarantine quarantine;
-  final Mailbox mailbox = new Mailbox();
+  final Mailbox mailbox;
   final CostCounter cost = new CostCounter();
 
   private @Nullable ObjectLog log;
@@ -109,9 +106,9 @@ final class Activation extends SchedulerEntry {
   /** 0 while the heap is below the limits of {@link MemoryBudget}. */
   private long maxHeapBytes;
 
-  Activation(ShardRegistration registration, ObjectHeader header, long nowNanos) {
+  Activation(ShardRegistration registration, ObjectHeader header, Mailbox mailbox, long nowNanos) {
     this.registration = registration;
-
+    this.mailbox = mailbox;
     objectId = header.objectId();
     epoch = header.epoch();
     quarantine = header.quarantine();
@@ -129,32 +126,6 @@ final class Activation extends SchedulerEntry {
     outageGraceEndNanos = nowNanos;
     lastUseNanos = nowNanos;
     runnableSinceNanos = nowNanos;
-  }
-
-  /**
-   * Loads into the CPU cache the fields that a turn needs and that are {@code depth} references
-   * away. The result has no meaning; the caller consumes it so that the JIT keeps the loads.
-   */
-  long prefetchFields(int depth) {
-    if (log == null) {
-      return 0;
-    }
-    return switch (depth) {
-      case 0 -> epoch + getWakeUptimeMillis();
-      case 1 ->
-          log.getVersion()
-              + cost.getTurnCount()
-              + objectId.hashCode()
-              + (mailbox.hasHeldInput() ? 1 : 0);
-      case 2 ->
-          log.getSchedule().getNextTickMillis()
-              + objectId.length()
-              + (log.getExchanges().hasOpenWork() ? 1 : 0)
-              + log.getScript().prefetch(0);
-      case 3 -> log.getScript().prefetch(1) + (log.getExchanges().hasChanges() ? 1L : 0L);
-      case 4 -> (long) log.getScript().prefetch(2) + log.getExchanges().getLedger().getItemCount();
-      default -> log.getScript().prefetch(depth - 2);
-    };
   }
 
   // Lease and log.

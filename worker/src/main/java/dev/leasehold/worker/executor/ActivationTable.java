@@ -35,6 +35,7 @@ final class ActivationTable {
   private final CrashLoopDetector crashLoops;
   private final WorkerMetrics metrics;
   private final LogLoader logs;
+  private final InputQueues inputQueues = new InputQueues();
   private final ObjectMap<Activation> activations =
       new ObjectMap<>(activation -> activation.epoch + (activation.mailbox.hasHeldInput() ? 1 : 0));
 
@@ -113,7 +114,8 @@ final class ActivationTable {
     if (previous != null) {
       discardActivation(previous);
     }
-    Activation activation = new Activation(registration, header, clock.getNanoTime());
+    Activation activation =
+        new Activation(registration, header, new Mailbox(inputQueues), clock.getNanoTime());
     activations.put(activation.objectId, activation);
     releases.activateRelease(header.release());
     return activation;

@@ -1,6 +1,7 @@
 package dev.leasehold.worker.executor;
 
-import java.util.ArrayDeque;
+import static dev.leasehold.worker.executor.InputQueues.EMPTY;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,50 +17,58 @@ final class Mailbox {
   /** While commands wait, one of them joins the requests after this many. */
   private static final int REQUESTS_PER_COMMAND = 8;
 
-  // Each queue is null while it is empty: a new one costs less than the cache misses of an old one.
-  private @Nullable ArrayDeque<Input> continuations;
-  private @Nullable ArrayDeque<Input> requests;
-  private @Nullable ArrayDeque<Input> commands;
+  private final InputQueues queues;
+  private int continuations = EMPTY;
+  private int requests = EMPTY;
+  private int commands = EMPTY;
   private int overtakingCount;
 
   /** Inputs that were taken from the other queues but may not run yet. */
   private @Nullable List<Input> held;
 
+  Mailbox(InputQueues queues) {
+    this.queues = queues;
+  }
+
   void add(Input input) {
     if (input instanceof Input.FromClient) {
-      if (commands == null) {
-        commands = new ArrayDeque<>(1);
-      }
-      commands.addLast(input);
+      commands = queues.addLast(commands, input);
       return;
     }
-    getQueue(input).addLast(input);
-    if (commands != null && ++overtakingCount % REQUESTS_PER_COMMAND == 0) {
-      Input command = takeCommand(commands);
-      getQueue(command).addLast(command);
+    if (isContinuation(input)) {
+      continuations = queues.addLast(continuations, input);
+    } else {
+      requests = queues.addLast(requests, input);
+    }
+    if (commands != EMPTY && ++overtakingCount % REQUESTS_PER_COMMAND == 0) {
+      requests = queues.addLast(requests, queues.getFirst(commands));
+      commands = queues.removeFirst(commands);
     }
   }
 
+  @Nullable Input peek() {
+    int queue = continuations != EMPTY ? continuations : requests != EMPTY ? requests : commands;
+    return queue == EMPTY ? null : queues.getFirst(queue);
+  }
+
   @Nullable Input poll() {
-    Input input = null;
-    if (continuations != null) {
-      input = continuations.removeFirst();
-      continuations = continuations.isEmpty() ? null : continuations;
-    } else if (requests != null) {
-      input = requests.removeFirst();
-      requests = requests.isEmpty() ? null : requests;
-    } else if (commands != null) {
-      input = takeCommand(commands);
+    Input input = peek();
+    if (continuations != EMPTY) {
+      continuations = queues.removeFirst(continuations);
+    } else if (requests != EMPTY) {
+      requests = queues.removeFirst(requests);
+    } else if (commands != EMPTY) {
+      commands = queues.removeFirst(commands);
     }
     return input;
   }
 
   boolean hasRunnableInput() {
-    return continuations != null || requests != null || commands != null;
+    return continuations != EMPTY || requests != EMPTY || commands != EMPTY;
   }
 
   boolean hasOnlyCommands() {
-    return commands != null && continuations == null && requests == null;
+    return commands != EMPTY && continuations == EMPTY && requests == EMPTY;
   }
 
   boolean hasHeldInput() {
@@ -81,7 +90,7 @@ final class Mailbox {
   /** Puts the held inputs back in their original order, before all others. */
   void restoreHeld() {
     if (held != null) {
-      held.reversed().forEach(input -> getQueue(input).addFirst(input));
+      held.reversed().forEach(this::addFirst);
       held = null;
     }
   }
@@ -95,7 +104,7 @@ final class Mailbox {
       if (held.get(index) instanceof Input.FromObject earlier
           && earlier.sender().equals(polled.sender())) {
         Input earliest = held.remove(index);
-        getQueue(polled).addFirst(polled);
+        addFirst(polled);
         return earliest;
       }
     }
@@ -106,12 +115,8 @@ final class Mailbox {
     if (held != null) {
       held.removeIf(filter);
     }
-    if (requests != null && requests.removeIf(filter) && requests.isEmpty()) {
-      requests = null;
-    }
-    if (commands != null && commands.removeIf(filter) && commands.isEmpty()) {
-      commands = null;
-    }
+    requests = queues.removeIf(requests, filter);
+    commands = queues.removeIf(commands, filter);
   }
 
   /** Removes all inputs and passes each to {@code onRemoved}. */
@@ -122,12 +127,6 @@ final class Mailbox {
     }
   }
 
-  private Input takeCommand(ArrayDeque<Input> queue) {
-    Input command = queue.removeFirst();
-    commands = queue.isEmpty() ? null : queue;
-    return command;
-  }
-
   private static boolean isContinuation(Input input) {
     return input instanceof Input.FromObject message
         ? !(message.message() instanceof ObjectMessage.Request)
@@ -135,16 +134,11 @@ final class Mailbox {
             && !(query.message() instanceof ObjectMessage.Request));
   }
 
-  private ArrayDeque<Input> getQueue(Input input) {
+  private void addFirst(Input input) {
     if (isContinuation(input)) {
-      if (continuations == null) {
-        continuations = new ArrayDeque<>(1);
-      }
-      return continuations;
+      continuations = queues.addFirst(continuations, input);
+    } else {
+      requests = queues.addFirst(requests, input);
     }
-    if (requests == null) {
-      requests = new ArrayDeque<>(1);
-    }
-    return requests;
   }
 }

@@ -8,7 +8,7 @@ import java.util.Iterator;
  * second, so each pointer on the way to its state is a cache miss. See journal/cache-misses.md.
  */
 final class RunQueue {
-  private static final int GROUP_SIZE = 16;
+  private static final int GROUP_SIZE = 32;
 
   private final ArrayDeque<Activation> activations = new ArrayDeque<>();
   private int prefetchedCount;
@@ -43,12 +43,6 @@ final class RunQueue {
     for (int index = 0; index < group.length; index++) {
       group[index] = iterator.next();
     }
-    long sum = 0;
-    for (int depth = 0; depth < Activation.PREFETCH_DEPTH && group.length > 1; depth++) {
-      for (Activation activation : group) {
-        sum += activation.prefetchFields(depth);
-      }
-    }
-    sink = sum;
+    sink = ActivationPrefetcher.prefetchActivations(group);
   }
 }

@@ -26,7 +26,7 @@ class MailboxTest {
     arrivals.add(20, command);
     expected.add(28, command);
 
-    Mailbox mailbox = new Mailbox();
+    Mailbox mailbox = new Mailbox(new InputQueues());
     arrivals.forEach(mailbox::add);
     List<Input> polled = new ArrayList<>();
     mailbox.clear(polled::add);

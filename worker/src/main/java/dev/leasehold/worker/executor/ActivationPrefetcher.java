@@ -1,0 +1,74 @@
+package dev.leasehold.worker.executor;
+
+import static dev.leasehold.script.Prefetch.loadHeader;
+
+import dev.leasehold.object.log.ObjectLog;
+import dev.leasehold.script.Prefetch;
+import dev.leasehold.script.ScriptInstance;
+
+/** Loads what the next turns of several activations read, by the rules of {@link Prefetch}. */
+final class ActivationPrefetcher {
+  private ActivationPrefetcher() {}
+
+  static long prefetchActivations(Activation[] group) {
+    long sum = 0;
+    for (Activation activation : group) {
+      sum +=
+          activation.getWakeUptimeMillis()
+              + activation.getLastUseNanos()
+              + activation.cost.getTurnCount();
+    }
+    for (Activation activation : group) {
+      sum += (long) activation.objectId.length() + loadHeader(activation.mailbox);
+    }
+    return sum + prefetchInputs(group) + prefetchLogs(group);
+  }
+
+  private static long prefetchInputs(Activation[] group) {
+    Input[] inputs = new Input[group.length];
+    int count = 0;
+    for (Activation activation : group) {
+      Input input = activation.mailbox.peek();
+      if (input != null) {
+        inputs[count++] = input;
+      }
+    }
+    int sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += loadHeader(inputs[index]);
+    }
+    for (int index = 0; index < count; index++) {
+      if (inputs[index] instanceof Input.FromObject input) {
+        sum += input.id().index() + loadHeader(input.sender()) + loadHeader(input.message());
+      }
+    }
+    return sum;
+  }
+
+  private static long prefetchLogs(Activation[] group) {
+    ObjectLog[] logs = new ObjectLog[group.length];
+    int count = 0;
+    long sum = 0;
+    for (Activation activation : group) {
+      if (activation.isLoaded()) {
+        logs[count++] = activation.getLog();
+      }
+    }
+    for (int index = 0; index < count; index++) {
+      ObjectLog log = logs[index];
+      sum +=
+          log.getLogBytes() + log.getSchedule().getNextTickMillis() + loadHeader(log.getScript());
+    }
+    for (int index = 0; index < count; index++) {
+      ObjectLog log = logs[index];
+      sum +=
+          log.getExchanges().getLedger().getMoveCount() + (log.getSchedule().hasChanges() ? 1 : 0);
+    }
+    ScriptInstance[] scripts = new ScriptInstance[count];
+    for (int index = 0; index < count; index++) {
+      sum += logs[index].getExchanges().getLedger().getSavepoint();
+      scripts[index] = logs[index].getScript();
+    }
+    return sum + ScriptInstance.prefetchInstances(scripts);
+  }
+}
