@@ -179,7 +179,8 @@ public final class ViewTable {
               .prependPath(node.findPath())
               .getMessage());
     }
-    if (node.isSaved() || !(findView(node) instanceof NodeView view && view.isLocal())) {
+    NodeView view = node.isSaved() ? null : findView(node);
+    if (view == null || !view.isLocal()) {
       writeCount++;
     }
     return requireNonNull(transaction);
