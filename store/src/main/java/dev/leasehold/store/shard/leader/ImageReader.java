@@ -13,7 +13,7 @@ final class ImageReader {
   static final int OBJECTS_PER_STEP = 256;
 
   /** Keeps the readers' queue short for an object that a call waits for. */
-  static final int MAX_OBJECTS_IN_FLIGHT = 2_048;
+  static final int MAX_OBJECTS_IN_FLIGHT = 4_096;
 
   private ImageReader() {}
 

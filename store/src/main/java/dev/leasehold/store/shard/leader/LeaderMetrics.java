@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.leader;
 
+import java.util.Map;
 import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.transport.DurationSum;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -52,8 +53,7 @@ final class LeaderMetrics {
         "Log entries, from proposal to commit",
         tags,
         proposer.commitTimes);
-    addTimer(
-        "leasehold.hop", "Stages of a frame", tags.and("stage", "sequencer_queue"), receiveDelays);
+    Map.of("sequencer_queue", receiveDelays, "commit", proposer.commitTimes).forEach((stage, durations) -> addTimer("leasehold.hop", "Stages of a batch", tags.and("stage", stage), durations));
 
     addGauge(
         "leasehold.shard.backlog.bytes",

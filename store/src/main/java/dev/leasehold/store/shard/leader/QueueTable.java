@@ -10,10 +10,13 @@ import java.util.Arrays;
  * prefix of the list.
  */
 final class QueueTable implements ObjectTable.HandleUser {
-  /** For requests, and again for continuations. Each message counts as at least a 1,024th of it. */
-  static final int WINDOW_BYTES = 1 << 20;
+  /** A window holds at least this much: once of requests, and again of continuations. */
+private static final int MIN_WINDOW_BYTES = 1 << 20;
 
-  private static final int MIN_WINDOW_BYTES_PER_MESSAGE = WINDOW_BYTES / 1024;
+private static final int MAX_WINDOW_BYTES = 32 << 20;
+
+/** An input counts as at least this much. */
+private static final int WINDOW_UNIT_BYTES = 1 << 10;
   private static final PlacementState[] PLACEMENT_STATES = PlacementState.values();
 
   // The fields of a row.
@@ -31,13 +34,16 @@ final class QueueTable implements ObjectTable.HandleUser {
   /** One for each kind of input. */
   private static final int KIND_BYTES = 10;
 
-  /** One for each kind of message. */
-  private static final int HAS_BACKLOG = 13;
+  /** A bit for each kind of message. */
+private static final int HAS_BACKLOG = 13;
+
+/** The number of an interval above the inputs that had recently ended by then, in 16 bits each. */
+private static final int RECENT_COUNT = 14;
 
   private static final int FIELD_COUNT = 16;
 
   final InputPool inputs = new InputPool();
-  private int[] rows = {};
+  private int[] rows = {}; private int intervalNumber;
 
   @Override
   public void ensureCapacity(int handleCount) {
@@ -54,15 +60,31 @@ final class QueueTable implements ObjectTable.HandleUser {
   }
 
   boolean hasBacklog(int handle) {
-    return hasBacklog(handle, InputPool.REQUEST) || hasBacklog(handle, InputPool.CONTINUATION);
+    return getField(handle, HAS_BACKLOG) != 0;
   }
 
   boolean hasBacklog(int handle, int kind) {
-    return getField(handle, HAS_BACKLOG + kind) != 0;
+    return (getField(handle, HAS_BACKLOG) & (1 << kind)) != 0;
   }
 
   void setHasBacklog(int handle, int kind, boolean hasBacklog) {
-    setField(handle, HAS_BACKLOG + kind, hasBacklog ? 1 : 0);
+    setField(handle, HAS_BACKLOG, (getField(handle, HAS_BACKLOG) & ~(1 << kind)) | (hasBacklog ? 1 << kind : 0)); }
+
+  /**
+   * Returns the size of the object's windows, which hold what it consumes in one or two intervals. A
+   * fixed size would limit a busy object to that much per commit, however fast it runs.
+   */
+  int getWindowBytes(int handle) { return Math.clamp((long) WINDOW_UNIT_BYTES * getRecentCount(handle), MIN_WINDOW_BYTES, MAX_WINDOW_BYTES); }
+
+  /** Halves every object's count of recently ended inputs. */
+  void startInterval() { intervalNumber++; }
+
+  void countEndedInput(int handle) { setField(handle, RECENT_COUNT, (intervalNumber << Character.SIZE) | Math.min(getRecentCount(handle) + 1, Character.MAX_VALUE)); }
+
+  private int getRecentCount(int handle) {
+    int field = getField(handle, RECENT_COUNT);
+    int elapsedCount = (char) (intervalNumber - (field >>> Character.SIZE));
+    return (char) field >> Math.min(elapsedCount, Character.SIZE);
   }
 
   PlacementState getPlacementState(int handle) {
@@ -201,7 +223,7 @@ final class QueueTable implements ObjectTable.HandleUser {
     addToField(
         handle,
         KIND_BYTES + inputs.getKind(input),
-        sign * Math.max(MIN_WINDOW_BYTES_PER_MESSAGE, inputs.getByteCount(input)));
+        sign * Math.max(WINDOW_UNIT_BYTES, inputs.getByteCount(input)));
     if (inputs.isStored(input)) {
       addToField(handle, STORED_COUNT, sign);
     }
