@@ -1,6 +1,5 @@
 package dev.leasehold.store.shard.leader;
 
-import java.util.Map;
 import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.transport.DurationSum;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -11,6 +10,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
@@ -53,7 +53,11 @@ final class LeaderMetrics {
         "Log entries, from proposal to commit",
         tags,
         proposer.commitTimes);
-    Map.of("sequencer_queue", receiveDelays, "commit", proposer.commitTimes).forEach((stage, durations) -> addTimer("leasehold.hop", "Stages of a batch", tags.and("stage", stage), durations));
+    Map.of("sequencer_queue", receiveDelays, "commit", proposer.commitTimes)
+        .forEach(
+            (stage, durations) ->
+                addTimer(
+                    "leasehold.hop", "Stages of a batch", tags.and("stage", stage), durations));
 
     addGauge(
         "leasehold.shard.backlog.bytes",

@@ -11,12 +11,13 @@ import java.util.Arrays;
  */
 final class QueueTable implements ObjectTable.HandleUser {
   /** A window holds at least this much: once of requests, and again of continuations. */
-private static final int MIN_WINDOW_BYTES = 1 << 20;
+  private static final int MIN_WINDOW_BYTES = 1 << 20;
 
-private static final int MAX_WINDOW_BYTES = 32 << 20;
+  private static final int MAX_WINDOW_BYTES = 32 << 20;
 
-/** An input counts as at least this much. */
-private static final int WINDOW_UNIT_BYTES = 1 << 10;
+  /** An input counts as at least this much. */
+  private static final int WINDOW_UNIT_BYTES = 1 << 10;
+
   private static final PlacementState[] PLACEMENT_STATES = PlacementState.values();
 
   // The fields of a row.
@@ -35,15 +36,18 @@ private static final int WINDOW_UNIT_BYTES = 1 << 10;
   private static final int KIND_BYTES = 10;
 
   /** A bit for each kind of message. */
-private static final int HAS_BACKLOG = 13;
+  private static final int HAS_BACKLOG = 13;
 
-/** The number of an interval above the inputs that had recently ended by then, in 16 bits each. */
-private static final int RECENT_COUNT = 14;
+  /**
+   * The number of an interval above the inputs that had recently ended by then, in 16 bits each.
+   */
+  private static final int RECENT_COUNT = 14;
 
   private static final int FIELD_COUNT = 16;
 
   final InputPool inputs = new InputPool();
-  private int[] rows = {}; private int intervalNumber;
+  private int[] rows = {};
+  private int intervalNumber;
 
   @Override
   public void ensureCapacity(int handleCount) {
@@ -68,18 +72,33 @@ private static final int RECENT_COUNT = 14;
   }
 
   void setHasBacklog(int handle, int kind, boolean hasBacklog) {
-    setField(handle, HAS_BACKLOG, (getField(handle, HAS_BACKLOG) & ~(1 << kind)) | (hasBacklog ? 1 << kind : 0)); }
+    setField(
+        handle,
+        HAS_BACKLOG,
+        (getField(handle, HAS_BACKLOG) & ~(1 << kind)) | (hasBacklog ? 1 << kind : 0));
+  }
 
   /**
-   * Returns the size of the object's windows, which hold what it consumes in one or two intervals. A
-   * fixed size would limit a busy object to that much per commit, however fast it runs.
+   * Returns the size of the object's windows, which hold what it consumes in one or two intervals.
+   * A fixed size would limit a busy object to that much per commit, however fast it runs.
    */
-  int getWindowBytes(int handle) { return Math.clamp((long) WINDOW_UNIT_BYTES * getRecentCount(handle), MIN_WINDOW_BYTES, MAX_WINDOW_BYTES); }
+  int getWindowBytes(int handle) {
+    return Math.clamp(
+        (long) WINDOW_UNIT_BYTES * getRecentCount(handle), MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+  }
 
   /** Halves every object's count of recently ended inputs. */
-  void startInterval() { intervalNumber++; }
+  void startInterval() {
+    intervalNumber++;
+  }
 
-  void countEndedInput(int handle) { setField(handle, RECENT_COUNT, (intervalNumber << Character.SIZE) | Math.min(getRecentCount(handle) + 1, Character.MAX_VALUE)); }
+  void countEndedInput(int handle) {
+    setField(
+        handle,
+        RECENT_COUNT,
+        (intervalNumber << Character.SIZE)
+            | Math.min(getRecentCount(handle) + 1, Character.MAX_VALUE));
+  }
 
   private int getRecentCount(int handle) {
     int field = getField(handle, RECENT_COUNT);
