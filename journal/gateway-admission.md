@@ -48,6 +48,30 @@ The model found three wrong guesses:
 Controlling the 25th percentile instead of the 10th cost under 1% of the throughput, and lowered the mean latency in two of
 three loads (508 to 339, 356 to 457 and 338 to 241 ms), because less accumulates at the busiest executor.
 
+## Callers that wait for each reply
+
+At scale 1 on 32 cores, one worker was killed while the median latency was 400 ms. The commands of the next 10 s got 742,133 refusals
+and a median of 4.4 s, while the stores fell from 8.2 to 6.9 cores and the generator rose from 4.0 to 5.9. Silence detection played no
+part: no client left a silent gateway, and 506 calls were resent after a closed connection. The auction house's commands were faster
+than the rest and no executor was half busy before the fault, which points to the gateways; the report does not name a refusal's source.
+
+A player sends one command at a time, so 40,000 players can queue only 1 s of work. The window aimed at 200 ms, which ticks and chains
+exceeded without any queue of commands. It therefore shrank, and refused players waited up to 2 s while capacity was free.
+
+A caller without another unanswered call now gets a window of 1.5 s at the recent reply rate. In the model, 1,000 such players meet 300
+to 700 ms of unrelated latency, and the capacity falls for 2 s. Refusals and mean latency over 33 s, one seed:
+
+| Rule for such callers | Capacity falls to 15% of the load | To 30% |
+|---|---|---|
+| The common window | 9,060; 3,601 ms | 8,680; 2,319 ms |
+| A window that follows the latest reply rate | 6,065; 1,714 ms | 4,600; 838 ms |
+| A window that starts from the mean rate and shrinks by 1% per interval (chosen) | 3,267; 2,401 ms | 748; 1,077 ms |
+| Never refused, which leaves the delay unbounded | 196; 2,206 ms | 0; 1,117 ms |
+
+The model favors refusals: they cost nothing in it, and a call that is queued during the fault keeps its long service time. The price of
+the rule is that an overload from ever new callers settles at 1.5 s instead of 0.25 s, with the same throughput. Added latency alone,
+the first guess, caused no refusal under the old rule either; the limit begins only when the reply rate falls.
+
 ## On real processes
 
 `experiments/overload/resend.mjs`, with one worker, one store node, TLS and C1 only. The generator and unrelated builds shared the

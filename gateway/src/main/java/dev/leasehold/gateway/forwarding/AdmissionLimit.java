@@ -3,6 +3,7 @@ package dev.leasehold.gateway.forwarding;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -26,6 +27,9 @@ final class AdmissionLimit {
 
   /** The limited functions, with the time of their latest overload or refusal. */
   private final Map<FunctionLoad, Long> limited = new HashMap<>();
+
+  /** By caller, the unanswered calls that arrived while their function was limited. */
+  private final Object2IntOpenHashMap<String> callCountsByCaller = new Object2IntOpenHashMap<>();
 
   private CongestionWindow window = new CongestionWindow();
 
@@ -61,6 +65,10 @@ final class AdmissionLimit {
     if (limitedCallCount < window.getSize() || !limited.containsKey(load)) {
       return true;
     }
+    if (!callCountsByCaller.containsKey(call.identity.key().caller())
+        && window.admitSoleCall(limitedCallCount)) {
+      return true;
+    }
     // When few objects fill the window, any other still gets half of an equal share.
     int share = window.getSize() / (2 * limited.size() * Math.max(1, load.getObjectCount()));
     if (load.getCallCount(call.identity.objectId()) < share) {
@@ -73,12 +81,20 @@ final class AdmissionLimit {
 
   void addCall(ForwardedCall call) {
     call.getLoad().addCall(call.identity.objectId());
-    limitedCallCount += limited.containsKey(call.getLoad()) ? 1 : 0;
+    if (limited.containsKey(call.getLoad())) {
+      limitedCallCount++;
+      call.isCountedForCaller = true;
+      callCountsByCaller.addTo(call.identity.key().caller(), 1);
+    }
   }
 
   void removeCall(ForwardedCall call) {
     call.getLoad().removeCall(call.identity.objectId());
     limitedCallCount -= limited.containsKey(call.getLoad()) ? 1 : 0;
+    if (call.isCountedForCaller
+        && callCountsByCaller.addTo(call.identity.key().caller(), -1) == 1) {
+      callCountsByCaller.removeInt(call.identity.key().caller());
+    }
   }
 
   /** Records the shard's reply to {@code call}, or its verdict {@code OVERLOADED}. */
@@ -98,7 +114,7 @@ final class AdmissionLimit {
       nextExpiryNanos = nowNanos + RECOVERY_NANOS;
     }
     if (!isLimited) {
-      window.addFunction(overload);
+      window.addFunction(overload, load.getMeanRepliesPerSecond());
       limitedCallCount += load.getCallCount();
     }
     limited.put(load, nowNanos);

@@ -28,6 +28,9 @@ final class ForwardedCall {
   final long requestId;
   final Identity identity;
 
+  /** Belongs to {@link AdmissionLimit}. */
+  boolean isCountedForCaller;
+
   private final Consumer<ObjectReply> replyConsumer;
   private final Call call;
   private final long submitNanos;

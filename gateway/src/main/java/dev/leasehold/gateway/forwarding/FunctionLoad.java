@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * a single burst, or clients that wait for each reply, have no excess of arrivals.
  */
 final class FunctionLoad {
+  private static final double AVERAGE_WEIGHT = 0.05;
   private static final int MIN_RUN_INTERVALS = 3;
   private static final int MIN_RUN_EXCESS_CALLS = 32;
   private static final double MIN_ARRIVALS_PER_REPLY = 1.1;
@@ -22,6 +23,7 @@ final class FunctionLoad {
   private final Object2IntOpenHashMap<String> callCountsByObject = new Object2IntOpenHashMap<>();
   private final DelaySampler sampler = new DelaySampler(/* percentile= */ 10);
   private int callCount;
+  private double meanRepliesPerSecond;
   private int intervalArrivalCount;
   private int runIntervalCount;
   private long runExcessCallCount;
@@ -33,6 +35,11 @@ final class FunctionLoad {
 
   int getCallCount(String objectId) {
     return callCountsByObject.getInt(objectId);
+  }
+
+  /** Returns the reply rate over the last few seconds, which a short fault hardly lowers. */
+  double getMeanRepliesPerSecond() {
+    return meanRepliesPerSecond;
   }
 
   int getObjectCount() {
@@ -58,6 +65,8 @@ final class FunctionLoad {
     if (sample == null) {
       return null;
     }
+    meanRepliesPerSecond +=
+        (sample.countRepliesIn(1_000_000_000) - meanRepliesPerSecond) * AVERAGE_WEIGHT;
     int arrivalCount = intervalArrivalCount;
     intervalArrivalCount = 0;
     if (sample.delayNanos() <= TARGET_DELAY_NANOS

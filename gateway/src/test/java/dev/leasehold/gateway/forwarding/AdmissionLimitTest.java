@@ -42,6 +42,7 @@ class AdmissionLimitTest {
   private long maxQueueNanos = 5000 * MILLI;
   private int forwardedCount;
   private int lastCallId;
+  private int callerCount = 1;
 
   @BeforeEach
   void connect() {
@@ -144,6 +145,76 @@ class AdmissionLimitTest {
     assertThat(congested.successCount).isGreaterThan(5 * CAPACITY / EXECUTOR_COUNT * 9 / 10);
   }
 
+  /**
+   * Each player has one command a second and sends them in sequence, as the benchmark's do. The
+   * added latency comes from other work and varies, so no refusal shortens it.
+   */
+  @ParameterizedTest
+  @CsvSource({"15, 5000, 3000", "30, 2000, 1500", "50, 0, 1000"})
+  void playersWhoWaitForEachReplyRecoverFromAFault(
+      int remainingCapacityPercent, int maxRefusalCount, long maxMeanMillis) {
+    capacity = CAPACITY * 3 / 2;
+    for (int index = 0; index < CAPACITY; index++) {
+      sendInSequence(index, random.nextLong(1000 * MILLI), 0);
+    }
+    runSources(3, players);
+    for (int step = 0; step < 60; step++) {
+      capacity = CAPACITY * (step < 4 ? remainingCapacityPercent : 150) / 100;
+      baseLatencyNanos = random.nextInt(300, 700) * MILLI;
+      loop.advanceMillis(500);
+    }
+    assertThat(players.failureCount).isLessThanOrEqualTo(maxRefusalCount);
+    assertThat(players.getMeanLatencyMillis()).isLessThan(maxMeanMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, 5000, 750",
+    "10, 5000, 750",
+    "3, 5000, 1000000",
+    "10, 5000, 1000000",
+    "10, 250, 1000000"
+  })
+  void boundsTheDelayOfManyCallers(double loadFactor, long maxQueueMillis, int newCallerCount) {
+    callerCount = newCallerCount;
+    maxQueueNanos = maxQueueMillis * MILLI;
+    runPlayers(0.75, 2);
+    runPlayers(loadFactor, 20);
+    runPlayers(loadFactor, 10);
+    assertThat(players.successCount).isGreaterThan(10 * CAPACITY * 9 / 10);
+    assertThat(forwardedCount).isLessThan(10 * CAPACITY * 5 / 4);
+    assertThat(players.getMeanLatencyMillis()).isLessThan(2000);
+
+    runPlayers(0.5, 5);
+    runPlayers(0.5, 2);
+    assertThat(players.failureCount).isZero();
+    assertThat(players.getMeanLatencyMillis()).isLessThan(50);
+  }
+
+  /**
+   * Sends the command that is due at {@code dueNanos}, with the backoff of the client libraries.
+   */
+  private void sendInSequence(int player, long dueNanos, int refusalCount) {
+    long backoffNanos =
+        refusalCount == 0 ? 0 : Math.min(2000, 25 << Math.min(refusalCount, 7)) * MILLI;
+    loop.schedule(
+        Math.max(
+            dueNanos - loop.getNanoTime(), random.nextLong(backoffNanos / 2, backoffNanos + 1)),
+        () ->
+            forwarder.submitCall(
+                createCall(player, "echo", player),
+                reply -> {
+                  if (reply instanceof ObjectReply.Success) {
+                    players.successCount++;
+                    players.latencySumNanos += loop.getNanoTime() - dueNanos;
+                    sendInSequence(player, dueNanos + 1000 * MILLI, 0);
+                  } else {
+                    players.failureCount++;
+                    sendInSequence(player, dueNanos, refusalCount + 1);
+                  }
+                }));
+  }
+
   private void sendInClosedLoop(int key) {
     forwarder.submitCall(
         createCall(key, "echo"),
@@ -154,12 +225,16 @@ class AdmissionLimitTest {
   }
 
   private Call createCall(int key, String method) {
+    return createCall(key, method, lastCallId % callerCount);
+  }
+
+  private Call createCall(int key, String method, int callerIndex) {
     return Call.createInvocation(
         Role.SERVICE,
         "orc/" + key,
         method,
         Arguments.EMPTY,
-        new CallKey("service", "call-" + ++lastCallId),
+        new CallKey("caller-" + callerIndex, "call-" + ++lastCallId),
         10_000);
   }
 

@@ -3,10 +3,12 @@ package dev.leasehold.store.shard.leader;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.shard.Delivery;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.protocol.shard.GatewayMessage.Results;
 import dev.leasehold.protocol.shard.Message;
+import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.transport.FrameSource;
 import dev.leasehold.transport.Link;
@@ -58,14 +60,19 @@ class LinkWriterTest {
     try (NettyEventLoop loop = new NettyEventLoop("socket")) {
       socketThread = loop;
       for (int id = 1; id <= 210_000; id++) {
-        sendResponse(id, 0);
+        link.sendDelivery(
+            epoch ->
+                new Delivery.ObjectMessage(
+                    "box/1", epoch, new TurnInput.MessageId(0, 0, 0), new byte[0]),
+            id,
+            0);
         if (id % 7 == 0) {
           link.flush();
         }
       }
       for (long expectedId = 1; expectedId <= 210_000; ) {
-        for (var response : ((Results) sent.poll(20, SECONDS)).responses()) {
-          assertThat(response.requestId()).isEqualTo(expectedId++);
+        for (var delivery : ((WorkerMessage.Deliveries) sent.poll(20, SECONDS)).deliveries()) {
+          assertThat(((Delivery.ObjectMessage) delivery).epoch()).isEqualTo(expectedId++);
         }
       }
     }
