@@ -51,6 +51,14 @@ groups:
         for: 2m
         annotations:
           summary: "{{ $value }} calls and messages wait on {{ $labels.instance }}."
+      - alert: LeaseholdDeadLettersAlmostFull
+        expr: leasehold_shard_dead_letter_bytes > 512 * 1024 * 1024
+        annotations:
+          summary: "Shard {{ $labels.shard }} may soon drop dead letters. See 'leasehold dead-letters list'."
+      - alert: LeaseholdDeadLettersDropped
+        expr: increase(leasehold_shard_dropped_dead_letters_total[10m]) > 0
+        annotations:
+          summary: "Shard {{ $labels.shard }} drops new dead letters. Retry or discard the stored ones."
       - alert: LeaseholdScriptErrors
         expr: sum by (release) (rate(leasehold_script_errors_total[2m])) > 1
         for: 2m

@@ -214,9 +214,9 @@ final class ShardCalls {
       return null;
     }
     if (original != null) {
-      return original.canAddResend() && budget.hasCapacityForResend() ? null : BUDGET_EXHAUSTED;
+      return original.canAddResend() && budget.hasCapacityForResend(call) ? null : BUDGET_EXHAUSTED;
     }
-    if (!budget.hasCapacity(call.getLoad().getCallCount(call.identity.objectId()))) {
+    if (!budget.hasCapacity(call, call.getLoad().getCallCount(call.identity.objectId()))) {
       return BUDGET_EXHAUSTED;
     }
     return limit.admitCall(call, nowNanos) ? null : QUEUE_TOO_LONG;

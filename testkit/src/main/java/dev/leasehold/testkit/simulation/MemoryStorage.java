@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MemoryStorage implements StorageView {
   private final NavigableMap<byte[], byte[]> entries;
+  private Runnable readListener = () -> {};
   private int referenceCount = 1;
 
   MemoryStorage() {
@@ -36,6 +37,13 @@ final class MemoryStorage implements StorageView {
   /** Returns a view of the same entries with its own reference count. */
   MemoryStorage openView() {
     return new MemoryStorage(entries);
+  }
+
+  /** As {@link #openView()}; {@code listener} runs at each lookup and scan. */
+  MemoryStorage openView(Runnable listener) {
+    MemoryStorage view = openView();
+    view.readListener = listener;
+    return view;
   }
 
   MemoryStorage writeCheckpoint(Checkpoint checkpoint) {
@@ -64,12 +72,14 @@ final class MemoryStorage implements StorageView {
   @Override
   public byte @Nullable [] get(byte[] key) {
     checkOpen();
+    readListener.run();
     return entries.get(key);
   }
 
   @Override
   public void scan(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
     checkOpen();
+    readListener.run();
     for (Map.Entry<byte[], byte[]> entry : entries.subMap(fromKey, toKey).entrySet()) {
       if (!visitor.test(entry.getKey(), entry.getValue())) {
         return;

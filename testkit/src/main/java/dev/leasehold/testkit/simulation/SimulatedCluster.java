@@ -430,9 +430,11 @@ public final class SimulatedCluster {
               shardId,
               shards.size(),
               new SimulatedThread(process),
-              task -> process.schedule(5 * network.drawLatencyNanos(), task),
+              task ->
+                  process.schedule(
+                      5 * network.drawLatencyNanos(), () -> process.runOnReaderThread(task)),
               routerFactory,
-              new CompositeMeterRegistry(),
+              process.meters,
               options.shardHeapBytes().applyAsLong(random));
       GroupHost host =
           new GroupHost(shardId, context.loop(), view -> createShard(process.name, context, view));

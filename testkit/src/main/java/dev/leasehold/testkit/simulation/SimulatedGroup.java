@@ -79,12 +79,22 @@ final class SimulatedGroup {
     return current == null ? null : current.leader.process.name;
   }
 
+  GroupHost getLeaderHost() {
+    return requireNonNull(current).leader.host;
+  }
+
   int getCommittedCount() {
     return committedEntries.size();
   }
 
   int getAppliedCount(String replicaName) {
     return requireNonNull(replicas.get(replicaName)).getAppliedCount();
+  }
+
+  /** Ends the current term, and commits {@code entry} before the next one. */
+  void commitBetweenTerms(byte[] entry) {
+    deposeLeader(1);
+    committedEntries.add(entry);
   }
 
   /** Adds the time of a sync to the commit of each later proposal. */

@@ -1,6 +1,8 @@
 package dev.leasehold.testkit.simulation;
 
 import dev.leasehold.transport.EventLoop;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -15,12 +17,15 @@ final class SimulatedProcess implements EventLoop {
   private static final long TASK_DELAY_NANOS = 20_000;
 
   final String name;
+  final MeterRegistry meters = new SimpleMeterRegistry();
   private final Scheduler scheduler;
   private final long nanoTimeOrigin;
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
   private long clockOffsetMillis;
   private boolean isPaused;
   private boolean isKilled;
+  private boolean isOnReaderThread;
+  private long blockingReadCount;
 
   SimulatedProcess(String name, Scheduler scheduler, long nanoTimeOrigin) {
     this.name = name;
@@ -54,6 +59,24 @@ final class SimulatedProcess implements EventLoop {
     while (!deferredTasks.isEmpty()) {
       deferredTasks.remove().run();
     }
+  }
+
+  void runOnReaderThread(Runnable task) {
+    isOnReaderThread = true;
+    try {
+      task.run();
+    } finally {
+      isOnReaderThread = false;
+    }
+  }
+
+  void countStorageRead() {
+    blockingReadCount += isOnReaderThread ? 0 : 1;
+  }
+
+  /** Returns the number of storage reads on sequencers and socket threads. */
+  long getBlockingReadCount() {
+    return blockingReadCount;
   }
 
   /** Runs {@code task} now, or when the process resumes. */

@@ -42,7 +42,7 @@ final class SimulatedReplica {
     written = disk;
     flushed = disk;
     appliedCount = disk.appliedCount();
-    host.restoreState(disk.storage().openView());
+    host.restoreState(disk.storage().openView(process::countStorageRead));
   }
 
   DiskImage getFlushedImage() {
@@ -77,7 +77,7 @@ final class SimulatedReplica {
           if (random.nextBoolean()) {
             flushed = written;
           }
-          checkpoint.complete(written.storage().openView());
+          checkpoint.complete(written.storage().openView(process::countStorageRead));
           callback.accept(written.storage().openView());
         });
     host.getLoop()

@@ -63,6 +63,14 @@ final class LeaderMetrics {
         "leasehold.shard.backlog.bytes",
         "Waiting messages that have moved to storage",
         ShardState::getStoredMessageBytes);
+    addGauge(
+        "leasehold.shard.dead.letter.bytes",
+        "Stored dead letters",
+        _ -> state.deadLetters.getByteCount());
+    addCounter(
+        "leasehold.shard.dropped.dead.letters",
+        "Dead letters beyond the limit",
+        _ -> state.deadLetters.getDroppedCount());
     addGauge("leasehold.shard.objects", "Stored objects", _ -> state.getObjectCount());
     addGauge(
         "leasehold.shard.registrations",

@@ -81,6 +81,10 @@ public sealed interface Command {
   @Tag(10)
   record DeleteDeadLetter(String objectId, long version) implements Command {}
 
+  /** The limit is logged, so that entries from before it replay without one on every replica. */
+  @Tag(47)
+  record LimitDeadLetters(long maxBytes) implements Command {}
+
   @Tag(11)
   record Import(List<ShardRequest.ImportedObject> objects) implements Command {}
 

@@ -12,6 +12,7 @@ import dev.leasehold.store.group.StorageWriter;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a shard's state that every checkpoint writes whole. The lists are indexed by the
@@ -29,7 +30,8 @@ record ShardMetadata(
     CallTable.Row calls,
     List<Outbox.Row> outboxes,
     List<ChannelMessage.SequenceSet> consumedSets,
-    @Added long localMessageCount) {
+    @Added long localMessageCount,
+    @Added DeadLetterTable.@Nullable Row deadLetters) {
   /** Covers all of the shard's keys and values. */
   private static final int FORMAT_VERSION = 2;
 
@@ -50,7 +52,8 @@ record ShardMetadata(
           new CallTable.Row(0, 0, Map.of()),
           Collections.nCopies(shardCount, Outbox.Row.EMPTY),
           Collections.nCopies(shardCount, new ChannelMessage.SequenceSet(0, List.of())),
-          0);
+          0,
+          null);
     }
     ShardMetadata metadata = decode(value);
     if (metadata.outboxes().size() != shardCount) {
@@ -89,7 +92,8 @@ record ShardMetadata(
         calls,
         outboxes,
         consumedSets,
-        localMessageCount);
+        localMessageCount,
+        deadLetters);
   }
 
   byte[] encode() {
