@@ -7,8 +7,7 @@ import dev.leasehold.benchmark.load.Parallel;
 import dev.leasehold.benchmark.load.SocketProvider;
 import dev.leasehold.benchmark.load.Violations;
 import dev.leasehold.benchmark.measure.ClusterSampler;
-import dev.leasehold.benchmark.measure.ClusterUsage;
-import dev.leasehold.benchmark.measure.Sample;
+import dev.leasehold.benchmark.measure.TickStatus;
 import dev.leasehold.benchmark.measure.TimelineRecorder;
 import dev.leasehold.benchmark.workload.ObjectReader;
 import dev.leasehold.benchmark.workload.SnapshotVerifier;
@@ -94,7 +93,8 @@ public final class WorldBenchmark {
         timeline.stopSampling();
         generator.drainCommands();
         TickStatus tickStatus =
-            TickStatus.waitUntilOnSchedule(tickingObjects.size(), this::observeTickInterval);
+            TickStatus.waitUntilOnSchedule(
+                tickingObjects.size(), () -> sampler.measureTickLateness(TickWindow.TICK_INTERVAL));
         progress.accept("Ticks after the load: " + tickStatus);
         isOnSchedule = tickStatus == TickStatus.ON_SCHEDULE;
         verifyWorld(before, run, tickWindow, tickStatus);
@@ -175,12 +175,6 @@ public final class WorldBenchmark {
     Polling.waitUntil(EVENT_TIMEOUT, () -> run.areEventsDelivered(after));
     run.verifyState(after, violations);
     progress.accept("Verified");
-  }
-
-  private LatencySummary observeTickInterval() {
-    Sample start = sampler.takeSample();
-    Polling.sleepFor(TickWindow.TICK_INTERVAL);
-    return ClusterUsage.computeBetween(start, sampler.takeSample()).tickLateness();
   }
 
   private static boolean isLoadHeld(WorldReport.Phase phase) {

@@ -10,6 +10,7 @@ import dev.leasehold.benchmark.load.ZipfDistribution;
 import dev.leasehold.benchmark.measure.ClusterSampler;
 import dev.leasehold.benchmark.measure.ClusterUsage;
 import dev.leasehold.benchmark.measure.Sample;
+import dev.leasehold.benchmark.measure.TickStatus;
 import dev.leasehold.benchmark.workload.ScriptResources;
 import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
@@ -153,13 +154,17 @@ public final class CounterBenchmark {
     Polling.sleepFor(warmUp.plusNanos(TICK_INTERVAL_NANOS));
     ClusterUsage usage = observeCluster(new AtomicBoolean());
     addRow("ticks of " + objectCount + " objects", usage.tickLateness(), usage);
-    boolean isOnSchedule = usage.tickLateness().maxMillis() * 1e6 < TICK_INTERVAL_NANOS;
+    TickStatus status =
+        TickStatus.waitUntilOnSchedule(
+            objectCount, () -> sampler.measureTickLateness(Duration.ofNanos(TICK_INTERVAL_NANOS)));
     Parallel.forEachIndex(
         objectCount,
         SETUP_CONCURRENCY,
         index -> {
           long minCount =
-              isOnSchedule ? (System.nanoTime() - startNanos[index]) / TICK_INTERVAL_NANOS - 2 : 0;
+              status == TickStatus.CATCHING_UP
+                  ? 0
+                  : (System.nanoTime() - startNanos[index]) / TICK_INTERVAL_NANOS - 2;
           JsonNode result = api.call(idPrefix + index, "stopTicks", Map.of());
           long maxCount = Math.ceilDiv(System.nanoTime() - earliestStartNanos, TICK_INTERVAL_NANOS);
           violations.checkEqual(

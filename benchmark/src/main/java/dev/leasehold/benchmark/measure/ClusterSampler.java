@@ -2,6 +2,8 @@ package dev.leasehold.benchmark.measure;
 
 import dev.leasehold.admin.client.HttpClients;
 import dev.leasehold.benchmark.access.TargetCluster;
+import dev.leasehold.benchmark.load.LatencySummary;
+import dev.leasehold.transport.machine.Polling;
 import java.io.File;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -53,6 +55,13 @@ public final class ClusterSampler {
           (double) sumFileSizes(cluster.getLocalCluster().getDirectory().toFile()));
     }
     return total;
+  }
+
+  /** Blocks for {@code duration}, and summarizes the ticks that ran meanwhile. */
+  public LatencySummary measureTickLateness(Duration duration) {
+    Sample start = takeSample();
+    Polling.sleepFor(duration);
+    return ClusterUsage.computeBetween(start, takeSample()).tickLateness();
   }
 
   /** A node on another machine counts as one thread named "process". */

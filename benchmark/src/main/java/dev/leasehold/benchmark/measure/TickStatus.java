@@ -1,10 +1,10 @@
-package dev.leasehold.benchmark;
+package dev.leasehold.benchmark.measure;
 
 import dev.leasehold.benchmark.load.LatencySummary;
 import java.util.function.Supplier;
 
 /** What the ticks of one tick interval, in which every object has one, show about a cluster. */
-enum TickStatus {
+public enum TickStatus {
   ON_SCHEDULE,
 
   /** Missed ticks are running. Pausing ticks now would skip the rest of them. */
@@ -24,7 +24,8 @@ enum TickStatus {
   private static final int MAX_STALL_INTERVAL_COUNT = 30;
 
   /** Calls {@code observeInterval} until ticks are on schedule or the wait has timed out. */
-  static TickStatus waitUntilOnSchedule(int objectCount, Supplier<LatencySummary> observeInterval) {
+  public static TickStatus waitUntilOnSchedule(
+      int objectCount, Supplier<LatencySummary> observeInterval) {
     for (int intervalCount = 1; ; intervalCount++) {
       LatencySummary lateness = observeInterval.get();
       if (lateness.maxMillis() > MAX_LATENESS_MILLIS) {

@@ -1,4 +1,4 @@
-package dev.leasehold.benchmark;
+package dev.leasehold.benchmark.measure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
