@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +37,7 @@ public final class StepTrace {
   Segment current = new Segment(null);
   private final ArrayDeque<Segment> queuedJobs = new ArrayDeque<>(2);
   private final List<Segment> changedSegments = new ArrayList<>(0);
-  private @Nullable Map<Object, Segment> segmentsByRejection;
+  private @Nullable IdentityHashMap<Object, Segment> segmentsByRejection;
 
   /**
    * {@code changeStamps} returns 0 at first, and another value after each state change or effect.

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
  * failed links and every initial choice of leaders.
  */
 class FailedLinksTest {
+  private static final List<String> STORE_NAMES = List.of("store-1", "store-2", "store-3");
   private static final int NODE_COUNT = 3;
   private static final List<Integer> GROUP_IDS = List.of(Frame.CONTROL_GROUP_ID, 0, 1);
   private static final int MAX_TRANSFER_COUNT = 10;
@@ -73,12 +74,12 @@ class FailedLinksTest {
     LeaderPolicy.Transfer transfer =
         new LeaderPolicy(groupId, nodes).chooseTransfer(leaderStatus, successors);
     if (transfer != null) {
-      leaders.put(groupId, Integer.parseInt(transfer.successorName()));
+      leaders.put(groupId, STORE_NAMES.indexOf(transfer.successorName()));
     }
     return transfer != null;
   }
 
-  /** The link that can fail is the one between store nodes 0 and 2. */
+  /** The link that can fail is the one between store-1 and store-3. */
   private boolean areConnected(int store, int peer) {
     return !hasFailedStoreLink || Math.abs(store - peer) < 2;
   }
@@ -110,7 +111,7 @@ class FailedLinksTest {
     return new NodeStatus(
         "test",
         2,
-        Integer.toString(store),
+        STORE_NAMES.get(store),
         "",
         true,
         false,
