@@ -51,7 +51,10 @@ has needed one reload could keep its log in memory.
 
 - `await deliver(); isDelivered = true; state.count++; refuse()` undoes the flag, so a `finally` that tests it refunds a real
   delivery. No rule can tell this flag from `isBurned` above.
-- A cleanup that awaits another object ends the turn before anything has failed, so earlier changes of that turn stay.
+- A cleanup that awaits another object ends the turn before anything has failed, so earlier changes of that turn stay. Failing
+  the turn when an error enters such a `finally` would break handlers that catch the error further out, which is known only after the
+  response. Finding out by running ahead needs invented responses, and is wrong for `catch (e) { if (!(await retry())) throw e }`.
+  Neither was built.
 
 ## Values from mutable modules
 
@@ -59,6 +62,9 @@ Replay compared only changes and effects, so a local variable from a counter in 
 Logging what crosses the module's boundary was rejected: values also cross through property reads, callbacks and arguments, and
 class instances cannot be logged. Each suspending step now logs a hash of what is reachable from its pending promises. It skips
 instances of listed packages' classes, whose serial numbers and caches would fail correct programs. Its cost was not measured.
+
+The first version hashed only the nearest 10,000 values and no `ArrayBuffer`, so the end of a long array could still differ unnoticed.
+The bound is now 1,000,000, and a turn that exceeds it fails.
 
 ## Fuzzing
 

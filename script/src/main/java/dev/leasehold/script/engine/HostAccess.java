@@ -105,11 +105,16 @@ final class HostAccess {
   void observeChecksum(Observation.Checksum checksum) {
     if (host != null) {
       recordObservation(checksum);
-    } else if (!observations.isEmpty()
-        && observations.getLast() instanceof Observation.Checksum logged) {
+    } else if (observations.getLast() instanceof Observation.Checksum logged) {
       hasChecksumMismatch =
           logged.layout() == checksum.layout() && logged.value() != checksum.value();
     }
+  }
+
+  /** Returns false in the replay of a step that was logged without a checksum. */
+  boolean needsChecksum() {
+    return host != null
+        || (!observations.isEmpty() && observations.getLast() instanceof Observation.Checksum);
   }
 
   boolean hasChecksumMismatch() {

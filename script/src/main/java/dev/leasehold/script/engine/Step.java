@@ -366,7 +366,10 @@ final class Step {
     changes = transaction.prepare(new StateImporter(continuation.views));
     checkMemory(tree.estimateHeapBytes() - originalHeapBytes);
     checkMigrationResults();
-    if (release.realm.hasMutableModules() && !isHandlerFinished() && handler.id >= 0) {
+    if (release.realm.hasMutableModules()
+        && !isHandlerFinished()
+        && handler.id >= 0
+        && hostAccess.needsChecksum()) {
       hostAccess.observeChecksum(release.computeChecksum(continuation));
     }
   }

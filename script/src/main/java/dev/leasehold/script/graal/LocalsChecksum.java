@@ -5,6 +5,7 @@ import com.oracle.truffle.api.frame.MaterializedFrame;
 import com.oracle.truffle.api.object.Property;
 import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.runtime.BigInt;
+import com.oracle.truffle.js.runtime.builtins.JSArrayBufferObject;
 import com.oracle.truffle.js.runtime.builtins.JSDateObject;
 import com.oracle.truffle.js.runtime.builtins.JSError;
 import com.oracle.truffle.js.runtime.builtins.JSErrorObject;
@@ -12,16 +13,19 @@ import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
 import com.oracle.truffle.js.runtime.builtins.JSModuleNamespaceObject;
 import com.oracle.truffle.js.runtime.builtins.JSPromiseObject;
 import com.oracle.truffle.js.runtime.builtins.JSProxyObject;
+import com.oracle.truffle.js.runtime.builtins.JSTypedArrayObject;
 import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.Null;
 import com.oracle.truffle.js.runtime.objects.PropertyDescriptor;
 import com.oracle.truffle.js.runtime.util.SimpleArrayList;
 import dev.leasehold.protocol.release.ModulePaths;
+import dev.leasehold.script.state.InvalidValueException;
 import dev.leasehold.script.state.Node;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,8 +49,8 @@ public final class LocalsChecksum {
    */
   public static final int VERSION = 1;
 
-  private static final int MAX_VALUE_COUNT = 10_000;
-  private static final int MAX_VALUES_PER_CONTAINER = 2_000;
+  /** Bounds the time of one checksum, which the turn's CPU limit does not cover. */
+  private static final int MAX_VALUE_COUNT = 1_000_000;
 
   /** The classes of GraalJS and the compiler whose fields hold script values. */
   private static final Set<String> HOLDER_CLASSES =
@@ -83,18 +87,28 @@ public final class LocalsChecksum {
     this.realm = realm;
   }
 
-  /** Requires that the step's transaction is prepared, which gives new nodes their IDs. */
+  /**
+   * Requires that the step's transaction is prepared, which gives new nodes their IDs.
+   *
+   * @throws InvalidValueException if too many values are reachable from {@code roots}
+   */
   public int computeChecksum(List<Object> roots) {
     Set<Object> visited = References.createIdentitySet();
     ArrayDeque<Object> queue = new ArrayDeque<>();
     queue.add(roots.toArray());
     int checksum = 0;
     int valueCount = 0;
-    while (!queue.isEmpty() && valueCount < MAX_VALUE_COUNT) {
+    while (!queue.isEmpty()) {
       List<@Nullable Object> values = listValues(queue.remove());
-      for (Object value : values.subList(0, Math.min(values.size(), MAX_VALUES_PER_CONTAINER))) {
+      valueCount += values.size();
+      if (valueCount > MAX_VALUE_COUNT) {
+        throw new InvalidValueException(
+                "holds more than %d keys and values across an await, which is the limit with mutableModules"
+                    .formatted(MAX_VALUE_COUNT))
+            .prependPath("The handler");
+      }
+      for (Object value : values) {
         checksum = 31 * checksum + hashValue(value);
-        valueCount++;
         if (value != null && isLocalContainer(value) && visited.add(value)) {
           queue.add(value);
         }
@@ -158,6 +172,11 @@ public final class LocalsChecksum {
         || object instanceof JSModuleNamespaceObject
         || isInstanceOfMutablePackage(object)) {
       return;
+    } else if (object instanceof JSTypedArrayObject array) {
+      values.add(hashBytes(array.getArrayBuffer(), array.getByteOffset(), array.getByteLength()));
+      return;
+    } else if (object instanceof JSArrayBufferObject buffer) {
+      values.add(hashBytes(buffer, 0, buffer.getByteLength()));
     }
     References.addInternalValues(object, values);
     if (object instanceof JSFunctionObject) {
@@ -180,13 +199,20 @@ public final class LocalsChecksum {
     References.listPrivateFields(object)
         .forEach(key -> values.add(JSDynamicObject.getOrNull(object, key)));
     for (Object key : object.ownPropertyKeys()) {
-      if (values.size() >= MAX_VALUES_PER_CONTAINER) {
+      if (values.size() > MAX_VALUE_COUNT) {
         break;
       } else if (!(object instanceof JSErrorObject && JSError.STACK_NAME.equals(key))) {
         values.add(key);
         values.add(object.getOwnProperty(key).getValue());
       }
     }
+  }
+
+  /** A view of a buffer that was detached or has shrunk has no contents. */
+  private static int hashBytes(JSArrayBufferObject buffer, int offset, int length) {
+    return buffer.isDetached() || length <= 0 || length > buffer.getByteLength() - offset
+        ? 0
+        : ByteBuffer.wrap(JSArrayBufferObject.getByteArray(buffer), offset, length).hashCode();
   }
 
   /** The deltas cover the contents of a saved node. */

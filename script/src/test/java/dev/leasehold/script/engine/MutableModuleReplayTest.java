@@ -38,8 +38,14 @@ class MutableModuleReplayTest {
             closure(ctx) { const value = getNext(); return wait(ctx).then(() => value); },
             combinator: (ctx) => Promise.all([getNext(), wait(ctx)]),
             async iterator(ctx) { for (const value of [0, getNext()]) await hold(ctx, value); },
+            longArray: (ctx) => hold(ctx, [...Array(20_000).fill(0), getNext()]),
+            typedArray: (ctx) => hold(ctx, new Int32Array(2_000_000).fill(getNext(), 1_999_999)),
+            buffer: (ctx) => hold(ctx, Int32Array.of(getNext()).buffer),
+            tooLarge: (ctx) => hold(ctx, Array(600_000).fill(0)),
             async cache(ctx) {
-              const held = [findPath(7), (ctx.state.bag = { list: [] }), new Error('x'), new Date(), Math.random()];
+              const detached = new Uint8Array(4);
+              detached.buffer.transfer?.();
+              const held = [findPath(7), (ctx.state.bag = { list: [] }), new Error('x'), new Date(), Math.random(), detached];
               for (const step of held[0]) await Promise.all([hold(ctx, step), wait(ctx).finally(() => {})]);
               return held[0];
             },
@@ -56,12 +62,22 @@ class MutableModuleReplayTest {
               ReloadMode.FROM_DELTAS);
       for (String method :
           List.of(
-              "variable", "property", "constant", "operand", "closure", "combinator", "iterator")) {
+              "variable",
+              "property",
+              "constant",
+              "operand",
+              "closure",
+              "combinator",
+              "iterator",
+              "longArray",
+              "typedArray",
+              "buffer")) {
         object.start(method);
         assertThat(String.valueOf(object.completeOperation(0).failure()))
             .as(method)
             .contains("when it was replayed");
       }
+      assertThat(object.callExpectingFailure("tooLarge")).contains("1000000 keys and values");
       assertThat(object.call("cache")).isEqualTo("[0,7]");
     }
   }
