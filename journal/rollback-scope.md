@@ -39,4 +39,6 @@ another meaning also causes a refusal. Messages that are already queued are not 
 ## Quarantines
 
 A release lifts a quarantine of the runtime, because it may fix the script. An operator's is marked and stays. Those stored
-by 0.2.0 have no mark, and their logs must replay as they were applied, so a release still lifts them.
+by 0.2.0 have no mark, so they stay too, unless they name a handler or worker deaths. That keeps some of the runtime's, whose calls
+then fail with the remedy; lifting an operator's would reopen an exploit silently. Old logs must replay as they were applied, so the
+settings command says which rule it has.

@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.state;
 
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
 import dev.leasehold.protocol.shard.ChannelMessage;
@@ -69,8 +70,14 @@ public sealed interface Command {
   @Tag(7)
   record AdvanceWatermark(long timeMillis) implements Command {}
 
+  /** {@code keepsManualQuarantines} is false only in entries of formats 1 and 2. */
   @Tag(8)
-  record SetSettings(WorldSettings settings) implements Command {}
+  record SetSettings(WorldSettings settings, @Added boolean keepsManualQuarantines)
+      implements Command {
+    public SetSettings(WorldSettings settings) {
+      this(settings, true);
+    }
+  }
 
   @Tag(9)
   record SetQuarantine(String objectId, @Nullable Quarantine quarantine) implements Command {}

@@ -87,6 +87,17 @@ class CommandApplierTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"0, true, true", "7, true, false", "0, false, false"})
+  void releaseKeepsQuarantineThatOperatorOfEarlierVersionMayHaveSet(
+      long handlerId, boolean hasCurrentFormat, boolean expectsQuarantine) {
+    Quarantine quarantine = new Quarantine(1, "test", handlerId, false, Quarantine.Origin.UNKNOWN);
+    shard.applyCommand(new Command.SetQuarantine(ORC, quarantine));
+    shard.applyCommand(
+        new Command.SetSettings(new WorldSettings(2, 2, false, List.of()), hasCurrentFormat));
+    assertThat(shard.getObject(ORC).quarantine).isEqualTo(expectsQuarantine ? quarantine : null);
+  }
+
+  @ParameterizedTest
   @CsvSource({"1, 1", "3, 1", "2, 0"})
   void revokesLeaseAtWrongVersionOrOlderRelease(long version, int release) {
     TurnRecord invalid = createRecord(orc, version, release, createCall("a"), ObjectFlags.EXISTS);
