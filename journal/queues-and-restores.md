@@ -17,7 +17,11 @@ The ID is the existing event number offset. The first design took it from the se
 shard can run ticks before they arrive, and their entries would have counted as part of the backup. So `restore` writes it into each shard.
 
 The notice is a claim of an empty range, so it is exclusive, renewed and redelivered like a batch. A consumer may create a feed only in
-a restored world; elsewhere an import would skip the feed that it had created. An import is not detected, because nothing durable marks it.
+a restored world; elsewhere an import would skip the feed that it had created.
+
+An import of an export first went unreported, so a consumer that had read past the export kept undone entries. Editing the feed's
+imported state would change the bytes of the next export, and raising the event number offset would give every subscriber a gap. So
+the restore ID is the higher of that offset and a second setting, which the import raises in every shard before it writes an object.
 
 ## Late responses
 

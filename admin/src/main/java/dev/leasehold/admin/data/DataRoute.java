@@ -26,6 +26,8 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
       defineRoute("read-disabled-methods", ShardResponse.Done.class, DisabledMethods.class);
   public static final DataRoute<DisabledMethods, ShardResponse.Done> IMPORT_DISABLED_METHODS =
       defineRoute("import-disabled-methods", DisabledMethods.class, ShardResponse.Done.class);
+  public static final DataRoute<ShardResponse.Done, ShardResponse.Done> RECORD_IMPORT =
+      defineRoute("record-import", ShardResponse.Done.class, ShardResponse.Done.class);
   public static final DataRoute<ImportBatch, CheckedBatch> CHECK_LINES =
       defineRoute("check-lines", ImportBatch.class, CheckedBatch.class);
   public static final DataRoute<ImportBatch, ShardResponse.Imported> IMPORT_LINES =

@@ -3,6 +3,7 @@ package dev.leasehold.admin.data;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -69,6 +70,7 @@ public final class ImportSession implements AutoCloseable {
         progressListener.accept("Importing " + runtimeFile.getPath());
         runtimeFile.readRecords(page -> client.sendRequest(DataRoute.IMPORT_RUNTIME_RECORDS, page));
         disableMethods(runtimeFile.getDisabledMethods(), progressListener);
+        client.sendRequest(DataRoute.RECORD_IMPORT, new ShardResponse.Done());
       }
       setPhase(ImportPhase.WRITING);
       return importer.writeObjects();

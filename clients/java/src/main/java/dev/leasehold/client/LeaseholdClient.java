@@ -173,6 +173,16 @@ public final class LeaseholdClient implements AutoCloseable {
    */
   public QueueConsumer consumeFeed(
       String topic, String group, Consumer<FeedBatch> onBatch, LongConsumer onRestore) {
+    Consumer<FeedBatch> logGap =
+        batch -> {
+          if (batch.missedCount() > 0) {
+            QueueConsumer.logError(
+                topic,
+                new IllegalStateException(
+                    "group %s missed %d entries from offset %d on, which have left the retention"
+                        .formatted(group, batch.missedCount(), batch.firstOffset())));
+          }
+        };
     return new QueueConsumer(
             this,
             "feed",
@@ -180,7 +190,8 @@ public final class LeaseholdClient implements AutoCloseable {
             group,
             1,
             error -> QueueConsumer.logError(topic, error),
-            (queue, claim) -> ClaimHandlers.deliverBatch(queue, claim, onBatch, onRestore))
+            (queue, claim) ->
+                ClaimHandlers.deliverBatch(queue, claim, logGap.andThen(onBatch), onRestore))
         .start();
   }
 

@@ -63,4 +63,8 @@ public sealed interface ControlChange {
   /** Proposed by the leader once every registered node supports {@code version}. */
   @Tag(20)
   record ActivateFormat(int version) implements ControlChange {}
+
+  /** Raises the world's restore ID, because consumers may have read past an imported export. */
+  @Tag(30)
+  record RecordImport(long timeMillis) implements ControlChange {}
 }

@@ -14,6 +14,7 @@ import java.util.List;
  *     that it reuses no number
  * @param activatedFormatVersion 0 until the cluster first changes its format; see {@link
  *     #getFormatVersion}
+ * @param importId the {@linkplain #getRestoreId restore ID} of the latest import of an export, or 0
  */
 public record WorldSettings(
     long version,
@@ -21,18 +22,26 @@ public record WorldSettings(
     boolean ticksPaused,
     List<String> disabledMethods,
     @Added long eventNumberOffset,
-    @Added int activatedFormatVersion) {
+    @Added int activatedFormatVersion,
+    @Added long importId) {
   public static final WorldSettings INITIAL = new WorldSettings(0, 0, false, List.of());
 
   /** Creates the settings of a world that was never restored and has the base format. */
   public WorldSettings(
       long version, int activeRelease, boolean ticksPaused, List<String> disabledMethods) {
-    this(version, activeRelease, ticksPaused, disabledMethods, 0, 0);
+    this(version, activeRelease, ticksPaused, disabledMethods, 0, 0, 0);
   }
 
-  /** Returns a number that rises with every restore; 0 if the world was never restored. */
+  /**
+   * Returns a number that starts at 0, and rises with every restore and every import of an export.
+   */
   public long getRestoreId() {
-    return eventNumberOffset;
+    return Math.max(eventNumberOffset, importId);
+  }
+
+  /** Returns an ID above those of all earlier restores, also of other copies of this world. */
+  public long createRestoreId(long nowMillis) {
+    return Math.max(getRestoreId() + 1, nowMillis * 1000);
   }
 
   /**
@@ -46,8 +55,9 @@ public record WorldSettings(
         activeRelease,
         ticksPaused,
         disabledMethods,
-        Math.max(eventNumberOffset + 1, nowMillis * 1000),
-        activatedFormatVersion);
+        createRestoreId(nowMillis),
+        activatedFormatVersion,
+        importId);
   }
 
   /** Returns the format version that every node supports. Nothing later may be sent or stored. */

@@ -41,6 +41,13 @@ final class ImportRoutes {
     DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_DISABLED_METHODS, this::disableMethods);
     DataRoutes.addBinaryRoute(
         routes,
+        DataRoute.RECORD_IMPORT,
+        _ -> {
+          cluster.applyChange(new ControlChange.RecordImport(System.currentTimeMillis()));
+          return new ShardResponse.Done();
+        });
+    DataRoutes.addBinaryRoute(
+        routes,
         DataRoute.IMPORT_RUNTIME_RECORDS,
         request -> {
           shards.sendByObjectId(

@@ -123,6 +123,7 @@ final class ControlLeader implements Leader {
     switch (request.change()) {
       case ControlChange.ActivateRelease _,
           ControlChange.ActivateFormat _,
+          ControlChange.RecordImport _,
           ControlChange.SetTicksPaused _,
           ControlChange.SetMethodDisabled _ ->
           publisher.runWhenCommitted(() -> responder.accept(result));

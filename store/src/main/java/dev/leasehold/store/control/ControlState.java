@@ -213,16 +213,29 @@ final class ControlState {
   void skipEventNumbers(long nowMillis) {
     WorldSettings settings = configuration.settings();
     replaceRuntimeSettings(
-        settings.withRestoreTime(nowMillis).eventNumberOffset(), settings.activatedFormatVersion());
+        settings.withRestoreTime(nowMillis).eventNumberOffset(),
+        settings.activatedFormatVersion(),
+        settings.importId());
+  }
+
+  ControlResponse recordImport(long timeMillis) {
+    WorldSettings settings = configuration.settings();
+    return replaceRuntimeSettings(
+        settings.eventNumberOffset(),
+        settings.activatedFormatVersion(),
+        settings.createRestoreId(timeMillis));
   }
 
   ControlResponse activateFormat(int version) {
     WorldSettings settings = configuration.settings();
     return replaceRuntimeSettings(
-        settings.eventNumberOffset(), Math.max(settings.activatedFormatVersion(), version));
+        settings.eventNumberOffset(),
+        Math.max(settings.activatedFormatVersion(), version),
+        settings.importId());
   }
 
-  private ControlResponse replaceRuntimeSettings(long eventNumberOffset, int formatVersion) {
+  private ControlResponse replaceRuntimeSettings(
+      long eventNumberOffset, int formatVersion, long importId) {
     WorldSettings settings = configuration.settings();
     return replaceConfiguration(
         new WorldSettings(
@@ -231,7 +244,8 @@ final class ControlState {
             settings.ticksPaused(),
             settings.disabledMethods(),
             eventNumberOffset,
-            formatVersion),
+            formatVersion,
+            importId),
         configuration.tokenKeys());
   }
 
@@ -245,7 +259,8 @@ final class ControlState {
             ticksPaused,
             disabledMethods,
             settings.eventNumberOffset(),
-            settings.activatedFormatVersion()),
+            settings.activatedFormatVersion(),
+            settings.importId()),
         configuration.tokenKeys());
   }
 

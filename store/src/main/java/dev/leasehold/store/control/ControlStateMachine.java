@@ -115,6 +115,7 @@ public final class ControlStateMachine implements StateMachine {
           state.setMethodDisabled(method, isDisabled);
       case ControlChange.AddTokenKey(TokenKey key) -> state.addTokenKey(key);
       case ControlChange.RemoveTokenKey(String keyId) -> state.removeTokenKey(keyId);
+      case ControlChange.RecordImport(long timeMillis) -> state.recordImport(timeMillis);
       case ControlChange.ActivateFormat(int version) -> state.activateFormat(version);
       case ControlChange.UpdateNodes update -> {
         update.removedNames().forEach(nodes::remove);

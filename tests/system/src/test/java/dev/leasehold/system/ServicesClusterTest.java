@@ -147,6 +147,7 @@ class ServicesClusterTest {
     checkHungHandlerAndClose(service);
     service.close();
     checkRestore();
+    checkImport();
   }
 
   private void checkTraces(LeaseholdClient client) throws Exception {
@@ -302,6 +303,25 @@ class ServicesClusterTest {
     assertThat(javaBatchOffsets.getFirst()).isPositive().isGreaterThanOrEqualTo(lastOffset);
   }
 
+  /** The consumer reads one mint that the export lacks. */
+  private void checkImport() throws Exception {
+    Path export = directory.resolve("world.jsonl");
+    cluster.createAdminClient().setTicksPaused(true);
+    CommandResult.execute("export", export, "--data-dir", cluster.getDirectory()).requireSuccess();
+    connectClient(Role.SERVICE, "service").call("member/undone", "buy", "valid");
+    waitUntilLedgerEqualsAudit(PURCHASE_COUNT + 4);
+    closeResources();
+
+    cluster =
+        LocalCluster.start(
+            directory.resolve("imported"), new ClusterSize(1, 1, 1), directory.resolve("world"));
+    resources.add(cluster);
+    CommandResult.execute("import", export, "--data-dir", cluster.getDirectory()).requireSuccess();
+    addLoginKey();
+    startJavaConsumers(connectClient(Role.SERVICE, "service"));
+    waitUntilLedgerEqualsAudit(PURCHASE_COUNT + 3);
+  }
+
   private void startJavaConsumers(LeaseholdClient client) {
     client.serveRequests("payments", Map.of("verify", this::verifyReceipt));
     client.consumeFeed("ledger", "totals", this::recordBatch, this::removeUndoneEntries);
@@ -365,7 +385,11 @@ class ServicesClusterTest {
     cluster.reserveWorkerPorts();
     cluster.startWorld(world);
     reportProgress("the cluster runs");
-    Path keyFile = directory.resolve("login.jwk");
+    addLoginKey();
+  }
+
+  private void addLoginKey() throws Exception {
+    Path keyFile = cluster.getDirectory().resolve("login.jwk");
     CommandResult.execute(
             "token",
             "key",
