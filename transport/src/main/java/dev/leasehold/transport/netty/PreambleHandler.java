@@ -122,6 +122,11 @@ final class PreambleHandler extends ChannelInboundHandlerAdapter {
           channel.remoteAddress(),
           preamble.getShort(4),
           VERSION);
+    } else if ((preamble.get(6) & ~(TLS_FLAG | COMPRESSION_FLAG)) != 0) {
+      LOGGER.warn(
+          "Refused {}: its preamble has unknown flags ({})",
+          channel.remoteAddress(),
+          preamble.get(6));
     } else if (hasTls != credentials.hasTls()) {
       LOGGER.warn(
           "Refused {}: it has tls={}; expected tls={}",

@@ -17,6 +17,7 @@ import java.util.List;
  */
 public final class HandshakeTarget implements FuzzTarget, Connection.Listener {
   private static final int PREAMBLE_BYTES = 8;
+  private static final int FLAGS_INDEX = 6;
   private static final int HANDSHAKE_BYTES = 2 * (8 + 32);
 
   private final NettyEventLoop loop = new NettyEventLoop("fuzz");
@@ -55,12 +56,15 @@ public final class HandshakeTarget implements FuzzTarget, Connection.Listener {
     if (serviceIds.isEmpty()) {
       return false;
     }
+    boolean isCompressed = input[FLAGS_INDEX] != 0;
     assertThat(input)
         .startsWith(
-            ByteBufUtil.getBytes(PreambleHandler.encodePreamble(false, serviceIds.getFirst())));
+            ByteBufUtil.getBytes(
+                PreambleHandler.encodePreamble(false, isCompressed, serviceIds.getFirst())));
 
     EmbeddedChannel channel = new EmbeddedChannel();
-    new FramedConnection(channel, loop, this, credentials, new FormatVersions(), false).start();
+    new FramedConnection(channel, loop, this, credentials, new FormatVersions(), false)
+        .start(isCompressed);
     writeInput(channel, Arrays.copyOfRange(input, PREAMBLE_BYTES, input.length));
     assertThat(isAdmitted).isFalse();
     return true;
