@@ -72,17 +72,18 @@ public final class ExchangeAgent {
    * Keeps a call or send for those of {@code targets} whose creation by this object still waits for
    * their holder, because it would overtake the creation. Returns the other targets.
    */
-  public List<String> deferUntilCreated(List<String> targets, byte[] payload) {
+  public List<String> deferUntilCreated(List<String> targets, ByteWriter payload) {
     if (state == null || !state.hasUnsentCreation()) {
       return targets;
     }
+    byte[] bytes = payload.toByteArray();
     List<String> otherTargets = new ArrayList<>();
     for (String target : targets) {
       Long sequence = state.findUnsentCreation(target);
       if (sequence == null) {
         otherTargets.add(target);
       } else {
-        state.recordChange(new ExchangeChange.DeferMessage(sequence, payload));
+        state.recordChange(new ExchangeChange.DeferMessage(sequence, bytes));
       }
     }
     return otherTargets;

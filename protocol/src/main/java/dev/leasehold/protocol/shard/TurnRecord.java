@@ -5,8 +5,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything that one turn did. It takes effect as a whole when the shard accepts it. Shards read
- * the encoding in place, so a new component also needs a change there.
+ * Everything that one turn did. It takes effect as a whole when the shard accepts it. Executors
+ * write and shards read the encoding in place, so a new component also needs a change in both.
  *
  * @param version the object's previous version plus 1, in every record
  * @param release the object's release after this turn; never lower than before

@@ -231,10 +231,10 @@ final class ContextObject {
 
   /** Accepts one object ID or an array of them. */
   private static List<String> requireObjectIds(String arrayName, String elementName, Object value) {
-    Object[] elements =
-        Values.isArray(value)
-            ? Values.requireArray(arrayName, value, HostAccess.MAX_EFFECT_COUNT)
-            : new Object[] {value};
+    if (!Values.isArray(value)) {
+      return List.of(requireObjectId(elementName, value));
+    }
+    Object[] elements = Values.requireArray(arrayName, value, HostAccess.MAX_EFFECT_COUNT);
     List<String> objectIds = new ArrayList<>(elements.length);
     for (Object element : elements) {
       objectIds.add(requireObjectId(elementName, element));

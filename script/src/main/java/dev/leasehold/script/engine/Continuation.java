@@ -19,7 +19,7 @@ final class Continuation {
   final Cleanup.Counts cleanups = new Cleanup.Counts();
 
   /** By operation index; null once completed. */
-  final List<@Nullable Operation> operations = new ArrayList<>(0);
+  final List<@Nullable Operation> operations = new ArrayList<>(1);
 
   int outstandingCount;
 

@@ -98,7 +98,9 @@ final class ObjectType {
         .forEach(
             (name, value) -> {
               if (Values.isFunction(value)) {
-                entryPoints.put(name, new EntryPoint(new CallSite(realm, name), value, owner));
+                // The executor interns the names too, so a lookup compares no characters.
+                entryPoints.put(
+                    name.intern(), new EntryPoint(new CallSite(realm, name), value, owner));
               }
             });
     return entryPoints;

@@ -1,12 +1,10 @@
 package dev.leasehold.script.graal;
 
-import static dev.leasehold.script.Prefetch.loadHeader;
 
 import com.oracle.truffle.js.runtime.builtins.JSPromiseObject;
 import com.oracle.truffle.js.runtime.objects.AsyncContext;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.Undefined;
-import dev.leasehold.script.Prefetch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,16 +85,11 @@ public final class AsyncCall {
     outcome = value;
   }
 
-  /** See {@link Prefetch}. */
-  int prefetchFields() {
-    return loadHeader(locals) + loadHeader(promise);
-  }
-
   void resume() {
     code.call(function, this, null, null, null, null);
   }
 
-  private JSPromiseObject getPromise() {
+  JSPromiseObject getPromise() {
     if (promise == null) {
       promise = promises.createPromise();
     }

@@ -115,7 +115,6 @@ public final class PlainObjects {
       successor = getSuccessor(layout, key);
       layoutCount++;
     }
-    layout.lastSuccessor = successor;
     return successor;
   }
 

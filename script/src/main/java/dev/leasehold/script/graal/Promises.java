@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates and settles promises, runs their jobs, and tracks the rejections of the current step. */
 public final class Promises {
+  private static final int MAX_PREFETCHED_CALL_DEPTH = 3;
   private static final VarHandle FULFILL_REACTIONS =
       PrivateFields.findField(JSPromiseObject.class, "promiseFulfillReactions");
   private static final VarHandle REJECT_REACTIONS =
@@ -244,19 +245,30 @@ public final class Promises {
     return call;
   }
 
-  /** Loads the calls that await the first {@code count} promises. See {@link Prefetch}. */
+  /**
+   * Loads the calls that await the first {@code count} promises, and their callers. Overwrites
+   * {@code promises}. See {@link Prefetch}.
+   */
   public static long prefetchAwaitingCalls(Object[] promises, int count) {
     long sum = 0;
-    for (int index = 0; index < count; index++) {
-      sum += loadHeader(findFirstReaction(promises[index]));
-    }
-    for (int index = 0; index < count; index++) {
-      sum += loadHeader(findFirstCallback(promises[index]));
-    }
-    for (int index = 0; index < count; index++) {
-      if (findFirstCallback(promises[index]) instanceof AsyncCall call) {
-        sum += call.prefetchFields();
+    for (int depth = 0; depth < MAX_PREFETCHED_CALL_DEPTH; depth++) {
+      for (int index = 0; index < count; index++) {
+        sum += loadHeader(((JSPromiseObject) promises[index]).getPromiseFulfillReactions());
       }
+      for (int index = 0; index < count; index++) {
+        sum += loadHeader(findFirstReaction(promises[index]));
+      }
+      for (int index = 0; index < count; index++) {
+        sum += loadHeader(findFirstCallback(promises[index]));
+      }
+      int callCount = 0;
+      for (int index = 0; index < count; index++) {
+        if (findFirstCallback(promises[index]) instanceof AsyncCall call) {
+          sum += call.getLocals().length;
+          promises[callCount++] = call.getPromise();
+        }
+      }
+      count = callCount;
     }
     return sum;
   }

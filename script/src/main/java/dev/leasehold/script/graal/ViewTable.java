@@ -90,7 +90,7 @@ public final class ViewTable {
 
   /** See {@link Prefetch}. */
   public long prefetchFirstView() {
-    return viewCount == 0 ? 0 : loadHeader(views[0]);
+    return viewCount == 0 ? 0 : loadHeader(views[0].node);
   }
 
   public void endStep() {

@@ -20,6 +20,8 @@ final class DeltaEncoder extends ValueEncoder {
    */
   private static final byte[] NUMBERING_MARKER = {0, NULL};
 
+  private static final int INITIAL_CAPACITY = 36;
+
   private final StateTree tree;
   private final Linker linker;
   private final UnaryOperator<Object> importer;
@@ -28,6 +30,7 @@ final class DeltaEncoder extends ValueEncoder {
   private int depth;
 
   DeltaEncoder(StateTree tree, Linker linker, UnaryOperator<Object> importer) {
+    super(INITIAL_CAPACITY);
     this.tree = tree;
     this.linker = linker;
     this.importer = importer;

@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  * the original values of its changed keys.
  */
 public final class SnapshotWriter {
+  private static final int MAX_INITIAL_CAPACITY = 64 << 10;
+
   private final StateTree tree;
 
   /** Nodes from this ID on are not in the snapshot. Their IDs are used again after a rollback. */
   private final long firstLaterNodeId;
 
-  private final ValueEncoder encoder = new ValueEncoder();
+  private final ValueEncoder encoder;
   private final Long2ObjectMap<Node> originalNodes = new Long2ObjectOpenHashMap<>(0);
   private final Long2ObjectMap<OriginalMap> originalMaps = new Long2ObjectOpenHashMap<>(0);
   private final ArrayDeque<Cursor> cursors = new ArrayDeque<>();
@@ -45,6 +47,7 @@ public final class SnapshotWriter {
 
   SnapshotWriter(StateTree tree) {
     this.tree = tree;
+    encoder = new ValueEncoder((int) Math.min(tree.getByteSize() * 9 / 8, MAX_INITIAL_CAPACITY));
     firstLaterNodeId = tree.nextNodeId;
     encoder.output.writeLong(firstLaterNodeId);
     writeValue(tree.getState());

@@ -14,12 +14,16 @@ public final class Transaction {
   @SuppressWarnings("MutablePublicArray") // It is empty.
   public static final byte[] NO_CHANGES = {};
 
+  /** Never modified. Unlike {@code List.of()}, it keeps the call sites monomorphic. */
+  private static final List<Change> NO_CHANGED_NODES = new ArrayList<>(0);
+
+  private static final int INITIAL_CHANGE_CAPACITY = 5;
   private static final int RESERVED_FRAME_COUNT = 96;
   private static final int MAX_INSERTED_COUNT = 1_000_000;
 
   private final StateTree tree;
   private final long originalNextNodeId;
-  private final List<Change> changes = new ArrayList<>(0);
+  private List<Change> changes = NO_CHANGED_NODES;
   private final Linker linker = new Linker();
   private int insertedCount;
 
@@ -53,6 +57,9 @@ public final class Transaction {
       tree.snapshot.preserveNode(node);
     }
     Change change = node.createChange();
+    if (changes.isEmpty()) {
+      changes = new ArrayList<>(INITIAL_CHANGE_CAPACITY);
+    }
     node.changeIndex = changes.size();
     changes.add(change);
     return change;
@@ -133,7 +140,7 @@ public final class Transaction {
   public void rollBack() {
     linker.undo();
     changes.forEach(Change::undo);
-    changes.clear();
+    changes = NO_CHANGED_NODES;
     tree.releaseNodeIds(originalNextNodeId);
     tree.refreshCachedState();
   }

@@ -33,7 +33,7 @@ class ValueEncoder {
   /** This tag and all higher ones stand for the integer {@code tag - SMALL_INTEGER}. */
   static final int SMALL_INTEGER = 16;
 
-  final ByteWriter output = new ByteWriter(48);
+  final ByteWriter output;
 
   /** The decoder numbers every key list of a shareable size, also that of a private table. */
   private int keyTableCount;
@@ -42,6 +42,10 @@ class ValueEncoder {
   private @Nullable Map<KeyTable, Integer> keyTableNumbers;
 
   boolean hasKeyListReference;
+
+  ValueEncoder(int initialCapacity) {
+    output = new ByteWriter(initialCapacity);
+  }
 
   final void writeInt(int value) {
     output.writeInt(value);

@@ -12,7 +12,7 @@ final class MethodBinding {
   final OverrunBudget overruns;
 
   MethodBinding(String typeName, String name, HandlerKind kind) {
-    this.name = name;
+    this.name = name.intern();
     this.kind = kind;
     qualifiedName = typeName + "." + name;
     overruns = new OverrunBudget(qualifiedName, kind);

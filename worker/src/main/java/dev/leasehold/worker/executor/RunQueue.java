@@ -8,7 +8,7 @@ import java.util.Iterator;
  * second, so each pointer on the way to its state is a cache miss. See journal/cache-misses.md.
  */
 final class RunQueue {
-  private static final int GROUP_SIZE = 32;
+  private static final int GROUP_SIZE = 16;
 
   private final ArrayDeque<Activation> activations = new ArrayDeque<>();
   private int prefetchedCount;

@@ -10,7 +10,6 @@ import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.TurnInput;
-import dev.leasehold.protocol.shard.TurnRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * executor reuses a single instance.
  */
 final class Turn {
-  private static final byte[] NO_DATA = {};
   private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
 
   private record ReadReply(long deliveryId, byte[] reply) {}
@@ -29,20 +27,16 @@ final class Turn {
   final TurnHistory history;
   private final TurnClock clock;
   private final WorkerMetrics metrics;
-  private final List<TurnRecord.OutgoingMessage> messages = new ArrayList<>();
-  private final List<TurnRecord.CallReply> replies = new ArrayList<>();
   private final List<ReadReply> readReplies = new ArrayList<>();
-  private final List<byte[]> events = new ArrayList<>();
 
   /** Neither script steps nor the exchange agent are reentrant, so what they cause waits here. */
   private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
 
   private final ArrayDeque<byte[]> deadLetters = new ArrayDeque<>();
-  private ByteWriter data = new ByteWriter();
+  private RecordBuffer record = new RecordBuffer();
   private ByteWriter scratch = new ByteWriter();
   private @Nullable Activation activation;
   private @Nullable MethodBinding chargedMethod;
-  private TurnInput input = TurnInput.NONE;
   private @Nullable ChainRoot root;
   private int initialStatusFlags;
   private double hotLoad;
@@ -76,7 +70,7 @@ final class Turn {
   }
 
   void consumeInput(TurnInput consumed) {
-    input = consumed;
+    record.input = consumed;
     getActivation().markInputConsumed();
   }
 
@@ -101,18 +95,23 @@ final class Turn {
       root.writePrefix(scratch, isRequest);
     }
     ObjectMessage.CODEC.write(scratch, message);
-    byte[] payload = takeScratch();
-    sendPayload(
+    addMessage(
         isRequest
-            ? getActivation().getLog().getExchanges().deferUntilCreated(targets, payload)
-            : targets,
-        payload);
+            ? getActivation().getLog().getExchanges().deferUntilCreated(targets, scratch)
+            : targets);
   }
 
   void sendPayload(List<String> targets, byte[] payload) {
+    scratch.writeRaw(payload, 0, payload.length);
+    addMessage(targets);
+  }
+
+  /** Consumes the payload in {@link #scratch}. */
+  private void addMessage(List<String> targets) {
     if (!targets.isEmpty()) {
-      messages.add(new TurnRecord.OutgoingMessage(targets, payload));
+      record.addMessage(targets, scratch);
     }
+    scratch.truncate(0);
   }
 
   /** Sends after the deferred actions, so that a send to a new object follows its creation. */
@@ -125,19 +124,22 @@ final class Turn {
   }
 
   void replyToCall(CallKey key, ObjectReply reply) {
-    boolean isConsumedCall = input instanceof TurnInput.Call call && call.key().equals(key);
+    boolean isConsumedCall = record.input instanceof TurnInput.Call call && call.key().equals(key);
     ObjectReply.CODEC.write(scratch, reply);
-    replies.add(new TurnRecord.CallReply(isConsumedCall ? null : key, takeScratch()));
+    record.addReply(isConsumedCall ? null : key, scratch);
+    scratch.truncate(0);
   }
 
   void replyToRead(long deliveryId, ObjectReply reply) {
     ObjectReply.CODEC.write(scratch, reply);
-    readReplies.add(new ReadReply(deliveryId, takeScratch()));
+    readReplies.add(new ReadReply(deliveryId, scratch.toByteArray()));
+    scratch.truncate(0);
   }
 
   void addEvent(ObjectEvent event) {
     ObjectEvent.CODEC.write(scratch, SubscriberAdmissions.recordEvent(getActivation(), event));
-    events.add(takeScratch());
+    record.addEvent(scratch);
+    scratch.truncate(0);
   }
 
   void addDeadLetter(DeadLetterContent letter) {
@@ -155,14 +157,13 @@ final class Turn {
       action.run();
     }
     Activation current = getActivation();
-    boolean hasOutput =
-        !messages.isEmpty() || !replies.isEmpty() || !events.isEmpty() || !deadLetters.isEmpty();
+    boolean hasOutput = record.hasOutput() || !deadLetters.isEmpty();
     boolean hasChanges =
         current.getLog().hasChanges() || current.getStatusFlags() != initialStatusFlags;
     if (hasChanges) {
       current.getLog().advanceVersion();
     }
-    boolean hasRecord = hasChanges || hasOutput || !(input instanceof TurnInput.None);
+    boolean hasRecord = hasChanges || hasOutput || !(record.input instanceof TurnInput.None);
     if (hasRecord) {
       appendRecord(current, 0, false);
     }
@@ -220,35 +221,24 @@ final class Turn {
       flags = target.getStoredStatusFlags();
       wakeTimeMillis = target.getStoredWakeTimeMillis();
     } else {
-      flags = log.writeRecordData(data, scratch, continuesSnapshot) | target.getStatusFlags();
+      flags =
+          log.writeRecordData(record.data, scratch, continuesSnapshot) | target.getStatusFlags();
       wakeTimeMillis = log.getWakeTimeMillis();
     }
-    long recordVersion = target.advanceRecordVersion(flags, wakeTimeMillis);
-    target.registration.appendRecord(
-        new TurnRecord(
-            target.objectId,
-            target.epoch,
-            recordVersion,
-            target.getRecordReleaseNumber(),
-            input,
-            flags | actionFlags,
-            wakeTimeMillis,
-            data.size() == 0 ? NO_DATA : data.toByteArray(),
-            messages,
-            replies,
-            events,
-            deadLetters.pollFirst()));
+    record.epoch = target.epoch;
+    record.version = target.advanceRecordVersion(flags, wakeTimeMillis);
+    record.release = target.getRecordReleaseNumber();
+    record.flags = flags | actionFlags;
+    record.wakeTimeMillis = wakeTimeMillis;
+    record.deadLetter = deadLetters.pollFirst();
+    target.registration.appendRecord(target.objectId, record);
     clearRecord();
   }
 
   private void clearRecord() {
-    input = TurnInput.NONE;
-    messages.clear();
-    replies.clear();
-    events.clear();
-    data.truncate(0);
-    if (data.getBuffer().length + scratch.getBuffer().length > MAX_RETAINED_BUFFER_BYTES) {
-      data = new ByteWriter();
+    record.clear();
+    if (record.getCapacityBytes() + scratch.getBuffer().length > MAX_RETAINED_BUFFER_BYTES) {
+      record = new RecordBuffer();
       scratch = new ByteWriter();
     }
   }
@@ -263,11 +253,5 @@ final class Turn {
       chargedMethod.cost.addTurn(clock.getUptimeMillis(), elapsedNanos);
       chargedMethod = null;
     }
-  }
-
-  private byte[] takeScratch() {
-    byte[] bytes = scratch.toByteArray();
-    scratch.truncate(0);
-    return bytes;
   }
 }
