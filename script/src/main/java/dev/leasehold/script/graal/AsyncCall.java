@@ -1,6 +1,5 @@
 package dev.leasehold.script.graal;
 
-
 import com.oracle.truffle.js.runtime.builtins.JSPromiseObject;
 import com.oracle.truffle.js.runtime.objects.AsyncContext;
 import com.oracle.truffle.js.runtime.objects.JSObject;

@@ -129,6 +129,8 @@ final class TurnRunner {
   boolean tryBeginExchangeTurn(Activation activation) {
     ExchangeAgent agent = activation.getLog().getExchanges();
     if (!agent.hasOpenWork()) {
+      // It would otherwise survive young collections.
+      activation.setExchangeRoot(null);
       return false;
     }
     turn.begin(activation);
