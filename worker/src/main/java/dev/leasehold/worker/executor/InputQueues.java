@@ -21,6 +21,7 @@ final class InputQueues {
   private int[] nextNodes = new int[INITIAL_CAPACITY];
   private int firstFreeNode = EMPTY;
   private int maxUsedNode = EMPTY;
+  private int inputCount;
 
   int addFirst(int queue, Input input) {
     int node = insertFirstNode(queue, input);
@@ -42,6 +43,11 @@ final class InputQueues {
     inputs[node] = null;
     nextNodes[node] = firstFreeNode;
     firstFreeNode = node;
+    if (--inputCount == 0) {
+      // After a backlog, the free list is scattered, and each of its nodes would be a cache miss.
+      firstFreeNode = EMPTY;
+      maxUsedNode = EMPTY;
+    }
     return node == queue ? EMPTY : queue;
   }
 
@@ -60,6 +66,7 @@ final class InputQueues {
   private int insertFirstNode(int queue, Input input) {
     int node = allocateNode();
     inputs[node] = input;
+    inputCount++;
     if (queue == EMPTY) {
       nextNodes[node] = node;
     } else {

@@ -7,13 +7,16 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InputQueuesTest {
-  @Test
-  void interleavedQueuesBehaveAsSeparateDeques() {
+  /** With few queues the pool often becomes empty, and with many it grows. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 20})
+  void interleavedQueuesBehaveAsSeparateDeques(int queueCount) {
     InputQueues pool = new InputQueues();
-    int[] queues = new int[20];
+    int[] queues = new int[queueCount];
     List<ArrayDeque<Input>> expectedQueues =
         Stream.generate(ArrayDeque<Input>::new).limit(queues.length).toList();
     SplittableRandom random = new SplittableRandom(1);
