@@ -63,6 +63,17 @@ class WebSocketApiTest {
   }
 
   @Test
+  void framesRepliesAroundEachLengthBoundary() throws Exception {
+    for (int boundary : new int[] {126, 8 << 10, 64 << 10}) {
+      for (int length = boundary - 40; length < boundary - 24; length++) {
+        String text = "x".repeat(length);
+        assertThat(service.exchangeMessage(ECHO + ",'args':'" + text + "'}"))
+            .hasToString("{\"id\":1,\"result\":\"" + text + "\",\"version\":7}");
+      }
+    }
+  }
+
+  @Test
   void joinsFragments() throws Exception {
     service.writeBytes(RawClient.encodeFrame(0x01, 8, "{\"id\":5,".getBytes(UTF_8)));
     service.writeBytes(RawClient.encodeFrame(0x80, 12, "\"op\":\"ping\"}".getBytes(UTF_8)));

@@ -9,6 +9,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
@@ -35,6 +36,10 @@ final class ConnectionGroup implements SocketPool.Listener {
   private final EventLoop loop;
   private final RandomGenerator arrivalRandom;
   private final List<ClientConnection> connections = new ArrayList<>();
+
+  /** Includes the index of each connection that is not idle. */
+  private final BitSet busyIndexes = new BitSet();
+
   private final ClientEnvironment environment;
   private CommandStatistics statistics = new CommandStatistics();
   private int nextConnectionIndex;
@@ -140,6 +145,7 @@ final class ConnectionGroup implements SocketPool.Listener {
 
   private void addArrival(long dueNanos, Arrival.Kind kind) {
     connections.get(nextConnectionIndex).addArrival(new Arrival(dueNanos, kind, statistics));
+    busyIndexes.set(nextConnectionIndex);
     nextConnectionIndex = (nextConnectionIndex + 1) % connections.size();
   }
 
@@ -155,7 +161,13 @@ final class ConnectionGroup implements SocketPool.Listener {
   @Override
   public void onEcho() {
     statistics.recordGeneratorDelay(environment.getTimeNanos() - echoDueNanos);
-    connections.forEach(ClientConnection::checkLiveness);
+    for (int index = busyIndexes.nextSetBit(0);
+        index >= 0;
+        index = busyIndexes.nextSetBit(index + 1)) {
+      ClientConnection connection = connections.get(index);
+      connection.checkLiveness();
+      busyIndexes.set(index, !connection.isIdle());
+    }
     scheduleEcho();
   }
 

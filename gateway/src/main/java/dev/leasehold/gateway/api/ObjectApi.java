@@ -99,13 +99,16 @@ public final class ObjectApi {
       }
       PlayerQuotas.requireExpiringCallId(CallIds.normalize(callId), loop.getTimeMillis());
     }
-    boolean isPoll = LongPoll.isClaim(principal.role(), invocation.objectId(), invocation.method());
+    // The reply callback must not keep the invocation alive.
+    String objectId = invocation.objectId();
+    String method = invocation.method();
+    boolean isPoll = LongPoll.isClaim(principal.role(), objectId, method);
     forwardCall(
         isPoll,
         Call.createInvocation(
             principal.role(),
-            invocation.objectId(),
-            invocation.method(),
+            objectId,
+            method,
             invocation.arguments(),
             new CallKey(caller, callId),
             timeoutMillis),
@@ -117,20 +120,12 @@ public final class ObjectApi {
             replyConsumer.accept(reply);
             return;
           }
-          statistics.recordReply(
-              invocation.objectId(), invocation.method(), callId, reply, startNanos, endNanos);
+          statistics.recordReply(objectId, method, callId, reply, startNanos, endNanos);
           WorldView world = forwarder.getWorld();
           if (world.getCanaryRelease() != 0) {
             statistics
-                .getReleaseStatistics(
-                    world.getCanaryRelease(), world.selectRelease(invocation.objectId()))
-                .recordReply(
-                    invocation.objectId(),
-                    invocation.method(),
-                    callId,
-                    reply,
-                    startNanos,
-                    endNanos);
+                .getReleaseStatistics(world.getCanaryRelease(), world.selectRelease(objectId))
+                .recordReply(objectId, method, callId, reply, startNanos, endNanos);
           }
           replyConsumer.accept(reply);
         });
@@ -180,6 +175,10 @@ public final class ObjectApi {
   /** Counts a request that was refused before it was forwarded. */
   void countRefusal(ApiException error) {
     metrics.countError(error.getCode());
+  }
+
+  long getSettingsVersion() {
+    return forwarder.getWorld().getVersion();
   }
 
   long getTimeMillis() {

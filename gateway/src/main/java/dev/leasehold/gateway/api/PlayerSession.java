@@ -30,6 +30,9 @@ final class PlayerSession {
   private SessionRegistry.@Nullable Attachment attachment;
   private boolean isClosed;
 
+  /** The version of the settings under which the subject was found to need no session. */
+  private long checkedSettingsVersion = -1;
+
   PlayerSession(ObjectApi api) {
     this.api = api;
   }
@@ -47,8 +50,9 @@ final class PlayerSession {
    * ApiException}.
    */
   void attachIfNeeded(Principal principal) {
-    if (attachment == null && !isClosed) {
+    if (attachment == null && !isClosed && checkedSettingsVersion != api.getSettingsVersion()) {
       attachment = api.attachConnection(principal, key, this::completeAttempt);
+      checkedSettingsVersion = api.getSettingsVersion();
     }
   }
 

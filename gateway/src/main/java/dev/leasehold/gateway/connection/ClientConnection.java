@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.ChannelOutboundInvoker;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollChannelOption;
 import java.util.concurrent.Future;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** The period of {@link Signal#TIMER}. */
   public static final int TIMER_SECONDS = 2;
+
+  /** Timers fall due at multiples of this, so that one wake-up serves many connections. */
+  private static final long TIMER_SLOT_NANOS = 50_000_000;
 
   private static final int MAX_WRITE_STALL_SECONDS = 30;
   private static final int MAX_UNFLUSHED_BYTES = 64 << 10;
@@ -41,7 +45,12 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private final ClientConnections group;
   private final Channel channel;
+
+  /** Where encoded output enters the pipeline. */
+  private ChannelOutboundInvoker byteOutput;
+
   private @Nullable Future<?> timer;
+  private long timerRunNanos;
   private long inputBytes;
   private int unflushedBytes;
   private boolean isFlushScheduled;
@@ -54,6 +63,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   public ClientConnection(ClientConnections group, Channel channel) {
     this.group = group;
     this.channel = channel;
+    byteOutput = channel;
   }
 
   public Channel getChannel() {
@@ -71,16 +81,26 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     config.<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator().maxMessagesPerRead(1);
   }
 
+  /**
+   * Lets bytes and flushes bypass {@code encoder} and the handlers after it, which are rarely in
+   * the CPU's cache.
+   */
+  public void bypassEncoder(ChannelHandlerContext encoder) {
+    byteOutput = encoder;
+  }
+
   /** Queues {@code message}, which has {@code byteCount} bytes, until the loop iteration ends. */
   public ChannelFuture write(Object message, int byteCount) {
     // Later messages must not follow one that failed to encode: the client would miss it unnoticed.
     ChannelFuture written =
-        channel.write(message).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        (message instanceof ByteBuf ? byteOutput : channel)
+            .write(message)
+            .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     undrainedBytes += byteCount;
     unflushedBytes += byteCount;
     if (unflushedBytes > MAX_UNFLUSHED_BYTES) {
       unflushedBytes = 0;
-      channel.flush();
+      byteOutput.flush();
     } else if (!isFlushScheduled) {
       isFlushScheduled = true;
       group.scheduleFlush(this);
@@ -125,11 +145,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    timer =
-        context
-            .executor()
-            .scheduleWithFixedDelay(
-                this::handleTimer, TIMER_SECONDS, TIMER_SECONDS, TimeUnit.SECONDS);
+    scheduleTimer();
     group.addConnection(this);
   }
 
@@ -157,7 +173,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   void flushOutput() {
     isFlushScheduled = false;
     unflushedBytes = 0;
-    channel.flush();
+    byteOutput.flush();
   }
 
   private void recordGrowth(int byteCount) {
@@ -166,7 +182,26 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private void scheduleTimer() {
+    long slotOffsetNanos = Math.floorMod(channel.eventLoop().ticker().nanoTime(), TIMER_SLOT_NANOS);
+    timer =
+        channel
+            .eventLoop()
+            .scheduleAtFixedRate(
+                this::handleTimer,
+                TimeUnit.SECONDS.toNanos(TIMER_SECONDS) - slotOffsetNanos,
+                TimeUnit.SECONDS.toNanos(TIMER_SECONDS),
+                TimeUnit.NANOSECONDS);
+    timerRunNanos = channel.eventLoop().ticker().nanoTime();
+  }
+
   private void handleTimer() {
+    long nowNanos = channel.eventLoop().ticker().nanoTime();
+    // A fixed rate keeps the slot, but repeats at once the runs that a pause has missed.
+    if (nowNanos - timerRunNanos < TimeUnit.SECONDS.toNanos(TIMER_SECONDS) / 2) {
+      return;
+    }
+    timerRunNanos = nowNanos;
     long unsentBytes = getUnsentBytes();
     boolean isStalled = unsentBytes > 0 && unsentBytes >= undrainedBytes;
     undrainedBytes = unsentBytes;

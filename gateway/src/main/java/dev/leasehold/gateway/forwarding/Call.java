@@ -12,7 +12,7 @@ import java.util.function.Function;
  * One request from a client to an object.
  *
  * @param digest identifies the request's content; a retry of {@code key} must repeat it
- * @param planner runs before every attempt, with the gateway's latest settings
+ * @param planner runs again before an attempt if the gateway's settings have changed
  * @param isFromPlayer whether the client must not see the runtime's error messages
  */
 public record Call(

@@ -31,11 +31,15 @@ final class ForwardedCall {
   /** Belongs to {@link AdmissionLimit}. */
   boolean isCountedForCaller;
 
+  /** Belongs to {@link ShardCalls}, which thus never hashes the identity of a query. */
+  boolean acceptsResends;
+
   private final Consumer<ObjectReply> replyConsumer;
   private final Call call;
   private final long submitNanos;
   private final FunctionLoad load;
   private CallPlan plan;
+  private long planVersion;
 
   /** Later submissions of this call, which wait for its answer and are not forwarded. */
   private @Nullable Set<ForwardedCall> resends;
@@ -58,25 +62,27 @@ final class ForwardedCall {
   /** Whether an attempt that could change the object ended without a verdict. */
   private boolean hasLostAttempt;
 
-  private long sentSettingsVersion;
   private long minSettingsVersion;
 
   ForwardedCall(
       long requestId,
       Call call,
       CallPlan plan,
+      long planVersion,
       FunctionLoad load,
       long nowNanos,
       Consumer<ObjectReply> replyConsumer) {
     this.requestId = requestId;
     this.call = call;
     this.plan = plan;
+    this.planVersion = planVersion;
     this.load = load;
     this.submitNanos = nowNanos;
     this.replyConsumer = replyConsumer;
-    CallKey key = new CallKey(call.key().caller(), CallIds.normalize(call.key().callId()));
+    String callId = CallIds.normalize(call.key().callId());
+    needsLiteralLookup = !callId.equals(call.key().callId());
+    CallKey key = needsLiteralLookup ? new CallKey(call.key().caller(), callId) : call.key();
     identity = new Identity(call.objectId(), key, call.digest());
-    needsLiteralLookup = !key.equals(call.key());
   }
 
   FunctionLoad getLoad() {
@@ -164,12 +170,15 @@ final class ForwardedCall {
   }
 
   CallRequest startAttempt(WorldView world, long nowNanos) {
-    plan = call.planner().apply(world);
+    if (planVersion != world.getVersion()) {
+      plan = call.planner().apply(world);
+      planVersion = world.getVersion();
+    }
     isInFlight = true;
     if (resends != null) {
       resends.forEach(resend -> resend.sharesAttempts = true);
     }
-    sentSettingsVersion = world.getVersion();
+
     return new CallRequest(
         requestId,
         call.objectId(),
@@ -177,7 +186,7 @@ final class ForwardedCall {
         isLiteralLookup() ? call.key() : identity.key(),
         call.digest(),
         (int) Math.ceilDiv(getRemainingNanos(nowNanos), NANOS_PER_MILLI),
-        sentSettingsVersion,
+        planVersion,
         ObjectRequest.CODEC.encode(call.request()));
   }
 
@@ -204,7 +213,7 @@ final class ForwardedCall {
   }
 
   void requireNewerSettings() {
-    minSettingsVersion = sentSettingsVersion + 1;
+    minSettingsVersion = planVersion + 1;
   }
 
   ObjectReply.Failure createNotFoundFailure() {

@@ -68,6 +68,12 @@ final class ShardCalls {
   private boolean isScanScheduled;
   private long lastRequestId;
 
+  /** False if every call is in flight or waits for its original, so that a scan would send none. */
+  private boolean mayHaveUnsentCalls;
+
+  /** No call times out earlier. */
+  private long nextTimeoutNanos;
+
   /** When the shard was found unreachable; null once the calls held since then have been sent. */
   private @Nullable Long outageStartNanos;
 
@@ -82,6 +88,7 @@ final class ShardCalls {
     this.loop = loop;
     this.world = world;
     this.leaseCheck = leaseCheck;
+    nextTimeoutNanos = loop.getNanoTime();
   }
 
   boolean isReachable() {
@@ -102,7 +109,13 @@ final class ShardCalls {
     CallPlan plan = request.planner().apply(world.get());
     ForwardedCall call =
         new ForwardedCall(
-            ++lastRequestId, request, plan, limit.findLoad(request, plan), nowNanos, replyConsumer);
+            ++lastRequestId,
+            request,
+            plan,
+            world.get().getVersion(),
+            limit.findLoad(request, plan),
+            nowNanos,
+            replyConsumer);
     ForwardedCall original = plan.isWrite() ? originals.get(call.identity) : null;
     ObjectReply.Failure refusal = findRefusal(call, original, nowNanos);
     if (refusal != null) {
@@ -111,6 +124,7 @@ final class ShardCalls {
     }
     calls.put(call.requestId, call);
     budget.addCall(call);
+    recordTimeout(call, nowNanos);
     scheduleScan();
     if (original != null) {
       original.addResend(call, isReachable());
@@ -118,7 +132,7 @@ final class ShardCalls {
     }
     limit.addCall(call);
     if (plan.isWrite()) {
-      originals.put(call.identity, call);
+      addOriginal(call);
     }
     if (!isReachable()) {
       if (measureOutageNanos(nowNanos) > ELECTION_WAIT_NANOS) {
@@ -146,13 +160,15 @@ final class ShardCalls {
   }
 
   void sendWaitingCalls() {
-    if (isReachable()) {
+    if (isReachable() && (mayHaveUnsentCalls || outageStartNanos != null)) {
       outageStartNanos = null;
+      mayHaveUnsentCalls = false;
       long nowNanos = loop.getNanoTime();
       for (ForwardedCall call : calls.values()) {
         if (call.canStartAttempt(world.get(), nowNanos)) {
           startAttempt(call, nowNanos);
         }
+        mayHaveUnsentCalls |= !call.isInFlight() && !call.isResend();
       }
     }
   }
@@ -184,7 +200,10 @@ final class ShardCalls {
         answerWithResends(call, answered -> answered.sendFailure(failure));
       }
       case NOT_FOUND -> failCall(call, call.createNotFoundFailure());
-      case STALE_SETTINGS -> call.requireNewerSettings();
+      case STALE_SETTINGS -> {
+        call.requireNewerSettings();
+        mayHaveUnsentCalls = true;
+      }
       case UNAVAILABLE ->
           failCall(
               call,
@@ -226,6 +245,8 @@ final class ShardCalls {
     long nowNanos = loop.getNanoTime();
     if (isReachable() && call.canStartAttempt(world.get(), nowNanos)) {
       startAttempt(call, nowNanos);
+    } else {
+      mayHaveUnsentCalls = true;
     }
   }
 
@@ -266,18 +287,25 @@ final class ShardCalls {
       resends
           .subList(1, resends.size())
           .forEach(resend -> successor.addResend(resend, isReachable()));
-      originals.put(successor.identity, successor);
+      addOriginal(successor);
       limit.addCall(successor);
       startAttemptIfPossible(successor);
     }
     call.sendFailure(failure);
   }
 
+  private void addOriginal(ForwardedCall call) {
+    call.acceptsResends = true;
+    originals.put(call.identity, call);
+  }
+
   /** Forgets a call that is not a resend, and returns its resends. */
   private List<ForwardedCall> removeOriginal(ForwardedCall call) {
     removeCall(call);
     limit.removeCall(call);
-    originals.remove(call.identity, call);
+    if (call.acceptsResends) {
+      originals.remove(call.identity, call);
+    }
     return call.detachResends();
   }
 
@@ -321,20 +349,34 @@ final class ShardCalls {
     }
   }
 
+  private void recordTimeout(ForwardedCall call, long nowNanos) {
+    nextTimeoutNanos =
+        nowNanos + Math.min(nextTimeoutNanos - nowNanos, call.getRemainingNanos(nowNanos));
+  }
+
+  private void expireCalls(boolean isCutOff, long nowNanos) {
+    nextTimeoutNanos = nowNanos + Call.DEFAULT_TIMEOUT_MILLIS * 1_000_000L;
+    List<ForwardedCall> expired = new ArrayList<>();
+    for (ForwardedCall call : calls.values()) {
+      long remainingNanos = call.getRemainingNanos(nowNanos);
+      if (isCutOff || remainingNanos <= (call.isInFlight() ? -VERDICT_WAIT_NANOS : 0)) {
+        expired.add(call);
+      } else {
+        recordTimeout(call, nowNanos);
+      }
+    }
+    expired.forEach(this::expireCall);
+  }
+
   private void scanCalls(long dueNanos) {
     limit.setLoopDelayNanos(loop.getNanoTime() - dueNanos);
     isScanScheduled = false;
     sendWaitingCalls();
     long nowNanos = loop.getNanoTime();
     boolean isCutOff = isCutOff();
-    List<ForwardedCall> expired = new ArrayList<>();
-    for (ForwardedCall call : calls.values()) {
-      long remainingNanos = call.getRemainingNanos(nowNanos);
-      if (isCutOff || remainingNanos <= (call.isInFlight() ? -VERDICT_WAIT_NANOS : 0)) {
-        expired.add(call);
-      }
+    if (isCutOff || nowNanos - nextTimeoutNanos >= 0) {
+      expireCalls(isCutOff, nowNanos);
     }
-    expired.forEach(this::expireCall);
     // Scans continue through an outage, so that its end is seen before the next one begins.
     if (!calls.isEmpty() || outageStartNanos != null) {
       scheduleScan();

@@ -68,7 +68,7 @@ public final class WorldView {
         .get(ObjectIds.getType(objectId));
   }
 
-  long getVersion() {
+  public long getVersion() {
     return settings.version();
   }
 

@@ -25,6 +25,7 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.io.IOException;
@@ -46,6 +47,12 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
   private static final Logger LOGGER = LoggerFactory.getLogger(WebSocketConnection.class);
   private static final WebSocketDecoderConfig DECODER_CONFIG =
       WebSocketDecoderConfig.newBuilder().maxFramePayloadLength(MAX_MESSAGE_BYTES).build();
+
+  /** The longest header of an unmasked frame with a 16-bit length (RFC 6455, section 5.2). */
+  private static final int SHORT_HEADER_BYTES = 4;
+
+  private static final int FINAL_TEXT_FRAME = 0x81;
+  private static final int SHORT_LENGTH_MARKER = 126;
   private static final int MAX_PART_BYTES = 8 << 10;
   private static final int PING_AFTER_SECONDS = 30;
   private static final int CLOSE_AFTER_SECONDS = 90;
@@ -101,12 +108,17 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
       throw new ApiException(ErrorCode.INVALID_REQUEST, String.valueOf(error.getMessage()), error);
     }
     exchange.getConnection().limitSocketBuffers();
+    exchange
+        .getConnection()
+        .bypassEncoder(
+            exchange.getConnection().getChannel().pipeline().context(WebSocketFrameEncoder.class));
     exchange.switchProtocol(new WebSocketConnection(exchange.getConnection(), listenerFactory));
   }
 
   /** Returns a writer for a message of about {@code expectedBytes}. */
   public JsonOutput createMessage(int expectedBytes) {
-    return new JsonOutput(connection.getChannel().alloc().buffer(expectedBytes));
+    ByteBuf buffer = connection.getChannel().alloc().buffer(SHORT_HEADER_BYTES + expectedBytes);
+    return new JsonOutput(buffer.setIndex(SHORT_HEADER_BYTES, SHORT_HEADER_BYTES));
   }
 
   /** Sends later large messages in parts, because a browser reports no progress within one. */
@@ -114,8 +126,14 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
     sendsParts = true;
   }
 
+  /** {@code message} must come from {@link #createMessage}. */
   public void sendMessage(JsonOutput message) {
     ByteBuf text = message.finish();
+    if (text.readableBytes() <= MAX_PART_BYTES && !isClosing) {
+      prependFrameHeader(text);
+      connection.write(text, text.readableBytes());
+      return;
+    }
     while (sendsParts && text.readableBytes() > MAX_PART_BYTES) {
       int length = MAX_PART_BYTES;
       // Each part ends at a character boundary, which no UTF-8 continuation byte follows.
@@ -246,6 +264,19 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
           WebSocketCloseStatus.ENDPOINT_UNAVAILABLE, "no input for " + CLOSE_AFTER_SECONDS + " s");
     } else if (silentSeconds % PING_AFTER_SECONDS == 0) {
       sendFrame(new PingWebSocketFrame());
+    }
+  }
+
+  /** Netty's encoder would allocate a second buffer, and copy the text or write both. */
+  private static void prependFrameHeader(ByteBuf text) {
+    int length = text.readableBytes();
+    if (length < SHORT_LENGTH_MARKER) {
+      text.setByte(2, FINAL_TEXT_FRAME).setByte(3, length).readerIndex(2);
+    } else {
+      text.setByte(0, FINAL_TEXT_FRAME)
+          .setByte(1, SHORT_LENGTH_MARKER)
+          .setShort(2, length)
+          .readerIndex(0);
     }
   }
 

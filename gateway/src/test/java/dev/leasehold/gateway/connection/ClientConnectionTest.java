@@ -5,14 +5,41 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class ClientConnectionTest {
+  private int timerEventCount;
+
+  @Test
+  void pauseOfTheProcessCountsAsOneTimerEvent() {
+    EmbeddedChannel channel =
+        new EmbeddedChannel(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void userEventTriggered(ChannelHandlerContext context, Object event) {
+                timerEventCount++;
+              }
+            });
+    channel.freezeTime();
+    channel
+        .pipeline()
+        .addFirst(
+            new ClientConnection(new ClientConnections(channel.eventLoop(), 1, 1 << 20), channel));
+    for (long periodCount : new long[] {1, 100, 1}) {
+      channel.advanceTimeBy(periodCount * ClientConnection.TIMER_SECONDS, TimeUnit.SECONDS);
+      channel.runPendingTasks();
+    }
+    assertThat(timerEventCount).isEqualTo(3);
+    channel.finishAndReleaseAll();
+  }
+
   @Test
   void sendsNoFrameAfterOneThatFailedToEncode() {
     EmbeddedChannel channel =

@@ -104,6 +104,19 @@ class EarlyDeliveryTest {
   }
 
   @Test
+  void eachCommitRestartsTheStallTimeout() {
+    startCluster(1);
+    shard.addCommitDelay(60 * Scheduler.MILLISECOND);
+    startChain("send", createLongRoute(1_000));
+    cluster.runUntil("the chain ends", () -> cluster.getScriptLog().size() == 1_000);
+
+    List<ScriptLogEntry> visits = cluster.getScriptLog();
+    assertThat(visits.getLast().timeMillis() - visits.getFirst().timeMillis())
+        .as("duration of 1,000 turns")
+        .isBetween(250L, 1_000L);
+  }
+
+  @Test
   void publishesNoReplyOrEventBeforeCommit() {
     startCluster(1);
     List<HistoryEvent> events = new ArrayList<>();
