@@ -113,7 +113,15 @@ class EarlyDeliveryTest {
     List<ScriptLogEntry> visits = cluster.getScriptLog();
     assertThat(visits.getLast().timeMillis() - visits.getFirst().timeMillis())
         .as("duration of 1,000 turns")
-        .isBetween(250L, 1_000L);
+        .isGreaterThan(250);
+    assertThat(
+            IntStream.range(1, visits.size())
+                .mapToLong(
+                    index -> visits.get(index).timeMillis() - visits.get(index - 1).timeMillis())
+                .max()
+                .orElseThrow())
+        .as("longest wait between two turns")
+        .isLessThan(10);
   }
 
   @Test

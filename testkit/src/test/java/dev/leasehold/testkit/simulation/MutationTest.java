@@ -239,6 +239,15 @@ class MutationTest {
   }
 
   @Test
+  void detectsStallTimeoutThatIgnoresCommits() throws Exception {
+    assertTestFails(
+        "eachCommitRestartsTheStallTimeout",
+        "longest wait between two turns",
+        SHARD + "leader/EarlyDelivery.java",
+        Map.of("addedCount;\n    hasProgressed = true;", "addedCount;"));
+  }
+
+  @Test
   void detectsRejectedMessageThatStaysQueued() throws Exception {
     assertTestFails(
         "wrongPredictionHasNoEffectAndPausesEarlyDelivery",

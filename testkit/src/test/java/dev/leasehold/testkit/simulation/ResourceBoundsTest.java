@@ -87,7 +87,11 @@ class ResourceBoundsTest {
     startCluster(1);
     IntStream.range(0, 50).forEach(index -> callMethod("box/" + index, "startTicks", "{}"));
     shard.addCommitDelay(30 * Scheduler.MILLISECOND);
-    IntStream.range(0, 8).forEach(_ -> saveInClosedLoop());
+    // Staggered clients keep some saves uncommitted at all times.
+    for (int index = 0; index < 8; index++) {
+      saveInClosedLoop();
+      cluster.runFor(Duration.ofMillis(4));
+    }
     cluster.runFor(Duration.ofSeconds(1));
     long initialTickCount = sumTickNumbers();
     cluster.runFor(Duration.ofSeconds(4));
