@@ -44,7 +44,7 @@ class ResourceBoundsTest {
           broadcast(ctx, count) {
             ctx.send(Array.from({ length: count }, (_, index) => `box/${index}`), "receive", {});
           },
-          save(ctx, text) { ctx.state.text = text + ctx.state.count++; },
+          save(ctx, text) { ctx.state.text = String(ctx.state.count++ % 10).repeat(text.length); },
           async sleep(ctx) { await ctx.sleep(8000); },
           fail() { throw new Error("failed"); },
           sendFailures(ctx, count) {
@@ -87,11 +87,13 @@ class ResourceBoundsTest {
     startCluster(1);
     IntStream.range(0, 50).forEach(index -> callMethod("box/" + index, "startTicks", "{}"));
     shard.addCommitDelay(30 * Scheduler.MILLISECOND);
-    // Staggered clients keep some saves uncommitted at all times.
-    for (int index = 0; index < 8; index++) {
-      saveInClosedLoop();
-      cluster.runFor(Duration.ofMillis(4));
-    }
+    // Eight evenly staggered clients, so that several saves are uncommitted at all times.
+    cluster.scheduler.scheduleWhile(
+        4 * Scheduler.MILLISECOND,
+        () -> {
+          submitSave();
+          return true;
+        });
     cluster.runFor(Duration.ofSeconds(1));
     long initialTickCount = sumTickNumbers();
     cluster.runFor(Duration.ofSeconds(4));
@@ -179,14 +181,13 @@ class ResourceBoundsTest {
         .forEach(this::assertSuccess);
   }
 
-  private void saveInClosedLoop() {
+  private void submitSave() {
     cluster
         .submitCall("box/document", "save", createText(40_000))
         .thenAccept(
             reply -> {
               if (reply instanceof ObjectReply.Success) {
                 saveCount++;
-                saveInClosedLoop();
               }
             });
   }
