@@ -92,18 +92,9 @@ public final class ObjectBuilder {
     return object;
   }
 
-  /** Returns the layout that {@link #putJsonProperty} last reached by a key with this hash. */
-  @Nullable ObjectLayout predictSuccessor(int prefixHash) {
-    return layout == null ? null : layout.predictSuccessor(prefixHash);
-  }
-
-  /** As {@link #putProperty}, for a key that {@link #predictSuccessor} has missed. */
-  void putJsonProperty(String key, Object value) {
-    ObjectLayout previous = layout;
-    putProperty(key, value);
-    if (previous != null && layout != null && !layout.equals(previous)) {
-      previous.cacheSuccessor(layout);
-    }
+  /** Returns the layout that followed the current one most recently. */
+  @Nullable ObjectLayout predictSuccessor() {
+    return layout == null ? null : layout.lastSuccessor;
   }
 
   void appendProperty(ObjectLayout successor, Object value) {

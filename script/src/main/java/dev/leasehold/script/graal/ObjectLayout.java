@@ -7,7 +7,6 @@ import com.oracle.truffle.js.runtime.objects.JSAttributes;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.JSObjectUtil;
 import com.oracle.truffle.js.runtime.objects.JSOrdinaryObject.DefaultLayout;
-import dev.leasehold.script.state.JsonReader;
 import dev.leasehold.script.state.JsonWriter;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -49,8 +48,7 @@ public final class ObjectLayout {
   /** The layouts with one more key. */
   final Map<String, ObjectLayout> successors = new HashMap<>();
 
-  /** A direct-mapped cache of {@link #successors}, by the start of {@link #jsonKey}. */
-  private @Nullable ObjectLayout[] successorsByPrefix = new ObjectLayout[1];
+  @Nullable ObjectLayout lastSuccessor;
 
   private boolean hasTemplate;
 
@@ -65,20 +63,6 @@ public final class ObjectLayout {
     lastKey = keys.isEmpty() ? "" : keys.getLast();
     jsonKey = JsonWriter.encodeKey(lastKey);
     extensionLength = Math.max(0, keys.size() - FIELD_COUNT);
-  }
-
-  /** {@code prefixHash} is a result of {@link JsonReader#hashKeyPrefix}. */
-  @Nullable ObjectLayout predictSuccessor(int prefixHash) {
-    return successorsByPrefix[prefixHash & (successorsByPrefix.length - 1)];
-  }
-
-  void cacheSuccessor(ObjectLayout successor) {
-    if (successors.size() > 1 && successorsByPrefix.length < 4 * successors.size()) {
-      successorsByPrefix = new ObjectLayout[8 * Integer.highestOneBit(successors.size())];
-    }
-    successorsByPrefix[
-            JsonReader.hashKeyPrefix(successor.jsonKey, 0) & (successorsByPrefix.length - 1)] =
-        successor;
   }
 
   /** Returns storage for {@link #setValue}, which no script may see until {@link #finishObject}. */

@@ -115,6 +115,7 @@ public final class PlainObjects {
       successor = getSuccessor(layout, key);
       layoutCount++;
     }
+    layout.lastSuccessor = successor;
     return successor;
   }
 

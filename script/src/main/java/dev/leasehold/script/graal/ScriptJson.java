@@ -82,12 +82,12 @@ public final class ScriptJson {
       }
       ObjectBuilder builder = new ObjectBuilder(realm);
       do {
-        ObjectLayout predicted = builder.predictSuccessor(hashNextKeyPrefix());
+        ObjectLayout predicted = builder.predictSuccessor();
         if (predicted != null && skipBytes(predicted.jsonKey)) {
           builder.appendProperty(predicted, readEntry(predicted.lastKey, 0));
         } else {
           String key = readKey();
-          builder.putJsonProperty(key, readEntry(key, 0));
+          builder.putProperty(key, readEntry(key, 0));
         }
       } while (skipToken(','));
       requireToken('}');

@@ -125,17 +125,6 @@ public abstract class JsonReader {
     return true;
   }
 
-  /** Hashes the three bytes after a key's opening quote, which is at {@code offset}. */
-  public static int hashKeyPrefix(byte[] json, int offset) {
-    return offset + 3 < json.length
-        ? (json[offset + 1] * 31 + json[offset + 2]) * 31 + json[offset + 3]
-        : 0;
-  }
-
-  protected final int hashNextKeyPrefix() {
-    return hashKeyPrefix(json, position);
-  }
-
   protected final String readKey() {
     String key = readString();
     requireToken(':');

@@ -21,28 +21,7 @@ final class ActivationPrefetcher {
     for (Activation activation : group) {
       sum += (long) activation.objectId.length() + loadHeader(activation.mailbox);
     }
-    return sum + prefetchInputs(group) + prefetchLogs(group);
-  }
-
-  private static long prefetchInputs(Activation[] group) {
-    Input[] inputs = new Input[group.length];
-    int count = 0;
-    for (Activation activation : group) {
-      Input input = activation.mailbox.peek();
-      if (input != null) {
-        inputs[count++] = input;
-      }
-    }
-    int sum = 0;
-    for (int index = 0; index < count; index++) {
-      sum += loadHeader(inputs[index]);
-    }
-    for (int index = 0; index < count; index++) {
-      if (inputs[index] instanceof Input.FromObject input) {
-        sum += input.id().index() + loadHeader(input.sender()) + loadHeader(input.message());
-      }
-    }
-    return sum;
+    return sum + prefetchLogs(group);
   }
 
   private static long prefetchLogs(Activation[] group) {

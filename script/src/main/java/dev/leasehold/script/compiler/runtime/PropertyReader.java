@@ -76,16 +76,14 @@ public final class PropertyReader {
     if (entry == null) {
       return readGenerically(object);
     }
-    // All expressions share this code, so the jump table of a switch is often mispredicted.
-    if (entry.kind == STATE_SLOT) {
-      return ((RecordView) object).readSlot(entry.index);
-    } else if (entry.kind == LAYOUT_VALUE) {
-      return ObjectLayout.getValue(object, entry.index);
-    } else if (entry.kind == INHERITED_CONSTANT || object == entry.constantOwner) {
-      return entry.constant;
-    }
     return switch (entry.kind) {
-      case OWN_VALUE -> PlainObjects.readLocation(object, requireNonNull(entry.location));
+      case STATE_SLOT -> ((RecordView) object).readSlot(entry.index);
+      case LAYOUT_VALUE -> ObjectLayout.getValue(object, entry.index);
+      case INHERITED_CONSTANT -> entry.constant;
+      case OWN_VALUE ->
+          object == entry.constantOwner
+              ? entry.constant
+              : PlainObjects.readLocation(object, requireNonNull(entry.location));
       case COMPUTED -> ((PropertyProxy) entry.constant).get(object);
       case ARRAY_LENGTH -> Values.fromLong(JSArray.arrayGetLength(object));
       default -> readGenerically(object);
