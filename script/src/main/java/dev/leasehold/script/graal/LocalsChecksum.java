@@ -81,7 +81,7 @@ public final class LocalsChecksum {
       };
 
   private final Realm realm;
-  private final Map<Object, Integer> constantHashes = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Integer> constantHashes = new IdentityHashMap<>();
 
   public LocalsChecksum(Realm realm) {
     this.realm = realm;
