@@ -44,6 +44,7 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [The game's and the console's pages](game-and-console-pages.md)
 - [Call ID spellings, players' errors and tokens](gateway-access.md)
 - [Admission control at the gateway](gateway-admission.md)
+- [The gateway's cost per command](gateway-cost.md)
 - [Bursts of TLS connections](gateway-tls.md)
 - [Gateway: threads, outcomes and slow clients](gateway.md)
 - [Checking histories without a search](history-checking.md)
