@@ -1,5 +1,6 @@
 package dev.leasehold.transport;
 
+import org.jspecify.annotations.Nullable;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.Message;
 
@@ -18,9 +19,8 @@ public interface Link {
     source.writeMessages();
   }
 
-  /** Runs {@code task} on the link's thread, once that has read what is waiting in its sockets. */
-  default void executeAfterReads(Runnable task) {
-    task.run();
+  /** At a leader's end, returns the loop of the link's connection. */
+default @Nullable EventLoop getLoop() { return null;
   }
 
   /** See {@link Connection#getUnsentBytes}. Returns 0 except at a leader's end. */

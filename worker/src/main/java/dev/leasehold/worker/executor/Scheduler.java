@@ -27,6 +27,10 @@ final class Scheduler {
   private static final int INPUT_TO_WAKE_TIME_RATIO = 6;
   private static final long MAX_WAKE_DELAY_NANOS = 1_000_000_000L;
 
+  
+  /** Without credit, an object still ticks this often, so it never counts as stopped. */
+  private static final long MAX_CREDIT_WAIT_NANOS = 8_000_000_000L;
+
   private static final long ALARM_INTERVAL_NANOS = 8_000_000;
   private static final int BURST_ALARM_COUNT = 16;
 
@@ -53,7 +57,7 @@ final class Scheduler {
   private Runnable flushOutput = () -> {};
 
   /**
-   * Whether ticks and timers may use idle time. Overdue ones would otherwise flood a store that is
+   * Whether ticks and timers may run. Overdue ones would otherwise flood a store that is
    * behind.
    */
   private BooleanSupplier hasTickCredit = () -> true;
@@ -174,7 +178,7 @@ final class Scheduler {
 
     current.runInputs(withInput);
     long inputNanos = getCostNanos(startNanos);
-    recoveryCreditNanos = runQueueFor(recoveryQueue, recoveryCreditNanos + inputNanos, current);
+    runRecoveryShare(inputNanos, current);
     runWakeShare(inputNanos, current);
   }
 
@@ -194,32 +198,38 @@ final class Scheduler {
     if (!recoveryQueue.isEmpty()) {
       visitWoken(recoveryQueue.removeFirst(), current);
     }
-    if (!wakeQueue.isEmpty() && hasTickCredit.getAsBoolean()) {
+    if (canWakeNext()) {
       visitWoken(wakeQueue.removeFirst(), current);
     }
   }
 
   /** Shares time, not visits: one visit to a hot object lasts as long as dozens of ticks. */
   private void runWakeShare(long inputNanos, Tasks current) {
-    if (wakeQueue.isEmpty()) {
-      wakeCreditNanos = 0;
-      return;
-    }
-    boolean isLate =
-        clock.getNanoTime() - wakeQueue.getFirst().getWokenAtNanos() > MAX_WAKE_DELAY_NANOS;
-    wakeCreditNanos +=
-        isLate && hasTickCredit.getAsBoolean() ? inputNanos : inputNanos / INPUT_TO_WAKE_TIME_RATIO;
-    wakeCreditNanos = runQueueFor(wakeQueue, wakeCreditNanos, current);
+    if (!canWakeNext()) { wakeCreditNanos = 0; return; }
+    wakeCreditNanos += getWakeDelayNanos() > MAX_WAKE_DELAY_NANOS ? inputNanos : inputNanos / INPUT_TO_WAKE_TIME_RATIO;
+    while (wakeCreditNanos > 0 && canWakeNext()) { wakeCreditNanos -= visitFirst(wakeQueue, current); }
+    wakeCreditNanos = Math.min(wakeCreditNanos, 0);
   }
 
-  /** Returns the remaining credit, which is never positive. */
-  private long runQueueFor(RunQueue queue, long creditNanos, Tasks current) {
-    while (creditNanos > 0 && !queue.isEmpty()) {
-      long startNanos = clock.getNanoTime();
-      visitWoken(queue.removeFirst(), current);
-      creditNanos -= getCostNanos(startNanos);
-    }
-    return Math.min(creditNanos, 0);
+  private boolean canWakeNext() {
+    return !wakeQueue.isEmpty() && (hasTickCredit.getAsBoolean() || getWakeDelayNanos() > MAX_CREDIT_WAIT_NANOS);
+  }
+
+  private long getWakeDelayNanos() {
+    return clock.getNanoTime() - wakeQueue.getFirst().getWokenAtNanos();
+  }
+
+  private void runRecoveryShare(long inputNanos, Tasks current) {
+    recoveryCreditNanos += inputNanos;
+    while (recoveryCreditNanos > 0 && !recoveryQueue.isEmpty()) { recoveryCreditNanos -= visitFirst(recoveryQueue, current); }
+    recoveryCreditNanos = Math.min(recoveryCreditNanos, 0);
+  }
+
+  /** Returns the cost of the visit, in nanoseconds. */
+  private long visitFirst(RunQueue queue, Tasks current) {
+    long startNanos = clock.getNanoTime();
+    visitWoken(queue.removeFirst(), current);
+    return getCostNanos(startNanos);
   }
 
   private long getCostNanos(long startNanos) {
@@ -233,7 +243,7 @@ final class Scheduler {
 
   private boolean hasWork() {
     return hasPendingInputs()
-        || (!wakeQueue.isEmpty() && hasTickCredit.getAsBoolean())
+        || canWakeNext()
         || !recoveryQueue.isEmpty();
   }
 

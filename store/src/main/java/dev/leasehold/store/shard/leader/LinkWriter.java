@@ -9,13 +9,12 @@ import dev.leasehold.transport.FrameSource;
 import dev.leasehold.transport.Link;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Merges the items of an {@link OutboundQueue} into messages, in order, on the link's socket
  * thread.
  */
-final class LinkWriter implements FrameSource, OutboundQueue.ItemConsumer {
+final class LinkWriter implements FrameSource {
   /** The item whose number is that of a committed batch. */
   static final Object ACKNOWLEDGEMENT = new Object();
 
@@ -23,35 +22,40 @@ final class LinkWriter implements FrameSource, OutboundQueue.ItemConsumer {
   private static final int ITEM_OVERHEAD_BYTES = 32;
 
   private final Link link;
-  private final OutboundQueue queue;
-  private final AtomicBoolean isRequested = new AtomicBoolean();
+  private final Runnable takeItems;
   private final List<Delivery> deliveries = new ArrayList<>();
   private final List<GatewayMessage.CallResponse> responses = new ArrayList<>();
   private final List<GatewayMessage.Event> events = new ArrayList<>();
   private long committedBatchNumber;
   private long mergedBytes;
 
-  LinkWriter(Link link, OutboundQueue queue) {
+  private boolean isFrameRequested;
+
+  /** {@code takeItems} passes this writer the items that are waiting for it. */
+  LinkWriter(Link link, Runnable takeItems) {
     this.link = link;
-    this.queue = queue;
+    this.takeItems = takeItems;
   }
 
-  /** Sends the published items with the link's next frame. Callable from any thread. */
+  /** Returns true for a frame's first item. The caller must then call {@link #requestFrame}. */
+  boolean tryBeginFrame() {
+    boolean wasRequested = isFrameRequested;
+    isFrameRequested = true;
+    return !wasRequested;
+  }
+
   void requestFrame() {
-    if (!isRequested.get() && !isRequested.getAndSet(true)) {
-      link.requestFrame(this);
-    }
+    link.requestFrame(this);
   }
 
   @Override
   public void writeMessages() {
-    isRequested.set(false);
-    queue.takeItems(this);
+    takeItems.run();
+    isFrameRequested = false;
     sendMergedItems();
   }
 
-  @Override
-  public void acceptItem(Object item, long number, int index) {
+  void addItem(Object item, long number, int index) {
     if (item instanceof MessageBatch batch) {
       deliveries.add(
           new Delivery.ObjectMessage(

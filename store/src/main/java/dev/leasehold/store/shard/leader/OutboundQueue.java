@@ -1,72 +1,132 @@
 package dev.leasehold.store.shard.leader;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import dev.leasehold.transport.EventLoop;
+import dev.leasehold.transport.Link;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
-import org.jspecify.annotations.Nullable;
-
 /**
- * Passes items from the sequencer to one socket thread. An item is a reference and two numbers, so
- * adding a message allocates nothing of its own.
+ * Passes the items of all links of one socket thread from the sequencer to that thread. With a queue for each link, the sequencer would write to a cold cache line for each item. An item is two references and two numbers, so adding a message allocates nothing of its own.
  */
-final class OutboundQueue {
+final class OutboundQueue extends LeaderTerm.BufferedOutput {
   private static final int CHUNK_SIZE = 64;
 
+  /** A socket thread that has taken this many items at once polls, and the sequencer need not wake it. */
+  private static final int MIN_POLLING_ITEM_COUNT = 16;
+
+  private static final long POLL_INTERVAL_NANOS = 1_000_000;
+
+  private final Consumer<OutboundQueue> requestFlush;
+  private final Reader reader;
   private Chunk lastChunk = new Chunk();
   private long addedCount;
-  private volatile long publishedCount;
-
-  /** A separate object, so that the two threads write to different cache lines. */
-  private final Cursor reader = new Cursor(lastChunk);
-
-  interface ItemConsumer {
-    void acceptItem(Object item, long number, int index);
-  }
 
   private static final class Chunk {
-    final @Nullable Object[] items = new Object[CHUNK_SIZE];
+    final @Nullable Object[] references = new Object[2 * CHUNK_SIZE];
     final long[] numbers = new long[2 * CHUNK_SIZE];
     @Nullable Chunk next;
   }
 
-  private static final class Cursor {
-    Chunk chunk;
-    long takenCount;
-
-    Cursor(Chunk chunk) {
-      this.chunk = chunk;
-    }
+  OutboundQueue(EventLoop socketLoop, Consumer<OutboundQueue> requestFlush) {
+    this.requestFlush = requestFlush;
+    reader = new Reader(socketLoop, lastChunk);
   }
 
-  void addItem(Object item, long number, int index) {
+  LinkWriter createWriter(Link link) {
+    return new LinkWriter(link, reader::takeItems);
+  }
+
+  void addItem(LinkWriter writer, Object item, long number, int index) {
     int slot = (int) addedCount++ & (CHUNK_SIZE - 1);
     Chunk chunk = lastChunk;
-    chunk.items[slot] = item;
+    chunk.references[2 * slot] = writer;
+    chunk.references[2 * slot + 1] = item;
     chunk.numbers[2 * slot] = number;
     chunk.numbers[2 * slot + 1] = index;
     if (slot == CHUNK_SIZE - 1) {
       lastChunk = new Chunk();
       chunk.next = lastChunk;
     }
+    requestFlush.accept(this);
   }
 
   /** Lets the socket thread take the items that were added so far. */
-  void publishItems() {
-    publishedCount = addedCount;
+  @Override
+  void flush() {
+    reader.publishedCount = addedCount;
+    reader.schedulePoll();
   }
 
-  /** Removes the published items. Runs on the socket thread. */
-  void takeItems(ItemConsumer consumer) {
-    for (long end = publishedCount; reader.takenCount < end; ) {
-      int slot = (int) reader.takenCount++ & (CHUNK_SIZE - 1);
-      Chunk chunk = reader.chunk;
-      Object item = requireNonNull(chunk.items[slot]);
-      chunk.items[slot] = null;
-      if (slot == CHUNK_SIZE - 1) {
-        reader.chunk = requireNonNull(chunk.next);
-        // A chunk in the old generation would otherwise keep all later ones alive.
-        chunk.next = null;
+  /** The socket thread's end. */
+  private static final class Reader {
+    private final EventLoop loop;
+    private final AtomicBoolean isScheduled = new AtomicBoolean();
+    private final Runnable pollTask = this::pollItems;
+    private volatile long publishedCount;
+    private Chunk firstChunk;
+    private long takenCount;
+    private long polledCount;
+    private boolean isTaking;
+
+    Reader(EventLoop loop, Chunk firstChunk) {
+      this.loop = loop;
+      this.firstChunk = firstChunk;
+    }
+
+    /** Callable from any thread. */
+    void schedulePoll() {
+      if (!isScheduled.get() && !isScheduled.getAndSet(true)) {
+        loop.execute(pollTask);
       }
-      consumer.acceptItem(item, chunk.numbers[2 * slot], (int) chunk.numbers[2 * slot + 1]);
+    }
+
+    private void pollItems() {
+      takeItems();
+      boolean isBusy = takenCount - polledCount >= MIN_POLLING_ITEM_COUNT;
+      polledCount = takenCount;
+      if (isBusy) {
+        loop.schedule(POLL_INTERVAL_NANOS, pollTask);
+        return;
+      }
+      Arrays.fill(firstChunk.references, 0, 2 * ((int) takenCount & (CHUNK_SIZE - 1)), null); isScheduled.set(false);
+      if (takenCount < publishedCount) {
+        schedulePoll();
+      }
+    }
+
+    /** Gives the published items to their writers. A writer may call this in turn. */
+    void takeItems() {
+      long end = publishedCount;
+      if (isTaking || takenCount == end) {
+        return;
+      }
+      isTaking = true;
+      List<LinkWriter> startedWriters = new ArrayList<>();
+      Chunk chunk = firstChunk;
+      for (long position = takenCount; position < end; position++) {
+        int slot = (int) position & (CHUNK_SIZE - 1);
+        LinkWriter writer = (LinkWriter) requireNonNull(chunk.references[2 * slot]);
+        if (writer.tryBeginFrame()) {
+          startedWriters.add(writer);
+        }
+        writer.addItem(requireNonNull(chunk.references[2 * slot + 1]), chunk.numbers[2 * slot], (int) chunk.numbers[2 * slot + 1]);
+        if (slot == CHUNK_SIZE - 1) {
+          Chunk next = requireNonNull(chunk.next);
+          // A chunk in the old generation would otherwise keep all later ones alive.
+          chunk.next = null;
+          chunk = next;
+        }
+      }
+      
+      firstChunk = chunk;
+      takenCount = end;
+      startedWriters.forEach(LinkWriter::requestFrame);
+      isTaking = false;
     }
   }
 }

@@ -29,9 +29,7 @@ class LinkWriterTest {
   private Runnable sendListener = () -> {};
   private long unsentBytes;
   private boolean isClosed;
-  private final ClientLink link =
-      new ClientLink(
-          new Link() {
+  private final Link socketLink = new Link() {
             @Override
             public void send(Message message) {
               sent.add(Frame.CODEC.decode(Frame.CODEC.encode(new Frame(0, 1, message))).message());
@@ -52,13 +50,15 @@ class LinkWriterTest {
             public void closeConnection() {
               isClosed = true;
             }
-          },
-          _ -> {});
+          };
+private final InlineLoop inlineLoop = new InlineLoop();
+private OutboundQueue queue = new OutboundQueue(inlineLoop, _ -> {});
+private ClientLink link = new ClientLink(socketLink, queue);
 
   @Test
   void passesEveryItemInOrderToAnotherThread() throws Exception {
     try (NettyEventLoop loop = new NettyEventLoop("socket")) {
-      socketThread = loop;
+      socketThread = loop; queue = new OutboundQueue(loop, _ -> {}); link = new ClientLink(socketLink, queue);
       for (int id = 1; id <= 210_000; id++) {
         link.sendDelivery(
             epoch ->
@@ -67,7 +67,7 @@ class LinkWriterTest {
             id,
             0);
         if (id % 7 == 0) {
-          link.flush();
+          queue.flush();
         }
       }
       for (long expectedId = 1; expectedId <= 210_000; ) {
@@ -82,7 +82,7 @@ class LinkWriterTest {
   void requestsOneFrameAndWritesOnlyFlushedItems() {
     for (int id = 1; id <= 2; id++) {
       sendResponse(id, 0);
-      link.flush();
+      queue.flush();
     }
     sendResponse(3, 0);
     writeFrame();
@@ -92,22 +92,33 @@ class LinkWriterTest {
   @Test
   void flushDuringAWriteRequestsAnotherFrame() {
     sendResponse(1, 0);
-    link.flush();
+    queue.flush();
     sendResponse(2, 0);
-    sendListener = link::flush;
-    writeFrame();
+    sendListener = queue::flush; inlineLoop.executor = inlineLoop.timers::add; writeFrame(); inlineLoop.timers.removeFirst().run();
     writeFrame();
     assertThat(listResponseCounts()).containsExactly(1, 1);
   }
 
-  @Test
-  void mergesNothingAcrossAnotherMessage() {
+  @Test void busyThreadPollsUntilTheQueueIsIdle() {
+ IntStream.range(0, 100).forEach(id -> sendResponse(id, 0));
+ queue.flush();
+ writeFrame();
+ sendResponse(100, 0);
+ queue.flush();
+ assertThat(frameTasks).isEmpty();
+ inlineLoop.timers.removeFirst().run();
+ writeFrame();
+ assertThat(inlineLoop.timers).isEmpty();
+ assertThat(listResponseCounts()).containsExactly(100, 1);
+}
+
+@Test void mergesNothingAcrossAnotherMessage() {
     Message outage = new WorkerMessage.ChannelOutage(1);
     link.sendAcknowledgement(1);
     link.sendAcknowledgement(2);
     link.send(outage);
     link.sendAcknowledgement(3);
-    link.flush();
+    queue.flush();
     writeFrame();
     assertThat(sent)
         .containsExactly(
@@ -119,7 +130,7 @@ class LinkWriterTest {
   @Test
   void splitsLargeOutputIntoSeveralMessages() {
     IntStream.range(0, 3).forEach(id -> sendResponse(id, 4 << 20));
-    link.flush();
+    queue.flush();
     writeFrame();
     assertThat(listResponseCounts()).containsExactly(1, 1, 1);
   }
@@ -128,11 +139,11 @@ class LinkWriterTest {
   void onlyEventsCloseAConnectionThatIsNotRead() {
     unsentBytes = ClientLink.MAX_UNSENT_BYTES + 1;
     sendResponse(1, 0);
-    link.flush();
+    queue.flush();
     writeFrame();
     assertThat(isClosed).isFalse();
     link.sendEvent(new GatewayMessage.Event("box/1", 1, new byte[1]));
-    link.flush();
+    queue.flush();
     writeFrame();
     assertThat(isClosed).isTrue();
   }
