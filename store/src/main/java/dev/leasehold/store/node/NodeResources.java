@@ -1,5 +1,6 @@
 package dev.leasehold.store.node;
 
+import java.util.concurrent.ThreadFactory;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.storage.DatabaseOptions;
 import dev.leasehold.transport.netty.NettyEventLoop;
@@ -27,7 +28,9 @@ public final class NodeResources implements AutoCloseable {
   /** This many parse and encode more than a sequencer can apply. */
   private static final int CLIENT_LOOPS_PER_SHARD = 6;
 
-  private final DatabaseOptions databaseOptions = new DatabaseOptions();
+  private static final int SEQUENCER_NICE_VALUE = -10;
+
+private final DatabaseOptions databaseOptions = new DatabaseOptions();
   private final NettyEventLoop peerLoop;
   private final NettyEventLoop probeLoop;
   private final NettyEventLoop controlLoop;
@@ -52,7 +55,8 @@ public final class NodeResources implements AutoCloseable {
     for (int index = 0; index < Math.clamp(processorCount / 2, 1, shardCount); index++) {
       groupLoops.add(new NettyEventLoop("store-group-" + index, errorHandler));
     }
-    controlLoop = new NettyEventLoop("store-control", errorHandler);
+    groupLoops.forEach(loop -> loop.execute(NodeResources::raisePriority));
+controlLoop = new NettyEventLoop("store-control", errorHandler);
     clientLoops =
         IntStream.range(0, Math.clamp(processorCount / 2, 1, CLIENT_LOOPS_PER_SHARD * shardCount))
             .mapToObj(
@@ -67,7 +71,7 @@ public final class NodeResources implements AutoCloseable {
             30,
             TimeUnit.SECONDS,
             new SynchronousQueue<>(),
-            Thread.ofPlatform().name("store-blocking-", 0).daemon().factory(),
+            withNormalPriority(Thread.ofPlatform().name("store-blocking-", 0).daemon().factory()),
             new ThreadPoolExecutor.DiscardPolicy());
 
     int readerCount = Math.clamp(processorCount / 2, 2, 8);
@@ -78,15 +82,23 @@ public final class NodeResources implements AutoCloseable {
             0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform()
-                .name("store-reader-", 0)
-                .daemon()
-                .uncaughtExceptionHandler((_, error) -> errorHandler.accept(error))
-                .factory(),
+            withNormalPriority(Thread.ofPlatform().name("store-reader-", 0).daemon().uncaughtExceptionHandler((_, error) -> errorHandler.accept(error)).factory()),
             new ThreadPoolExecutor.DiscardPolicy());
   }
 
-  DatabaseOptions getDatabaseOptions() {
+  /** On a busy machine, the threads that a sequencer wakes would take a third of its time. */
+private static void raisePriority() {
+  if (!ThreadPriority.trySetNiceValue(SEQUENCER_NICE_VALUE)) {
+    LOGGER.info("The sequencer runs at normal priority; the process may not set nice value {}", SEQUENCER_NICE_VALUE);
+  }
+}
+
+/** A thread would otherwise inherit the priority of the sequencer that starts it. */
+private static ThreadFactory withNormalPriority(ThreadFactory factory) {
+  return task -> factory.newThread(() -> { ThreadPriority.trySetNiceValue(0); task.run(); });
+}
+
+DatabaseOptions getDatabaseOptions() {
     return databaseOptions;
   }
 

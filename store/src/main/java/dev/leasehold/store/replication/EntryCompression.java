@@ -41,7 +41,7 @@ final class EntryCompression {
     ZstdCompressCtx compressor =
         Objects.requireNonNullElseGet(
             COMPRESSORS.poll(),
-            () -> new ZstdCompressCtx().setLevel(Integer.getInteger("trial.entryLevel", 1)));
+            () -> new ZstdCompressCtx().setLevel(1));
     byte[] stored = compressor.compress(entry);
     COMPRESSORS.add(compressor);
     return stored;

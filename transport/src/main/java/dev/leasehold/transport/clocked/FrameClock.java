@@ -21,23 +21,23 @@ public final class FrameClock {
   private static final long UPDATE_INTERVAL_NANOS = 20_000_000;
 
   /** Up to this rate, frames cost too little to be delayed. */
-  private static final int IDLE_FRAMES_PER_SECOND = Integer.getInteger("trial.idleRate", 4_000);
+  private static final int IDLE_FRAMES_PER_SECOND = 4_000;
 
   /** Above that rate, the period grows to at least this, which is less than a commit takes. */
   private static final long BUSY_PERIOD_NANOS =
-      Integer.getInteger("trial.busyMicros", 2_000) * 1000L;
+      2_000_000;
 
   private static final long MAX_PERIOD_NANOS = 100_000_000;
   private static final long MIN_STEP_NANOS = 20_000;
-  private static final int PERIOD_PER_DELAY = Integer.getInteger("trial.periodPerDelay", 3);
+  private static final int PERIOD_PER_DELAY = 3;
   private static final int STEP_DIVISOR = 10;
 
   /** No permit is given while a sequencer is this far behind, which bounds its queue. */
   private static final long MAX_SEQUENCER_DELAY_NANOS = 100_000_000;
 
-  /** A queueing delay above this, at two updates in a row, is congestion. */
+  /** A sequencer's delay above this, at two updates in a row, is congestion. */
   private static final long CONGESTION_DELAY_NANOS =
-      Integer.getInteger("trial.congestionMillis", 10) * 1_000_000L;
+      Integer.getInteger("trial.congestionMillis", 20) * 1_000_000L;
 
   private final LongSupplier nanoClock;
   private final List<DelayProbe> probes = new CopyOnWriteArrayList<>();
@@ -47,7 +47,7 @@ public final class FrameClock {
   /** The number of round trips with a high queueing delay, minus the number of the others. */
   private final LongAdder delayBalance = new LongAdder();
 
-  /** As {@link #delayBalance}, for {@link #CONGESTION_DELAY_NANOS}. */
+  /** As {@link #delayBalance}, for delays that even the longest period leaves. */
   private final LongAdder congestionBalance = new LongAdder();
 
   private volatile int congestedUpdateCount;
@@ -124,7 +124,7 @@ public final class FrameClock {
   void countReceivedFrame(long delayNanos) {
     receivedCount.increment();
     delayBalance.add(PERIOD_PER_DELAY * delayNanos > periodNanos ? 1 : -1);
-    congestionBalance.add(delayNanos > CONGESTION_DELAY_NANOS ? 1 : -1);
+    congestionBalance.add(PERIOD_PER_DELAY * delayNanos > MAX_PERIOD_NANOS ? 1 : -1);
   }
 
   /** Returns whether the frame carries a permit. */

@@ -1,5 +1,7 @@
 package dev.leasehold.transport.netty;
+import io.netty.util.concurrent.FastThreadLocal;
 
+import org.jspecify.annotations.Nullable;
 import com.github.luben.zstd.EndDirective;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
@@ -16,7 +18,7 @@ import java.util.function.BooleanSupplier;
  * afresh.
  */
 final class StreamCompression extends ChannelDuplexHandler {
-  /** A store node has two windows for each worker, and they should fit its cache. */
+  /** A store node has a window for each worker, and they should fit its cache. */
   private static final int WINDOW_LOG = 15;
 
   private static final int HASH_LOG = 12;
@@ -24,36 +26,47 @@ final class StreamCompression extends ChannelDuplexHandler {
   private static final int MIN_OUTPUT_BYTES = 256;
   private static final int USUAL_RATIO = 6;
 
-  private final ZstdCompressCtx compressor =
-      new ZstdCompressCtx()
-          .setLevel(1)
-          .setWindowLog(WINDOW_LOG)
-          .setHashLog(HASH_LOG)
-          .setMinMatch(5);
+  private static final FastThreadLocal<ZstdCompressCtx> SHARED_COMPRESSORS = new FastThreadLocal<>() {
+    @Override protected ZstdCompressCtx initialValue() { return createCompressor(); }
+
+    @Override protected void onRemoval(ZstdCompressCtx compressor) { compressor.close(); }
+  };
+
+  private final @Nullable ZstdCompressCtx ownCompressor;
   private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx().setLongMax(WINDOW_LOG);
   private final BooleanSupplier isClosed;
 
-  /** {@code isClosed} stops decompression at once; the channel itself closes in a later task. */
-  StreamCompression(BooleanSupplier isClosed) {
+  /**
+   * @param keepsHistory false compresses each write by itself, with the thread's context. That is for a thread with many connections, whose own contexts would be cold at each write.
+   * @param isClosed stops decompression at once; the channel itself closes in a later task
+   */
+  StreamCompression(boolean keepsHistory, BooleanSupplier isClosed) {
     this.isClosed = isClosed;
+    ownCompressor = keepsHistory ? createCompressor() : null;
+  }
+
+  private static ZstdCompressCtx createCompressor() {
+    return new ZstdCompressCtx().setLevel(1).setWindowLog(WINDOW_LOG).setHashLog(HASH_LOG).setMinMatch(5);
   }
 
   @Override
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-    ByteBuf input = (ByteBuf) message;
-    ByteBuf output = context.alloc().directBuffer(MIN_OUTPUT_BYTES + input.readableBytes() / 2);
+    ZstdCompressCtx compressor = ownCompressor == null ? SHARED_COMPRESSORS.get() : ownCompressor;
+EndDirective directive = ownCompressor == null ? EndDirective.END : EndDirective.FLUSH;
+ByteBuf input = (ByteBuf) message; ByteBuf output = context.alloc().directBuffer(MIN_OUTPUT_BYTES + input.readableBytes() / 2);
     try {
       ByteBuffer source = input.nioBuffer();
       for (boolean isFlushed = false; !isFlushed; ) {
         ByteBuffer target =
             toWritable(output.ensureWritable(MIN_OUTPUT_BYTES + output.readableBytes()));
         isFlushed =
-            compressor.compressByteBufferStream(target, source, EndDirective.FLUSH)
+            compressor.compressByteBufferStream(target, source, directive)
                 && !source.hasRemaining();
         output.writerIndex(output.capacity() - target.remaining());
       }
-      context.write(output.retain(), promise);
-    } finally {
+      context.write(output.retain(), promise); } catch (RuntimeException | Error error) {
+// The rest of this write must not reach another connection.
+SHARED_COMPRESSORS.remove(); throw error; } finally {
       input.release();
       output.release();
     }
@@ -94,8 +107,7 @@ final class StreamCompression extends ChannelDuplexHandler {
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
-    compressor.close();
-    decompressor.close();
+    if (ownCompressor != null) { ownCompressor.close(); } decompressor.close();
   }
 
   private static ByteBuffer toWritable(ByteBuf buffer) {

@@ -89,7 +89,7 @@ class StreamCompressionTest {
     channel
         .pipeline()
         .addLast(
-            new StreamCompression(
+            new StreamCompression(/* keepsHistory= */ true,
                 () -> closesAfterFirstOutput && !channel.inboundMessages().isEmpty()));
     return channel;
   }
