@@ -1,4 +1,6 @@
 package dev.leasehold.store.storage;
+import org.rocksdb.Priority;
+import org.rocksdb.Env;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -54,6 +56,8 @@ public final class DatabaseOptions implements AutoCloseable {
       try {
         NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
         RocksDB.loadLibrary();
+// Compactions yield the CPU to the threads that a commit waits for.
+Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
       } finally {
         DurableFiles.deleteRecursively(directory);
       }

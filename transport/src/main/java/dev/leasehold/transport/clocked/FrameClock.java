@@ -37,7 +37,7 @@ public final class FrameClock {
 
   /** A sequencer's delay above this, at two updates in a row, is congestion. */
   private static final long CONGESTION_DELAY_NANOS =
-      Integer.getInteger("trial.congestionMillis", 20) * 1_000_000L;
+      20_000_000;
 
   private final LongSupplier nanoClock;
   private final List<DelayProbe> probes = new CopyOnWriteArrayList<>();
@@ -78,7 +78,7 @@ public final class FrameClock {
       }
       // A result from before an idle period says nothing.
       long latestNanos =
-          nowNanos - startNanos - delayNanos > 2 * UPDATE_INTERVAL_NANOS ? 0 : delayNanos;
+          nowNanos - startNanos - delayNanos > 2 * (UPDATE_INTERVAL_NANOS + delayNanos) ? 0 : delayNanos;
       isWaiting = true;
       startNanos = nowNanos;
       sequencer.execute(

@@ -14,7 +14,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 final class TickCredit {
   private static final double MIN_WINDOW = 2;
   private static final double IDLE_WINDOW = 32;
-  private static final double CONGESTION_FACTOR = 0.75;
+  private static final double CONGESTION_FACTOR = 0.8;
   private static final double GROWTH_FACTOR = 1.2;
   private static final double UNUSED_FACTOR = 0.98;
 
