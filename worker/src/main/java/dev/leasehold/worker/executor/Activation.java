@@ -66,7 +66,7 @@ final class Activation extends SchedulerEntry {
   private int releaseNumber;
   private Existence existence;
   private boolean isTicking;
-  private boolean isFreshImport;
+  private boolean isFreshImport; private boolean hasRecordedOpenWork;
 
   // Kept current only during a quarantine, for the records of an object whose log is unusable.
   private int storedStatusFlags;
@@ -120,7 +120,7 @@ final class Activation extends SchedulerEntry {
     releaseNumber = header.release();
     existence = decodeExistence(header.flags());
     isTicking = (header.flags() & ObjectFlags.TICKING) != 0;
-    isFreshImport = exists() && releaseNumber == 0;
+    isFreshImport = exists() && releaseNumber == 0; hasRecordedOpenWork = (header.flags() & ObjectFlags.OPEN_WORK) != 0;
     recovery = CrashLoopDetector.createRecovery(header);
     tickNotBeforeNanos = nowNanos;
     outageGraceEndNanos = nowNanos;
@@ -247,7 +247,7 @@ final class Activation extends SchedulerEntry {
       storedStatusFlags = flags & ObjectFlags.STATUS_MASK;
       storedWakeTimeMillis = wakeTimeMillis;
     }
-    isFreshImport &= !getLog().hasOpenWork();
+    hasRecordedOpenWork = getLog().hasOpenWork(); isFreshImport &= !hasRecordedOpenWork;
     return ++recordVersion;
   }
 
@@ -265,7 +265,10 @@ final class Activation extends SchedulerEntry {
         | (recovery == null ? 0 : recovery.getRecordFlags());
   }
 
-  long getRecordVersion() {
+  /** Returns whether the latest record left a handler or an exchange open. */
+boolean hasRecordedOpenWork() { return hasRecordedOpenWork; }
+
+long getRecordVersion() {
     return recordVersion;
   }
 

@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Shares the executor's thread among activations.
  *
  * <p>Activations wait in four round-robin queues. Those whose only inputs are clients' commands
- * yield to those with messages, so that work that has begun finishes first. Those that are loading
- * get as much time as those with inputs. Those with inputs come before those with a due tick or
+ * yield to those with messages, so that work that has begun finishes first. Those that are loading, or have a handler or exchange to resume, get as much time as those with inputs. Those with inputs come before those with a due tick or
  * timer, because a tick begins more work and can catch up later. Once ticks have waited too long,
  * ticks and inputs get equal time. See journal/executor-scheduling.md.
  *
@@ -51,7 +50,7 @@ final class Scheduler {
   private final RunQueue inputQueue = new RunQueue();
   private final RunQueue commandQueue = new RunQueue();
   private final RunQueue wakeQueue = new RunQueue();
-  private final RunQueue recoveryQueue = new RunQueue();
+  private final RunQueue resumeQueue = new RunQueue();
   private final Runnable slice = this::runSlice;
   private @Nullable Tasks tasks;
   private Runnable flushOutput = () -> {};
@@ -67,7 +66,7 @@ final class Scheduler {
   private long alarmTimeMillis = TimerWheel.NEVER;
   private int inputVisitCount;
   private long wakeCreditNanos;
-  private long recoveryCreditNanos;
+  private long resumeCreditNanos;
 
   private long busySinceNanos;
   private long busyNanos;
@@ -109,7 +108,8 @@ final class Scheduler {
 
   void wakeNow(Activation activation) {
     if (activation.enterWakeQueue(clock.getNanoTime())) {
-      (activation.isLoaded() ? wakeQueue : recoveryQueue).addLast(activation);
+      boolean beginsChain = activation.isLoaded() && !activation.hasRecordedOpenWork();
+(beginsChain ? wakeQueue : resumeQueue).addLast(activation);
       requestSlice();
     }
   }
@@ -178,7 +178,7 @@ final class Scheduler {
 
     current.runInputs(withInput);
     long inputNanos = getCostNanos(startNanos);
-    runRecoveryShare(inputNanos, current);
+    runResumeShare(inputNanos, current);
     runWakeShare(inputNanos, current);
   }
 
@@ -195,8 +195,8 @@ final class Scheduler {
   }
 
   private void runWithoutInputs(Tasks current) {
-    if (!recoveryQueue.isEmpty()) {
-      visitWoken(recoveryQueue.removeFirst(), current);
+    if (!resumeQueue.isEmpty()) {
+      visitWoken(resumeQueue.removeFirst(), current);
     }
     if (canWakeNext()) {
       visitWoken(wakeQueue.removeFirst(), current);
@@ -219,10 +219,10 @@ final class Scheduler {
     return clock.getNanoTime() - wakeQueue.getFirst().getWokenAtNanos();
   }
 
-  private void runRecoveryShare(long inputNanos, Tasks current) {
-    recoveryCreditNanos += inputNanos;
-    while (recoveryCreditNanos > 0 && !recoveryQueue.isEmpty()) { recoveryCreditNanos -= visitFirst(recoveryQueue, current); }
-    recoveryCreditNanos = Math.min(recoveryCreditNanos, 0);
+  private void runResumeShare(long inputNanos, Tasks current) {
+    resumeCreditNanos += inputNanos;
+    while (resumeCreditNanos > 0 && !resumeQueue.isEmpty()) { resumeCreditNanos -= visitFirst(resumeQueue, current); }
+    resumeCreditNanos = Math.min(resumeCreditNanos, 0);
   }
 
   /** Returns the cost of the visit, in nanoseconds. */
@@ -244,7 +244,7 @@ final class Scheduler {
   private boolean hasWork() {
     return hasPendingInputs()
         || canWakeNext()
-        || !recoveryQueue.isEmpty();
+        || !resumeQueue.isEmpty();
   }
 
   private void setAlarm() {
