@@ -20,10 +20,11 @@ class TickThrottlingTest {
       export default defineObject({
         tickIntervalMs: 1000,
         init: () => ({ count: 0 }),
-        tick(ctx) {
+        async tick(ctx) {
+          await ctx.call("box/0", "start");
           ctx.state.count++;
         },
-        methods: { start() {} },
+        methods: { start() {}, sleep: (ctx) => ctx.sleep(100) },
         queries: { getCount: (ctx) => ctx.state.count },
       });
       """;
@@ -50,6 +51,10 @@ class TickThrottlingTest {
     List<Long> tickCounts = IntStream.range(0, OBJECT_COUNT).mapToObj(index -> counts.get(index) - initialCounts.get(index)).toList();
     assertThat(Collections.max(tickCounts)).as("most ticks of an object").isLessThanOrEqualTo(3);
     assertThat(Collections.min(tickCounts)).as("fewest ticks of an object").isPositive();
+
+    long sleepStartMicros = cluster.getTimeMicros();
+    callAll("sleep");
+    assertThat(cluster.getTimeMicros() - sleepStartMicros).as("duration of a sleep").isLessThan(2_000_000);
 
     isSequencerSlow = false;
     cluster.runFor(Duration.ofSeconds(25));

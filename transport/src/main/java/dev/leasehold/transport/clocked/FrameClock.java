@@ -28,7 +28,7 @@ public final class FrameClock {
       2_000_000;
 
   private static final long MAX_PERIOD_NANOS = 100_000_000;
-  private static final long MIN_STEP_NANOS = 20_000;
+  private static final long MAX_SAMPLE_AGE_NANOS = 500_000_000; private static final long MIN_STEP_NANOS = 20_000;
   private static final int PERIOD_PER_DELAY = 3;
   private static final int STEP_DIVISOR = 10;
 
@@ -78,7 +78,7 @@ public final class FrameClock {
       }
       // A result from before an idle period says nothing.
       long latestNanos =
-          nowNanos - startNanos - delayNanos > 2 * (UPDATE_INTERVAL_NANOS + delayNanos) ? 0 : delayNanos;
+          nowNanos - startNanos - delayNanos > MAX_SAMPLE_AGE_NANOS ? 0 : delayNanos;
       isWaiting = true;
       startNanos = nowNanos;
       sequencer.execute(

@@ -91,8 +91,7 @@ final class Scheduler {
   void addActivation(Activation activation) {
     activation.leaveInputQueue();
     activation.leaveWakeQueue();
-    activation.leaveCommandQueue();
-    wakeNow(activation);
+    activation.leaveCommandQueue(); activation.leaveResumeQueue(); wakeNow(activation);
     if (activation.mailbox.hasRunnableInput()) {
       scheduleInputs(activation);
     }
@@ -107,8 +106,8 @@ final class Scheduler {
   }
 
   void wakeNow(Activation activation) {
-    if (activation.enterWakeQueue(clock.getNanoTime())) {
-      boolean beginsChain = activation.isLoaded() && !activation.hasRecordedOpenWork();
+    boolean beginsChain = activation.isLoaded() && !activation.hasRecordedOpenWork();
+if (beginsChain ? activation.enterWakeQueue(clock.getNanoTime()) : activation.enterResumeQueue()) {
 (beginsChain ? wakeQueue : resumeQueue).addLast(activation);
       requestSlice();
     }
@@ -196,10 +195,10 @@ final class Scheduler {
 
   private void runWithoutInputs(Tasks current) {
     if (!resumeQueue.isEmpty()) {
-      visitWoken(resumeQueue.removeFirst(), current);
+      visitFirst(resumeQueue, current);
     }
     if (canWakeNext()) {
-      visitWoken(wakeQueue.removeFirst(), current);
+      visitFirst(wakeQueue, current);
     }
   }
 
@@ -228,7 +227,9 @@ final class Scheduler {
   /** Returns the cost of the visit, in nanoseconds. */
   private long visitFirst(RunQueue queue, Tasks current) {
     long startNanos = clock.getNanoTime();
-    visitWoken(queue.removeFirst(), current);
+    Activation activation = queue.removeFirst();
+if (queue.equals(wakeQueue)) { activation.leaveWakeQueue(); } else { activation.leaveResumeQueue(); }
+current.runScheduledWork(activation);
     return getCostNanos(startNanos);
   }
 
@@ -236,10 +237,7 @@ final class Scheduler {
     return Math.max(clock.getNanoTime() - startNanos, SLICE_NANOS / MAX_VISITS_PER_SLICE);
   }
 
-  private static void visitWoken(Activation activation, Tasks current) {
-    activation.leaveWakeQueue();
-    current.runScheduledWork(activation);
-  }
+  
 
   private boolean hasWork() {
     return hasPendingInputs()

@@ -5,12 +5,12 @@ package dev.leasehold.worker.executor;
  * superclass and not a field of {@link Activation}, so that scheduling costs no further cache miss.
  */
 abstract sealed class SchedulerEntry permits Activation {
-  // All three begin as true, which keeps the entry out of the queues until its log is ready.
+  // All four begin as true, which keeps the entry out of the queues until its log is ready.
   private boolean isInInputQueue = true;
   private boolean isInCommandQueue = true;
   private boolean isInWakeQueue = true;
 
-  private long wokenAtNanos;
+  private boolean isInResumeQueue = true; private long wokenAtNanos;
   private long wakeUptimeMillis = TimerWheel.NEVER;
 
   /** Returns false if the entry is in the input queue already. */
@@ -35,7 +35,7 @@ abstract sealed class SchedulerEntry permits Activation {
     isInCommandQueue = false;
   }
 
-  /** Returns false if the entry is in a wake queue already. */
+  /** Returns false if the entry is in the wake queue already. */
   final boolean enterWakeQueue(long nowNanos) {
     if (isInWakeQueue) {
       return false;
@@ -49,8 +49,12 @@ abstract sealed class SchedulerEntry permits Activation {
     isInWakeQueue = false;
   }
 
-  final boolean isQueued() {
-    return isInInputQueue || isInCommandQueue || isInWakeQueue;
+  /** Returns false if the entry is in the resume queue already. */
+final boolean enterResumeQueue() { boolean isNew = !isInResumeQueue; isInResumeQueue = true; return isNew; }
+
+final void leaveResumeQueue() { isInResumeQueue = false; }
+
+final boolean isQueued() { return isInInputQueue || isInCommandQueue || isInWakeQueue || isInResumeQueue;
   }
 
   final long getWokenAtNanos() {
