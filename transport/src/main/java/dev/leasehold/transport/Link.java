@@ -1,8 +1,8 @@
 package dev.leasehold.transport;
 
-import org.jspecify.annotations.Nullable;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.Message;
+import org.jspecify.annotations.Nullable;
 
 /** Either end of a FIFO stream between a client and one term of a group's leader. */
 public interface Link {
@@ -20,7 +20,8 @@ public interface Link {
   }
 
   /** At a leader's end, returns the loop of the link's connection. */
-default @Nullable EventLoop getLoop() { return null;
+  default @Nullable EventLoop getLoop() {
+    return null;
   }
 
   /** See {@link Connection#getUnsentBytes}. Returns 0 except at a leader's end. */

@@ -1,6 +1,5 @@
 package dev.leasehold.store.node;
 
-import java.util.concurrent.ThreadFactory;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.storage.DatabaseOptions;
 import dev.leasehold.transport.netty.NettyEventLoop;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -30,7 +30,7 @@ public final class NodeResources implements AutoCloseable {
 
   private static final int SEQUENCER_NICE_VALUE = -10;
 
-private final DatabaseOptions databaseOptions = new DatabaseOptions();
+  private final DatabaseOptions databaseOptions = new DatabaseOptions();
   private final NettyEventLoop peerLoop;
   private final NettyEventLoop probeLoop;
   private final NettyEventLoop controlLoop;
@@ -56,7 +56,7 @@ private final DatabaseOptions databaseOptions = new DatabaseOptions();
       groupLoops.add(new NettyEventLoop("store-group-" + index, errorHandler));
     }
     groupLoops.forEach(loop -> loop.execute(NodeResources::raisePriority));
-controlLoop = new NettyEventLoop("store-control", errorHandler);
+    controlLoop = new NettyEventLoop("store-control", errorHandler);
     clientLoops =
         IntStream.range(0, Math.clamp(processorCount / 2, 1, CLIENT_LOOPS_PER_SHARD * shardCount))
             .mapToObj(
@@ -82,23 +82,35 @@ controlLoop = new NettyEventLoop("store-control", errorHandler);
             0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            withNormalPriority(Thread.ofPlatform().name("store-reader-", 0).daemon().uncaughtExceptionHandler((_, error) -> errorHandler.accept(error)).factory()),
+            withNormalPriority(
+                Thread.ofPlatform()
+                    .name("store-reader-", 0)
+                    .daemon()
+                    .uncaughtExceptionHandler((_, error) -> errorHandler.accept(error))
+                    .factory()),
             new ThreadPoolExecutor.DiscardPolicy());
   }
 
   /** On a busy machine, the threads that a sequencer wakes would take a third of its time. */
-private static void raisePriority() {
-  if (!ThreadPriority.trySetNiceValue(SEQUENCER_NICE_VALUE)) {
-    LOGGER.info("The sequencer runs at normal priority; the process may not set nice value {}", SEQUENCER_NICE_VALUE);
+  private static void raisePriority() {
+    if (!ThreadPriority.trySetNiceValue(SEQUENCER_NICE_VALUE)) {
+      LOGGER.info(
+          "The sequencer runs at normal priority; the process may not set nice value {}",
+          SEQUENCER_NICE_VALUE);
+    }
   }
-}
 
-/** A thread would otherwise inherit the priority of the sequencer that starts it. */
-private static ThreadFactory withNormalPriority(ThreadFactory factory) {
-  return task -> factory.newThread(() -> { ThreadPriority.trySetNiceValue(0); task.run(); });
-}
+  /** A thread would otherwise inherit the priority of the sequencer that starts it. */
+  private static ThreadFactory withNormalPriority(ThreadFactory factory) {
+    return task ->
+        factory.newThread(
+            () -> {
+              ThreadPriority.trySetNiceValue(0);
+              task.run();
+            });
+  }
 
-DatabaseOptions getDatabaseOptions() {
+  DatabaseOptions getDatabaseOptions() {
     return databaseOptions;
   }
 

@@ -1,8 +1,8 @@
 package dev.leasehold.store.node;
-import java.lang.foreign.ValueLayout;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 
 /** Raises a thread's priority on Linux, where the JVM ignores {@link Thread#setPriority}. */
@@ -14,14 +14,23 @@ final class ThreadPriority {
 
   private ThreadPriority() {}
 
-  /** Returns false on another system, or if neither {@code RLIMIT_NICE} nor a capability permits it. */
+  /**
+   * Returns false on another system, or if neither {@code RLIMIT_NICE} nor a capability permits it.
+   */
   @SuppressWarnings("restricted")
   static boolean trySetNiceValue(int niceValue) {
     if (!"Linux".equals(System.getProperty("os.name"))) {
       return false;
     }
     Linker linker = Linker.nativeLinker();
-    MethodHandle setPriority = linker.downcallHandle(linker.defaultLookup().findOrThrow("setpriority"), FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT));
+    MethodHandle setPriority =
+        linker.downcallHandle(
+            linker.defaultLookup().findOrThrow("setpriority"),
+            FunctionDescriptor.of(
+                ValueLayout.JAVA_INT,
+                ValueLayout.JAVA_INT,
+                ValueLayout.JAVA_INT,
+                ValueLayout.JAVA_INT));
     try {
       return (int) setPriority.invokeExact(PRIO_PROCESS, CURRENT_THREAD_ID, niceValue) == 0;
     } catch (Throwable error) {

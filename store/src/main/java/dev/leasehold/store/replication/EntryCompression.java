@@ -39,9 +39,7 @@ final class EntryCompression {
 
   static byte[] compressEntry(byte[] entry) {
     ZstdCompressCtx compressor =
-        Objects.requireNonNullElseGet(
-            COMPRESSORS.poll(),
-            () -> new ZstdCompressCtx().setLevel(1));
+        Objects.requireNonNullElseGet(COMPRESSORS.poll(), () -> new ZstdCompressCtx().setLevel(1));
     byte[] stored = compressor.compress(entry);
     COMPRESSORS.add(compressor);
     return stored;

@@ -1,6 +1,4 @@
 package dev.leasehold.store.storage;
-import org.rocksdb.Priority;
-import org.rocksdb.Env;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,11 +9,13 @@ import java.util.Set;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -56,8 +56,8 @@ public final class DatabaseOptions implements AutoCloseable {
       try {
         NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
         RocksDB.loadLibrary();
-// Compactions yield the CPU to the threads that a commit waits for.
-Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
+        // Compactions yield the CPU to the threads that a commit waits for.
+        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
       } finally {
         DurableFiles.deleteRecursively(directory);
       }

@@ -23,8 +23,9 @@ import org.junit.jupiter.params.provider.MethodSource;
  * report it. Each rule of early delivery has a defect too, which its directed test must detect.
  */
 class MutationTest {
-  private static final String WORKER_SCHEDULER = "worker/src/main/java/dev/leasehold/worker/executor/Scheduler.java";
-private static final String SHARD = "store/src/main/java/dev/leasehold/store/shard/";
+  private static final String WORKER_SCHEDULER =
+      "worker/src/main/java/dev/leasehold/worker/executor/Scheduler.java";
+  private static final String SHARD = "store/src/main/java/dev/leasehold/store/shard/";
   private static final String OBJECT = "object/src/main/java/dev/leasehold/object/";
   private static final String WORKER = "worker/src/main/java/dev/leasehold/worker/";
   private static final String GATEWAY = "gateway/src/main/java/dev/leasehold/gateway/";
@@ -219,14 +220,26 @@ private static final String SHARD = "store/src/main/java/dev/leasehold/store/sha
 
   @Test
   void detectsTickThatNeedsNoCredit() throws Exception {
-  assertTestFails(TickThrottlingTest.class, "ticksKeepAMinimumRateAndThenCatchUp", "most ticks of an object", WORKER_SCHEDULER, Map.of("hasTickCredit.getAsBoolean()", "true"));
-}
+    assertTestFails(
+        TickThrottlingTest.class,
+        "ticksKeepAMinimumRateAndThenCatchUp",
+        "most ticks of an object",
+        WORKER_SCHEDULER,
+        Map.of("hasTickCredit.getAsBoolean()", "true"));
+  }
 
-@Test void detectsTickThatStarvesWithoutCredit() throws Exception {
-  assertTestFails(TickThrottlingTest.class, "ticksKeepAMinimumRateAndThenCatchUp", "fewest ticks of an object", WORKER_SCHEDULER, Map.of("> MAX_CREDIT_WAIT_NANOS", "> Long.MAX_VALUE"));
-}
+  @Test
+  void detectsTickThatStarvesWithoutCredit() throws Exception {
+    assertTestFails(
+        TickThrottlingTest.class,
+        "ticksKeepAMinimumRateAndThenCatchUp",
+        "fewest ticks of an object",
+        WORKER_SCHEDULER,
+        Map.of("> MAX_CREDIT_WAIT_NANOS", "> Long.MAX_VALUE"));
+  }
 
-@Test void detectsUnlimitedEarlyDelivery() throws Exception {
+  @Test
+  void detectsUnlimitedEarlyDelivery() throws Exception {
     assertTestFails(
         "stopsAfter200MillisecondsWithoutCommit",
         "duration of early delivery",
@@ -459,10 +472,17 @@ private static final String SHARD = "store/src/main/java/dev/leasehold/store/sha
   private void assertTestFails(
       String testName, String description, String sourcePath, Map<String, String> replacements)
       throws Exception {
-    assertTestFails(EarlyDeliveryTest.class, testName, description, sourcePath, replacements); }
+    assertTestFails(EarlyDeliveryTest.class, testName, description, sourcePath, replacements);
+  }
 
-private void assertTestFails(Class<?> testClass, String testName, String description, String sourcePath, Map<String, String> replacements) throws Exception {
-Object test = createInMutant(testClass, sourcePath, replacements);
+  private void assertTestFails(
+      Class<?> testClass,
+      String testName,
+      String description,
+      String sourcePath,
+      Map<String, String> replacements)
+      throws Exception {
+    Object test = createInMutant(testClass, sourcePath, replacements);
     assertThatThrownBy(() -> invokeMethod(test, testName))
         .cause()
         .hasMessageContaining(description);

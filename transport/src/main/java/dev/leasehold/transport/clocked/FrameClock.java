@@ -24,11 +24,11 @@ public final class FrameClock {
   private static final int IDLE_FRAMES_PER_SECOND = 4_000;
 
   /** Above that rate, the period grows to at least this, which is less than a commit takes. */
-  private static final long BUSY_PERIOD_NANOS =
-      2_000_000;
+  private static final long BUSY_PERIOD_NANOS = 2_000_000;
 
   private static final long MAX_PERIOD_NANOS = 100_000_000;
-  private static final long MAX_SAMPLE_AGE_NANOS = 500_000_000; private static final long MIN_STEP_NANOS = 20_000;
+  private static final long MAX_SAMPLE_AGE_NANOS = 500_000_000;
+  private static final long MIN_STEP_NANOS = 20_000;
   private static final int PERIOD_PER_DELAY = 3;
   private static final int STEP_DIVISOR = 10;
 
@@ -36,8 +36,7 @@ public final class FrameClock {
   private static final long MAX_SEQUENCER_DELAY_NANOS = 100_000_000;
 
   /** A sequencer's delay above this, at two updates in a row, is congestion. */
-  private static final long CONGESTION_DELAY_NANOS =
-      20_000_000;
+  private static final long CONGESTION_DELAY_NANOS = 20_000_000;
 
   private final LongSupplier nanoClock;
   private final List<DelayProbe> probes = new CopyOnWriteArrayList<>();
@@ -77,8 +76,7 @@ public final class FrameClock {
         return nowNanos - startNanos;
       }
       // A result from before an idle period says nothing.
-      long latestNanos =
-          nowNanos - startNanos - delayNanos > MAX_SAMPLE_AGE_NANOS ? 0 : delayNanos;
+      long latestNanos = nowNanos - startNanos - delayNanos > MAX_SAMPLE_AGE_NANOS ? 0 : delayNanos;
       isWaiting = true;
       startNanos = nowNanos;
       sequencer.execute(

@@ -1,7 +1,5 @@
 package dev.leasehold.transport.netty;
-import io.netty.util.concurrent.FastThreadLocal;
 
-import org.jspecify.annotations.Nullable;
 import com.github.luben.zstd.EndDirective;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
@@ -9,8 +7,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.nio.ByteBuffer;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compresses each direction of a connection as one Zstandard stream, which is flushed with every
@@ -26,18 +26,26 @@ final class StreamCompression extends ChannelDuplexHandler {
   private static final int MIN_OUTPUT_BYTES = 256;
   private static final int USUAL_RATIO = 6;
 
-  private static final FastThreadLocal<ZstdCompressCtx> SHARED_COMPRESSORS = new FastThreadLocal<>() {
-    @Override protected ZstdCompressCtx initialValue() { return createCompressor(); }
+  private static final FastThreadLocal<ZstdCompressCtx> SHARED_COMPRESSORS =
+      new FastThreadLocal<>() {
+        @Override
+        protected ZstdCompressCtx initialValue() {
+          return createCompressor();
+        }
 
-    @Override protected void onRemoval(ZstdCompressCtx compressor) { compressor.close(); }
-  };
+        @Override
+        protected void onRemoval(ZstdCompressCtx compressor) {
+          compressor.close();
+        }
+      };
 
   private final @Nullable ZstdCompressCtx ownCompressor;
   private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx().setLongMax(WINDOW_LOG);
   private final BooleanSupplier isClosed;
 
   /**
-   * @param keepsHistory false compresses each write by itself, with the thread's context. That is for a thread with many connections, whose own contexts would be cold at each write.
+   * @param keepsHistory false compresses each write by itself, with the thread's context. That is
+   *     for a thread with many connections, whose own contexts would be cold at each write.
    * @param isClosed stops decompression at once; the channel itself closes in a later task
    */
   StreamCompression(boolean keepsHistory, BooleanSupplier isClosed) {
@@ -46,14 +54,19 @@ final class StreamCompression extends ChannelDuplexHandler {
   }
 
   private static ZstdCompressCtx createCompressor() {
-    return new ZstdCompressCtx().setLevel(1).setWindowLog(WINDOW_LOG).setHashLog(HASH_LOG).setMinMatch(5);
+    return new ZstdCompressCtx()
+        .setLevel(1)
+        .setWindowLog(WINDOW_LOG)
+        .setHashLog(HASH_LOG)
+        .setMinMatch(5);
   }
 
   @Override
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
     ZstdCompressCtx compressor = ownCompressor == null ? SHARED_COMPRESSORS.get() : ownCompressor;
-EndDirective directive = ownCompressor == null ? EndDirective.END : EndDirective.FLUSH;
-ByteBuf input = (ByteBuf) message; ByteBuf output = context.alloc().directBuffer(MIN_OUTPUT_BYTES + input.readableBytes() / 2);
+    EndDirective directive = ownCompressor == null ? EndDirective.END : EndDirective.FLUSH;
+    ByteBuf input = (ByteBuf) message;
+    ByteBuf output = context.alloc().directBuffer(MIN_OUTPUT_BYTES + input.readableBytes() / 2);
     try {
       ByteBuffer source = input.nioBuffer();
       for (boolean isFlushed = false; !isFlushed; ) {
@@ -64,9 +77,12 @@ ByteBuf input = (ByteBuf) message; ByteBuf output = context.alloc().directBuffer
                 && !source.hasRemaining();
         output.writerIndex(output.capacity() - target.remaining());
       }
-      context.write(output.retain(), promise); } catch (RuntimeException | Error error) {
-// The rest of this write must not reach another connection.
-SHARED_COMPRESSORS.remove(); throw error; } finally {
+      context.write(output.retain(), promise);
+    } catch (RuntimeException | Error error) {
+      // The rest of this write must not reach another connection.
+      SHARED_COMPRESSORS.remove();
+      throw error;
+    } finally {
       input.release();
       output.release();
     }
@@ -107,7 +123,10 @@ SHARED_COMPRESSORS.remove(); throw error; } finally {
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
-    if (ownCompressor != null) { ownCompressor.close(); } decompressor.close();
+    if (ownCompressor != null) {
+      ownCompressor.close();
+    }
+    decompressor.close();
   }
 
   private static ByteBuffer toWritable(ByteBuf buffer) {

@@ -74,21 +74,23 @@ class StreamCompressionTest {
 
   @Test
   void connectionsShareAContextWithoutHistory() {
-  for (int size : new int[] {1, 5_000, 300_000, 20}) {
-    byte[] message = new byte[size];
-    new Random(size).nextBytes(message);
-    EmbeddedChannel channel = new EmbeddedChannel(new StreamCompression(/* keepsHistory= */ false, () -> false));
-    channel.writeOutbound(allocator.directBuffer().writeBytes(message));
-    receiver.writeInbound(channel.<ByteBuf>readOutbound());
-    ByteBuf received = Unpooled.wrappedBuffer(receiver.inboundMessages().toArray(ByteBuf[]::new));
-    receiver.inboundMessages().clear();
-    assertThat(ByteBufUtil.getBytes(received)).isEqualTo(message);
-    received.release();
-    channel.finishAndReleaseAll();
+    for (int size : new int[] {1, 5_000, 300_000, 20}) {
+      byte[] message = new byte[size];
+      new Random(size).nextBytes(message);
+      EmbeddedChannel channel =
+          new EmbeddedChannel(new StreamCompression(/* keepsHistory= */ false, () -> false));
+      channel.writeOutbound(allocator.directBuffer().writeBytes(message));
+      receiver.writeInbound(channel.<ByteBuf>readOutbound());
+      ByteBuf received = Unpooled.wrappedBuffer(receiver.inboundMessages().toArray(ByteBuf[]::new));
+      receiver.inboundMessages().clear();
+      assertThat(ByteBufUtil.getBytes(received)).isEqualTo(message);
+      received.release();
+      channel.finishAndReleaseAll();
+    }
   }
-}
 
-@Test void freesItsContextsWhenTheChannelCloses() {
+  @Test
+  void freesItsContextsWhenTheChannelCloses() {
     StreamCompression handler = sender.pipeline().get(StreamCompression.class);
     var context = sender.pipeline().context(handler);
     sender.close().syncUninterruptibly();
@@ -104,7 +106,8 @@ class StreamCompressionTest {
     channel
         .pipeline()
         .addLast(
-            new StreamCompression(/* keepsHistory= */ true,
+            new StreamCompression(
+                /* keepsHistory= */ true,
                 () -> closesAfterFirstOutput && !channel.inboundMessages().isEmpty()));
     return channel;
   }

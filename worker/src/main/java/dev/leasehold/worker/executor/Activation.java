@@ -66,7 +66,8 @@ final class Activation extends SchedulerEntry {
   private int releaseNumber;
   private Existence existence;
   private boolean isTicking;
-  private boolean isFreshImport; private boolean hasRecordedOpenWork;
+  private boolean isFreshImport;
+  private boolean hasRecordedOpenWork;
 
   // Kept current only during a quarantine, for the records of an object whose log is unusable.
   private int storedStatusFlags;
@@ -120,7 +121,8 @@ final class Activation extends SchedulerEntry {
     releaseNumber = header.release();
     existence = decodeExistence(header.flags());
     isTicking = (header.flags() & ObjectFlags.TICKING) != 0;
-    isFreshImport = exists() && releaseNumber == 0; hasRecordedOpenWork = (header.flags() & ObjectFlags.OPEN_WORK) != 0;
+    isFreshImport = exists() && releaseNumber == 0;
+    hasRecordedOpenWork = (header.flags() & ObjectFlags.OPEN_WORK) != 0;
     recovery = CrashLoopDetector.createRecovery(header);
     tickNotBeforeNanos = nowNanos;
     outageGraceEndNanos = nowNanos;
@@ -247,7 +249,8 @@ final class Activation extends SchedulerEntry {
       storedStatusFlags = flags & ObjectFlags.STATUS_MASK;
       storedWakeTimeMillis = wakeTimeMillis;
     }
-    hasRecordedOpenWork = getLog().hasOpenWork(); isFreshImport &= !hasRecordedOpenWork;
+    hasRecordedOpenWork = getLog().hasOpenWork();
+    isFreshImport &= !hasRecordedOpenWork;
     return ++recordVersion;
   }
 
@@ -266,9 +269,11 @@ final class Activation extends SchedulerEntry {
   }
 
   /** Returns whether the latest record left a handler or an exchange open. */
-boolean hasRecordedOpenWork() { return hasRecordedOpenWork; }
+  boolean hasRecordedOpenWork() {
+    return hasRecordedOpenWork;
+  }
 
-long getRecordVersion() {
+  long getRecordVersion() {
     return recordVersion;
   }
 

@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
  * Shares the executor's thread among activations.
  *
  * <p>Activations wait in four round-robin queues. Those whose only inputs are clients' commands
- * yield to those with messages, so that work that has begun finishes first. Those that are loading, or have a handler or exchange to resume, get as much time as those with inputs. Those with inputs come before those with a due tick or
- * timer, because a tick begins more work and can catch up later. Once ticks have waited too long,
- * ticks and inputs get equal time. See journal/executor-scheduling.md.
+ * yield to those with messages, so that work that has begun finishes first. Those that are loading,
+ * or have a handler or exchange to resume, get as much time as those with inputs. Those with inputs
+ * come before those with a due tick or timer, because a tick begins more work and can catch up
+ * later. Once ticks have waited too long, ticks and inputs get equal time. See
+ * journal/executor-scheduling.md.
  *
  * <p>Work runs in slices. Between them, the executor sends what has accumulated and the loop reads
  * its connections.
@@ -26,7 +28,6 @@ final class Scheduler {
   private static final int INPUT_TO_WAKE_TIME_RATIO = 6;
   private static final long MAX_WAKE_DELAY_NANOS = 1_000_000_000L;
 
-  
   /** Without credit, an object still ticks this often, so it never counts as stopped. */
   private static final long MAX_CREDIT_WAIT_NANOS = 8_000_000_000L;
 
@@ -56,8 +57,7 @@ final class Scheduler {
   private Runnable flushOutput = () -> {};
 
   /**
-   * Whether ticks and timers may run. Overdue ones would otherwise flood a store that is
-   * behind.
+   * Whether ticks and timers may run. Overdue ones would otherwise flood a store that is behind.
    */
   private BooleanSupplier hasTickCredit = () -> true;
 
@@ -91,7 +91,9 @@ final class Scheduler {
   void addActivation(Activation activation) {
     activation.leaveInputQueue();
     activation.leaveWakeQueue();
-    activation.leaveCommandQueue(); activation.leaveResumeQueue(); wakeNow(activation);
+    activation.leaveCommandQueue();
+    activation.leaveResumeQueue();
+    wakeNow(activation);
     if (activation.mailbox.hasRunnableInput()) {
       scheduleInputs(activation);
     }
@@ -107,8 +109,10 @@ final class Scheduler {
 
   void wakeNow(Activation activation) {
     boolean beginsChain = activation.isLoaded() && !activation.hasRecordedOpenWork();
-if (beginsChain ? activation.enterWakeQueue(clock.getNanoTime()) : activation.enterResumeQueue()) {
-(beginsChain ? wakeQueue : resumeQueue).addLast(activation);
+    if (beginsChain
+        ? activation.enterWakeQueue(clock.getNanoTime())
+        : activation.enterResumeQueue()) {
+      (beginsChain ? wakeQueue : resumeQueue).addLast(activation);
       requestSlice();
     }
   }
@@ -204,14 +208,23 @@ if (beginsChain ? activation.enterWakeQueue(clock.getNanoTime()) : activation.en
 
   /** Shares time, not visits: one visit to a hot object lasts as long as dozens of ticks. */
   private void runWakeShare(long inputNanos, Tasks current) {
-    if (!canWakeNext()) { wakeCreditNanos = 0; return; }
-    wakeCreditNanos += getWakeDelayNanos() > MAX_WAKE_DELAY_NANOS ? inputNanos : inputNanos / INPUT_TO_WAKE_TIME_RATIO;
-    while (wakeCreditNanos > 0 && canWakeNext()) { wakeCreditNanos -= visitFirst(wakeQueue, current); }
+    if (!canWakeNext()) {
+      wakeCreditNanos = 0;
+      return;
+    }
+    wakeCreditNanos +=
+        getWakeDelayNanos() > MAX_WAKE_DELAY_NANOS
+            ? inputNanos
+            : inputNanos / INPUT_TO_WAKE_TIME_RATIO;
+    while (wakeCreditNanos > 0 && canWakeNext()) {
+      wakeCreditNanos -= visitFirst(wakeQueue, current);
+    }
     wakeCreditNanos = Math.min(wakeCreditNanos, 0);
   }
 
   private boolean canWakeNext() {
-    return !wakeQueue.isEmpty() && (hasTickCredit.getAsBoolean() || getWakeDelayNanos() > MAX_CREDIT_WAIT_NANOS);
+    return !wakeQueue.isEmpty()
+        && (hasTickCredit.getAsBoolean() || getWakeDelayNanos() > MAX_CREDIT_WAIT_NANOS);
   }
 
   private long getWakeDelayNanos() {
@@ -220,7 +233,9 @@ if (beginsChain ? activation.enterWakeQueue(clock.getNanoTime()) : activation.en
 
   private void runResumeShare(long inputNanos, Tasks current) {
     resumeCreditNanos += inputNanos;
-    while (resumeCreditNanos > 0 && !resumeQueue.isEmpty()) { resumeCreditNanos -= visitFirst(resumeQueue, current); }
+    while (resumeCreditNanos > 0 && !resumeQueue.isEmpty()) {
+      resumeCreditNanos -= visitFirst(resumeQueue, current);
+    }
     resumeCreditNanos = Math.min(resumeCreditNanos, 0);
   }
 
@@ -228,8 +243,12 @@ if (beginsChain ? activation.enterWakeQueue(clock.getNanoTime()) : activation.en
   private long visitFirst(RunQueue queue, Tasks current) {
     long startNanos = clock.getNanoTime();
     Activation activation = queue.removeFirst();
-if (queue.equals(wakeQueue)) { activation.leaveWakeQueue(); } else { activation.leaveResumeQueue(); }
-current.runScheduledWork(activation);
+    if (queue.equals(wakeQueue)) {
+      activation.leaveWakeQueue();
+    } else {
+      activation.leaveResumeQueue();
+    }
+    current.runScheduledWork(activation);
     return getCostNanos(startNanos);
   }
 
@@ -237,12 +256,8 @@ current.runScheduledWork(activation);
     return Math.max(clock.getNanoTime() - startNanos, SLICE_NANOS / MAX_VISITS_PER_SLICE);
   }
 
-  
-
   private boolean hasWork() {
-    return hasPendingInputs()
-        || canWakeNext()
-        || !resumeQueue.isEmpty();
+    return hasPendingInputs() || canWakeNext() || !resumeQueue.isEmpty();
   }
 
   private void setAlarm() {

@@ -10,7 +10,8 @@ abstract sealed class SchedulerEntry permits Activation {
   private boolean isInCommandQueue = true;
   private boolean isInWakeQueue = true;
 
-  private boolean isInResumeQueue = true; private long wokenAtNanos;
+  private boolean isInResumeQueue = true;
+  private long wokenAtNanos;
   private long wakeUptimeMillis = TimerWheel.NEVER;
 
   /** Returns false if the entry is in the input queue already. */
@@ -50,11 +51,18 @@ abstract sealed class SchedulerEntry permits Activation {
   }
 
   /** Returns false if the entry is in the resume queue already. */
-final boolean enterResumeQueue() { boolean isNew = !isInResumeQueue; isInResumeQueue = true; return isNew; }
+  final boolean enterResumeQueue() {
+    boolean isNew = !isInResumeQueue;
+    isInResumeQueue = true;
+    return isNew;
+  }
 
-final void leaveResumeQueue() { isInResumeQueue = false; }
+  final void leaveResumeQueue() {
+    isInResumeQueue = false;
+  }
 
-final boolean isQueued() { return isInInputQueue || isInCommandQueue || isInWakeQueue || isInResumeQueue;
+  final boolean isQueued() {
+    return isInInputQueue || isInCommandQueue || isInWakeQueue || isInResumeQueue;
   }
 
   final long getWokenAtNanos() {

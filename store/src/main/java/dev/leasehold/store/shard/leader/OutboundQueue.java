@@ -1,22 +1,28 @@
 package dev.leasehold.store.shard.leader;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
-import dev.leasehold.transport.EventLoop;
-import dev.leasehold.transport.Link;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.transport.EventLoop;
+import dev.leasehold.transport.Link;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Passes the items of all links of one socket thread from the sequencer to that thread. With a queue for each link, the sequencer would write to a cold cache line for each item. An item is two references and two numbers, so adding a message allocates nothing of its own.
+ * Passes the items of all links of one socket thread from the sequencer to that thread. With a
+ * queue for each link, the sequencer would write to a cold cache line for each item. An item is two
+ * references and two numbers, so adding a message allocates nothing of its own.
  */
 final class OutboundQueue extends LeaderTerm.BufferedOutput {
   private static final int CHUNK_SIZE = 64;
 
-  /** A socket thread that has taken this many items at once polls, and the sequencer need not wake it. */
+  /**
+   * A socket thread that has taken this many items at once polls, and the sequencer need not wake
+   * it.
+   */
   private static final int MIN_POLLING_ITEM_COUNT = 16;
 
   private static final long POLL_INTERVAL_NANOS = 1_000_000;
@@ -93,7 +99,8 @@ final class OutboundQueue extends LeaderTerm.BufferedOutput {
         loop.schedule(POLL_INTERVAL_NANOS, pollTask);
         return;
       }
-      Arrays.fill(firstChunk.references, 0, 2 * ((int) takenCount & (CHUNK_SIZE - 1)), null); isScheduled.set(false);
+      Arrays.fill(firstChunk.references, 0, 2 * ((int) takenCount & (CHUNK_SIZE - 1)), null);
+      isScheduled.set(false);
       if (takenCount < publishedCount) {
         schedulePoll();
       }
@@ -114,7 +121,10 @@ final class OutboundQueue extends LeaderTerm.BufferedOutput {
         if (writer.tryBeginFrame()) {
           startedWriters.add(writer);
         }
-        writer.addItem(requireNonNull(chunk.references[2 * slot + 1]), chunk.numbers[2 * slot], (int) chunk.numbers[2 * slot + 1]);
+        writer.addItem(
+            requireNonNull(chunk.references[2 * slot + 1]),
+            chunk.numbers[2 * slot],
+            (int) chunk.numbers[2 * slot + 1]);
         if (slot == CHUNK_SIZE - 1) {
           Chunk next = requireNonNull(chunk.next);
           // A chunk in the old generation would otherwise keep all later ones alive.
@@ -122,7 +132,7 @@ final class OutboundQueue extends LeaderTerm.BufferedOutput {
           chunk = next;
         }
       }
-      
+
       firstChunk = chunk;
       takenCount = end;
       startedWriters.forEach(LinkWriter::requestFrame);

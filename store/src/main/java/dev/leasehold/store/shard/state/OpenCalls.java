@@ -110,7 +110,9 @@ public final class OpenCalls {
     }
     return stage == 0
         ? entry.hash
-        : (long) entry.keyBytes[entry.keyBytes.length - 1] + key.bytes[key.bytes.length - 1] + Prefetch.loadObject(entry.attachment);
+        : (long) entry.keyBytes[entry.keyBytes.length - 1]
+            + key.bytes[key.bytes.length - 1]
+            + Prefetch.loadObject(entry.attachment);
   }
 
   private @Nullable Entry getFirst(StoredCallKey key) {

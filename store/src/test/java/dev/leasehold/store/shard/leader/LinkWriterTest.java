@@ -29,36 +29,39 @@ class LinkWriterTest {
   private Runnable sendListener = () -> {};
   private long unsentBytes;
   private boolean isClosed;
-  private final Link socketLink = new Link() {
-            @Override
-            public void send(Message message) {
-              sent.add(Frame.CODEC.decode(Frame.CODEC.encode(new Frame(0, 1, message))).message());
-              sendListener.run();
-            }
+  private final Link socketLink =
+      new Link() {
+        @Override
+        public void send(Message message) {
+          sent.add(Frame.CODEC.decode(Frame.CODEC.encode(new Frame(0, 1, message))).message());
+          sendListener.run();
+        }
 
-            @Override
-            public void requestFrame(FrameSource source) {
-              socketThread.execute(source::writeMessages);
-            }
+        @Override
+        public void requestFrame(FrameSource source) {
+          socketThread.execute(source::writeMessages);
+        }
 
-            @Override
-            public long getUnsentBytes() {
-              return unsentBytes;
-            }
+        @Override
+        public long getUnsentBytes() {
+          return unsentBytes;
+        }
 
-            @Override
-            public void closeConnection() {
-              isClosed = true;
-            }
-          };
-private final InlineLoop inlineLoop = new InlineLoop();
-private OutboundQueue queue = new OutboundQueue(inlineLoop, _ -> {});
-private ClientLink link = new ClientLink(socketLink, queue);
+        @Override
+        public void closeConnection() {
+          isClosed = true;
+        }
+      };
+  private final InlineLoop inlineLoop = new InlineLoop();
+  private OutboundQueue queue = new OutboundQueue(inlineLoop, _ -> {});
+  private ClientLink link = new ClientLink(socketLink, queue);
 
   @Test
   void passesEveryItemInOrderToAnotherThread() throws Exception {
     try (NettyEventLoop loop = new NettyEventLoop("socket")) {
-      socketThread = loop; queue = new OutboundQueue(loop, _ -> {}); link = new ClientLink(socketLink, queue);
+      socketThread = loop;
+      queue = new OutboundQueue(loop, _ -> {});
+      link = new ClientLink(socketLink, queue);
       for (int id = 1; id <= 210_000; id++) {
         link.sendDelivery(
             epoch ->
@@ -94,25 +97,30 @@ private ClientLink link = new ClientLink(socketLink, queue);
     sendResponse(1, 0);
     queue.flush();
     sendResponse(2, 0);
-    sendListener = queue::flush; inlineLoop.executor = inlineLoop.timers::add; writeFrame(); inlineLoop.timers.removeFirst().run();
+    sendListener = queue::flush;
+    inlineLoop.executor = inlineLoop.timers::add;
+    writeFrame();
+    inlineLoop.timers.removeFirst().run();
     writeFrame();
     assertThat(listResponseCounts()).containsExactly(1, 1);
   }
 
-  @Test void busyThreadPollsUntilTheQueueIsIdle() {
- IntStream.range(0, 100).forEach(id -> sendResponse(id, 0));
- queue.flush();
- writeFrame();
- sendResponse(100, 0);
- queue.flush();
- assertThat(frameTasks).isEmpty();
- inlineLoop.timers.removeFirst().run();
- writeFrame();
- assertThat(inlineLoop.timers).isEmpty();
- assertThat(listResponseCounts()).containsExactly(100, 1);
-}
+  @Test
+  void busyThreadPollsUntilTheQueueIsIdle() {
+    IntStream.range(0, 100).forEach(id -> sendResponse(id, 0));
+    queue.flush();
+    writeFrame();
+    sendResponse(100, 0);
+    queue.flush();
+    assertThat(frameTasks).isEmpty();
+    inlineLoop.timers.removeFirst().run();
+    writeFrame();
+    assertThat(inlineLoop.timers).isEmpty();
+    assertThat(listResponseCounts()).containsExactly(100, 1);
+  }
 
-@Test void mergesNothingAcrossAnotherMessage() {
+  @Test
+  void mergesNothingAcrossAnotherMessage() {
     Message outage = new WorkerMessage.ChannelOutage(1);
     link.sendAcknowledgement(1);
     link.sendAcknowledgement(2);

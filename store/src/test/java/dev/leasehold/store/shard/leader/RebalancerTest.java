@@ -41,7 +41,9 @@ class RebalancerTest {
       var session =
           new WorkerSession(
               1,
-              new ClientLink(message -> messagesByLoad.put(load, message), new OutboundQueue(new InlineLoop(), OutboundQueue::flush)),
+              new ClientLink(
+                  message -> messagesByLoad.put(load, message),
+                  new OutboundQueue(new InlineLoop(), OutboundQueue::flush)),
               registration);
       session.loadPermille = load;
       session.acquiringCount = 100;
