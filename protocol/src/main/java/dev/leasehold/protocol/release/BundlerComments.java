@@ -2,7 +2,7 @@ package dev.leasehold.protocol.release;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.net.URLDecoder;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,7 +18,19 @@ public final class BundlerComments {
 
   private static final Pattern RESOLVED_IMPORT = Pattern.compile(ENCODED_TEXT + ":" + ENCODED_TEXT);
 
+  private static final HexFormat ESCAPE_FORMAT = HexFormat.of().withPrefix("%");
+  private static final Pattern ESCAPES = Pattern.compile("(?:%\\p{XDigit}{2})++");
+
   private BundlerComments() {}
+
+  /** Reverses JavaScript's {@code encodeURIComponent}. */
+  public static String decodeText(String encodedText) {
+    return ESCAPES
+        .matcher(encodedText)
+        .replaceAll(
+            match ->
+                Matcher.quoteReplacement(new String(ESCAPE_FORMAT.parseHex(match.group()), UTF_8)));
+  }
 
   /**
    * Lists the paths that {@code specifier} can mean in {@code source}, the text of the module
@@ -28,8 +40,8 @@ public final class BundlerComments {
       String source, String referrer, String specifier) {
     for (String resolvedImport : readComment(source, IMPORTS_COMMENT)) {
       Matcher fields = RESOLVED_IMPORT.matcher(resolvedImport);
-      if (fields.matches() && URLDecoder.decode(fields.group(1), UTF_8).equals(specifier)) {
-        return List.of(URLDecoder.decode(fields.group(2), UTF_8));
+      if (fields.matches() && decodeText(fields.group(1)).equals(specifier)) {
+        return List.of(decodeText(fields.group(2)));
       }
     }
     return ModulePaths.listCandidates(referrer, specifier);

@@ -9,7 +9,6 @@ import dev.leasehold.protocol.release.ReleaseError;
 import dev.leasehold.script.state.ArrayNode;
 import dev.leasehold.script.state.ObjectNode;
 import dev.leasehold.script.state.StateJsonReader;
-import java.net.URLDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -154,7 +153,7 @@ public final class ReleaseSources {
     for (String run : readComment(path, LINES_COMMENT)) {
       Matcher fields = runPattern.matcher(run);
       if (fields.matches()) {
-        file = fields.group(3).isEmpty() ? file : URLDecoder.decode(fields.group(3), UTF_8);
+        file = fields.group(3).isEmpty() ? file : BundlerComments.decodeText(fields.group(3));
         lineMap.put(
             Integer.parseInt(fields.group(1)),
             new Position(file, Integer.parseInt(fields.group(2))));
