@@ -47,14 +47,41 @@ Median of 30 sequential calls of a small object in `dev`, in two rounds, on 2 co
 A large or busy object was not measured. It pays a whole activation for each such failure. If that matters, an object that
 has needed one reload could keep its log in memory.
 
+## Cleanups that await
+
+Such a cleanup ends the turn before anything has failed, so the mint before a `refuse` was saved. Whether the handler
+recovers is known only after the response.
+
+| Option | Counterexample |
+|---|---|
+| Run ahead with invented responses | `catch (e) { if (!(await retry())) throw e }` |
+| Cancel the handler | `catch (e) { await log(); refund(); throw e }` loses its refund |
+| Reply with the failure at once | A handler that recovers continues after its caller has got 409 |
+| Undo for every error that a `catch` receives | A retry loop that counts an attempt, throws and sleeps never counts |
+| **Undo for a refusal, and for any error in a `finally`; unwind only up to that cleanup** | See the limits below |
+
+The rerun finds the cleanup by the number of cleanups on its path. Unwinding past it would skip an outer `catch` that the first run
+had not reached yet. The fuzzer's reference follows the rule for `finally`; its programs do not refuse.
+
 ## Limits
 
-- `await deliver(); isDelivered = true; state.count++; refuse()` undoes the flag, so a `finally` that tests it refunds a real
-  delivery. No rule can tell this flag from `isBurned` above.
-- A cleanup that awaits another object ends the turn before anything has failed, so earlier changes of that turn stay. Failing
-  the turn when an error enters such a `finally` would break handlers that catch the error further out, which is known only after the
-  response. Finding out by running ahead needs invented responses, and is wrong for `catch (e) { if (!(await retry())) throw e }`.
-  Neither was built.
+A `try` that begins in the failing turn is not covered: `await lock(); try { mint(); refuse() } finally { await unlock() }`
+keeps the mint. Unwinding from `await lock()` would skip `unlock`. It needs a segment that begins at a `try`, numbered alike in
+compiled and interpreted code, and a rerun of a handler's first step. That was not built. Neither was a syntactic test for a `catch`
+that always rethrows, which would cover errors other than refusals.
+
+`await deliver(); isDelivered = true; state.count++; refuse()` undoes the flag, so `finally { if (!isDelivered) refund() }` refunds
+a real delivery. With `await reserve(); isDelivered = true; state.swords++; refuse()` the runtime sees the same steps, and the refund is
+required, because the delivery was the undone write.
+
+| Option | Counterexample |
+|---|---|
+| Keep the flag, or skip a `finally` that changed nothing in the first run | The second program takes the price and gives no sword |
+| Throw at the first write | The same, and `isBurned = true; burn(5)` mints on each refusal |
+| Save the whole turn if the two runs' cleanups differ | The caller gets 409 and a mint stays |
+| Run no cleanup if they differ, and write a dead letter | Every correct refund under a flag would need an operator |
+
+Each moves the wrong result to another program, so the rule stays.
 
 ## Values from mutable modules
 

@@ -316,7 +316,8 @@ final class StatementCompiler {
       emitter.invoke(CompiledCode.class, "createFinally", Operand.CODE);
       Operand cleanup = emitter.popToLocal();
       flow.withFinalizer(
-          () -> compileTryCatch(node), _ -> compileCleanup(node.getFinallyBody(), cleanup));
+          () -> compileTryCatch(node),
+          completion -> compileCleanup(node.getFinallyBody(), cleanup, completion));
     } else {
       flow.withFinalizer(() -> compileTryCatch(node), _ -> compileBlock(node.getFinallyBody()));
     }
@@ -326,8 +327,8 @@ final class StatementCompiler {
    * Compiles a {@code catch} or {@code finally} block that can run in a later step than its {@code
    * try}.
    */
-  private void compileCleanup(Block block, Operand cleanup) {
-    emitter.invoke(CompiledCode.class, "enterCleanup", Operand.CODE, cleanup);
+  private void compileCleanup(Block block, Operand cleanup, Operand tryCompletion) {
+    emitter.invoke(CompiledCode.class, "enterCleanup", Operand.CODE, cleanup, tryCompletion);
     flow.withFinalizer(
         () -> compileBlock(block),
         completion ->
@@ -381,7 +382,7 @@ final class StatementCompiler {
           if (trackedCleanup == null) {
             compileBlock(clause.getBody());
           } else {
-            compileCleanup(clause.getBody(), trackedCleanup);
+            compileCleanup(clause.getBody(), trackedCleanup, Operand.NULL);
           }
         });
     emitter.bindLabel(end);

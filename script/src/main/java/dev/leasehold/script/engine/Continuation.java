@@ -2,6 +2,7 @@ package dev.leasehold.script.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.graal.Cleanup;
 import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.graal.ViewTable;
@@ -27,6 +28,9 @@ final class Continuation {
    * What the script's function returned, usually a promise. Null once that has become the reply.
    */
   @Nullable Object returnedValue;
+
+  /** The latest copy of an error, which has no stack trace, and the failure of its original. */
+  Map.@Nullable Entry<Object, Failure> copiedError;
 
   /** Rejected promises that the handler may still await. */
   List<Object> unhandledRejections = List.of();

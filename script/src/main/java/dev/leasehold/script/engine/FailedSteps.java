@@ -2,6 +2,7 @@ package dev.leasehold.script.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.graal.CleanupTracker;
 import dev.leasehold.script.graal.StepTrace;
 import dev.leasehold.script.replay.StepInput;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what remains of a step in which the script threw. The changes of an earlier step's {@code
@@ -40,12 +42,43 @@ final class FailedSteps {
     }
     if (!failedChanges.isEmpty() && (hasPartToKeep || step.hadOpenFinally)) {
       step.rerun =
-          createRerun(step, lateRejections.isEmpty() ? changes.subList(0, 1) : failedChanges);
+          createRerun(
+              step,
+              lateRejections.isEmpty() ? changes.subList(0, 1) : failedChanges,
+              requireNonNull(step.failure),
+              null);
     }
     step.undo();
   }
 
-  private static StepInput.Rerun createRerun(Step step, List<Long> segmentIds) {
+  /**
+   * A cleanup that awaits ends the step before its error has reached the caller. The changes that
+   * led to the error are undone, unless a {@code catch} has it and it is not a refusal.
+   */
+  static void undoChangesBeforeSuspendedError(Step step) {
+    Failures failures = step.release.failures;
+    for (CleanupTracker.SuspendedError error : step.release.realm.cleanups.listSuspendedErrors()) {
+      Object value = error.value();
+      if (!error.isCaught() || failures.isRefusal(value)) {
+        String text = failures.encodeThrownValue(step.release, value);
+        step.rerun =
+            createRerun(
+                step,
+                error.segmentIds(),
+                failures.toFailure(step, value, value),
+                new StepInput.ContinuedError(
+                    error.cleanupDepth(), text.length() > MAX_CAUGHT_VALUES_LENGTH ? "" : text));
+        step.undo();
+        return;
+      }
+    }
+  }
+
+  private static StepInput.Rerun createRerun(
+      Step step,
+      List<Long> segmentIds,
+      Failure failure,
+      StepInput.@Nullable ContinuedError continuedError) {
     StepInput input = step.input;
     List<Long> allSegmentIds = new ArrayList<>(segmentIds);
     // A rerun can take another path, because it sees another time and other random numbers.
@@ -60,6 +93,6 @@ final class FailedSteps {
       totalLength += text.length();
       caughtValues.put(caught.getKey(), totalLength > MAX_CAUGHT_VALUES_LENGTH ? "" : text);
     }
-    return new StepInput.Rerun(input, requireNonNull(step.failure), allSegmentIds, caughtValues);
+    return new StepInput.Rerun(input, failure, allSegmentIds, caughtValues, continuedError);
   }
 }

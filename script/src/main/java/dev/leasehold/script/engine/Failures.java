@@ -6,6 +6,7 @@ import dev.leasehold.script.graal.PropertyKey;
 import dev.leasehold.script.graal.ScriptErrors;
 import dev.leasehold.script.graal.ScriptJson;
 import dev.leasehold.script.graal.Values;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between thrown script values and {@link Failure}. */
 final class Failures {
@@ -54,12 +55,20 @@ final class Failures {
             details));
   }
 
+  boolean isRefusal(Object thrown) {
+    return ErrorCode.REFUSED.getWireName().equals(findErrorCode(thrown));
+  }
+
+  private @Nullable String findErrorCode(Object thrown) {
+    return Values.asString(Values.callFunction(getCallErrorCode, Values.UNDEFINED, thrown));
+  }
+
   /**
    * A refusal passes up a call chain unchanged. Anything else, a callee's {@code not_found} too, is
    * a script error.
    */
   Failure toFailure(Step step, Object thrown, Object stackSource) {
-    String code = Values.asString(Values.callFunction(getCallErrorCode, Values.UNDEFINED, thrown));
+    String code = findErrorCode(thrown);
     if (ErrorCode.REFUSED.getWireName().equals(code)) {
       Object details = Values.getProperty(thrown, DETAILS);
       return new Failure(

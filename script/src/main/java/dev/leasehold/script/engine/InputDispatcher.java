@@ -60,7 +60,14 @@ final class InputDispatcher {
 
   private static void planUnwinding(Step step, StepInput.Rerun rerun) {
     GraalRelease release = step.release;
-    Object error = release.failures.toScriptValue(rerun.failure());
+    StepInput.ContinuedError continued = rerun.continuedError();
+    Object error =
+        continued == null || continued.value().isEmpty()
+            ? release.failures.toScriptValue(rerun.failure())
+            : release.failures.decodeThrownValue(release, continued.value());
+    if (continued != null) {
+      step.continuation.copiedError = Map.entry(error, rerun.failure());
+    }
     Map<Integer, Object> caughtValues = new HashMap<>();
     rerun
         .caughtValues()
@@ -69,10 +76,14 @@ final class InputDispatcher {
                 caughtValues.put(
                     catchNumber,
                     text.isEmpty() ? error : release.failures.decodeThrownValue(release, text)));
-    boolean failsReply = step.continuation.returnedValue != null;
+    boolean failsReply = continued == null && step.continuation.returnedValue != null;
     release.realm.cleanups.planUnwinding(
         new CleanupTracker.Unwinding(
-            error, Set.copyOf(rerun.segmentIds()), failsReply, caughtValues));
+            error,
+            Set.copyOf(rerun.segmentIds()),
+            failsReply,
+            caughtValues,
+            continued == null ? 0 : continued.cleanupDepth()));
     // The first run has written it.
     step.hostAccess.suppressOutput();
   }

@@ -239,6 +239,9 @@ final class Step {
           takeReply();
         }
         checkRejections();
+        if (release.realm.cleanups.getTrace() != null && !undone && !hostAccess.isReplay()) {
+          FailedSteps.undoChangesBeforeSuspendedError(this);
+        }
       }
       reportEarlierRejections();
     } catch (RuntimeException error) {
@@ -429,7 +432,11 @@ final class Step {
 
   /** {@code stackSource} is the value, or the exception that carried it. */
   private void recordFailure(Object thrown, Object stackSource) {
-    failure = release.failures.toFailure(this, thrown, stackSource);
+    var copy = continuation.copiedError;
+    failure =
+        copy != null && copy.getKey() == thrown && !release.failures.isRefusal(thrown)
+            ? copy.getValue()
+            : release.failures.toFailure(this, thrown, stackSource);
     if (isExchangeCallback()) {
       getExchange().thrownValue = thrown;
     }

@@ -32,9 +32,20 @@ public final class Cleanup {
 
   @Nullable Object caughtValue;
 
+  /** For a {@code finally} callback, the promise on which it is registered. */
+  @Nullable Object sourcePromise;
+
+  /** In the step of its entry: null while it is open, and then its result or a placeholder. */
+  @Nullable Object result;
+
   Cleanup(int catchNumber, long setupStep) {
     this.catchNumber = catchNumber;
     this.setupStep = setupStep;
+  }
+
+  /** Requires {@link #ownsSegment}. */
+  boolean isSuspended() {
+    return result == null || Promises.isPending(result);
   }
 
   boolean isFinally() {

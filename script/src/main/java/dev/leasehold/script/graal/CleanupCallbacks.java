@@ -25,7 +25,7 @@ final class CleanupCallbacks {
             Cleanup cleanup = (Cleanup) Closure.getCell(function, 0);
             Object callback = Closure.getCell(function, 1);
             Object caught = first == null ? null : realm.cleanups.selectCaughtValue(cleanup, first);
-            realm.cleanups.enterCleanup(cleanup);
+            realm.cleanups.enterCleanup(cleanup, cleanup.sourcePromise);
             Object result;
             try {
               result = realm.getCode(callback).call(callback, thisValue, caught, null, null, null);
@@ -33,20 +33,22 @@ final class CleanupCallbacks {
               realm.cleanups.exitCleanup(cleanup, error);
               throw error;
             }
-            realm.cleanups.exitCleanup(cleanup, null);
+            realm.cleanups.exitCleanup(cleanup, result);
             return result;
           }
         };
     JSFunctionObject template = code.createFunction(realm, "", 1);
     FrameDescriptor descriptor = Closure.createDescriptor(code);
-    BiFunction<Object, Boolean, Object> track =
-        (callback, isFinally) ->
-            isScriptCallback(realm, callback)
-                ? Closure.create(
-                    template,
-                    descriptor,
-                    new Object[] {realm.cleanups.createCleanup(isFinally), callback})
-                : callback;
+    // The second argument is null for a rejection callback.
+    BiFunction<Object, @Nullable Object, Object> track =
+        (callback, sourcePromise) -> {
+          if (!isScriptCallback(realm, callback)) {
+            return callback;
+          }
+          Cleanup cleanup = realm.cleanups.createCleanup(sourcePromise != null);
+          cleanup.sourcePromise = sourcePromise;
+          return Closure.create(template, descriptor, new Object[] {cleanup, callback});
+        };
     Object prototype = realm.jsRealm.getPromisePrototype();
     realm.wrapFunction(
         prototype,
@@ -56,7 +58,7 @@ final class CleanupCallbacks {
                 builtIn,
                 arguments.thisValue(),
                 arguments.get(0),
-                track.apply(arguments.get(1), false),
+                track.apply(arguments.get(1), null),
                 null,
                 null));
     realm.wrapFunction(
@@ -66,7 +68,7 @@ final class CleanupCallbacks {
             FunctionCode.INTERPRETED.call(
                 builtIn,
                 arguments.thisValue(),
-                track.apply(arguments.get(0), true),
+                track.apply(arguments.get(0), arguments.thisValue()),
                 null,
                 null,
                 null));

@@ -21,11 +21,15 @@ final class CleanupNodes {
   /** Passed from a {@link ProtectedBlock} to the {@link CleanupBlock} that runs next. */
   private @Nullable Cleanup nextCleanup;
 
+  /** The exception that {@link #nextCleanup} is entered with, or null. */
+  private @Nullable Throwable nextException;
+
   CleanupNodes(CleanupTracker tracker) {
     this.tracker = tracker;
   }
 
   void discardNextCleanup() {
+    nextException = null;
     nextCleanup = null;
   }
 
@@ -57,6 +61,7 @@ final class CleanupNodes {
               ? saved
               : tracker.createCleanup(hasFinally);
       boolean entersCleanup = hasFinally;
+      Throwable exception = null;
       try {
         return body.execute(frame);
       } catch (YieldException suspension) {
@@ -65,6 +70,7 @@ final class CleanupNodes {
         throw suspension;
       } catch (AbstractTruffleException | StackOverflowError error) {
         entersCleanup = true;
+        exception = error;
         Object thrown = hasFinally ? null : ScriptErrors.getThrownValue(error);
         if (thrown == null) {
           throw error;
@@ -77,6 +83,7 @@ final class CleanupNodes {
       } finally {
         if (entersCleanup) {
           nextCleanup = cleanup;
+          nextException = exception;
         }
       }
     }
@@ -100,7 +107,7 @@ final class CleanupNodes {
     @Override
     public Object execute(VirtualFrame frame) {
       Cleanup cleanup = takeNextCleanup();
-      tracker.enterCleanup(cleanup);
+      tracker.enterCleanup(cleanup, nextException);
       return executeBody(frame, cleanup);
     }
 
@@ -113,7 +120,7 @@ final class CleanupNodes {
         if (cleanup == null && isFinally) {
           cleanup = tracker.createCleanup(true);
         }
-        tracker.enterCleanup(cleanup);
+        tracker.enterCleanup(cleanup, nextException);
       }
       try {
         return executeBody(frame, cleanup);

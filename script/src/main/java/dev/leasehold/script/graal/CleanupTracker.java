@@ -32,12 +32,25 @@ public final class CleanupTracker {
    *     descendants
    * @param caughtValues what each {@code catch} receives instead of {@code error}, by its number.
    *     Any other {@code catch} is skipped
+   * @param endDepth if not 0, a branch stops unwinding when it has entered this many cleanups
    */
   public record Unwinding(
       Object error,
       Set<Long> segmentIds,
       boolean coversAllBranches,
-      Map<Integer, Object> caughtValues) {}
+      Map<Integer, Object> caughtValues,
+      int endDepth) {}
+
+  /**
+   * An error that has reached a cleanup, which still awaits at the end of the step.
+   *
+   * @param segmentIds the changes that led to it; not empty
+   * @param cleanupDepth see {@link Unwinding#endDepth}
+   */
+  public record SuspendedError(
+      Object value, boolean isCaught, List<Long> segmentIds, int cleanupDepth) {}
+
+  private record ErrorEntry(Cleanup cleanup, Object error, StepTrace.Segment segment) {}
 
   final CleanupNodes nodes = new CleanupNodes(this);
 
@@ -46,6 +59,7 @@ public final class CleanupTracker {
 
   private final Realm realm;
   private final List<Cleanup> enteredCatches = new ArrayList<>();
+  private final List<ErrorEntry> errorEntries = new ArrayList<>();
   private long stepNumber;
   private Cleanup.@Nullable Counts counts;
 
@@ -81,6 +95,7 @@ public final class CleanupTracker {
       hasRunCleanup = false;
       suppressedError = null;
       enteredCatches.clear();
+      errorEntries.clear();
       realm.jsRealm.getAgent().asyncContextSwap(AsyncContext.empty());
     }
   }
@@ -92,7 +107,7 @@ public final class CleanupTracker {
   /** Runs only {@code finally} from now on, also one that the step itself has set up so far. */
   public void unwindAll(Object error) {
     beginStep(requireNonNull(counts), new StepTrace(() -> 0));
-    unwinding = new Unwinding(error, Set.of(), true, Map.of());
+    unwinding = new Unwinding(error, Set.of(), true, Map.of(), 0);
     hasUnwound = true;
   }
 
@@ -100,8 +115,26 @@ public final class CleanupTracker {
     return trace;
   }
 
+  /** Returns whether an unwinding has begun that lasts until the end of the step. */
   public boolean hasUnwound() {
-    return hasUnwound;
+    return hasUnwound && requireNonNull(unwinding).endDepth == 0;
+  }
+
+  public List<SuspendedError> listSuspendedErrors() {
+    if (errorEntries.isEmpty()) {
+      return List.of();
+    }
+    return errorEntries.stream()
+        .filter(entry -> entry.cleanup.isSuspended())
+        .map(
+            entry ->
+                new SuspendedError(
+                    entry.error,
+                    !entry.cleanup.isFinally(),
+                    requireNonNull(trace).listChangesBefore(entry.segment),
+                    entry.segment.cleanupDepth))
+        .filter(error -> !error.segmentIds.isEmpty())
+        .toList();
   }
 
   public boolean hasRunCleanup() {
@@ -142,8 +175,13 @@ public final class CleanupTracker {
     return value;
   }
 
-  /** Throws if unwinding skips {@code cleanup}, which is null if its {@code try} cannot suspend. */
-  public void enterCleanup(@Nullable Cleanup cleanup) {
+  /**
+   * Throws if unwinding skips {@code cleanup}, which is null if its {@code try} cannot suspend.
+   *
+   * @param completion for a {@code finally}: the exception or rejected promise that leads to it, or
+   *     any other value
+   */
+  public void enterCleanup(@Nullable Cleanup cleanup, @Nullable Object completion) {
     if (cleanup == null) {
       return;
     }
@@ -161,11 +199,32 @@ public final class CleanupTracker {
         enteredCatches.add(cleanup);
       }
       trace.splitJob(jobs.size());
-      beginSegment(trace.current, true);
+      StepTrace.Segment segment = trace.current;
+      beginSegment(segment, true);
+      segment.cleanupDepth++;
+      if (unwinding != null && segment.cleanupDepth == unwinding.endDepth) {
+        segment.isUnwinding = false;
+      }
+      Object error = cleanup.isFinally() ? findError(completion) : cleanup.caughtValue;
+      if (error != null) {
+        errorEntries.add(new ErrorEntry(cleanup, error, segment));
+      }
     }
   }
 
-  /** {@code completion} is the exception with which {@code cleanup} ends, or any other value. */
+  private static @Nullable Object findError(@Nullable Object completion) {
+    if (completion instanceof Throwable exception) {
+      return ScriptErrors.getThrownValue(exception);
+    }
+    return completion != null && Promises.isRejected(completion)
+        ? Promises.takeOutcome(completion)
+        : null;
+  }
+
+  /**
+   * {@code completion} is the exception with which {@code cleanup} ends, a callback's result, or
+   * any other value.
+   */
   public void exitCleanup(Cleanup cleanup, @Nullable Object completion) {
     if (counts != null && cleanup.isFinally()) {
       counts.openFinallyCount--;
@@ -173,6 +232,7 @@ public final class CleanupTracker {
     if (trace == null || (cleanup.entryStep == stepNumber && !cleanup.ownsSegment)) {
       return;
     }
+    cleanup.result = completion == null ? Values.UNDEFINED : completion;
     Object thrown =
         completion instanceof Throwable error ? ScriptErrors.getThrownValue(error) : null;
     // A block that has awaited may be a fallback with a failure of its own, and not a compensation.

@@ -25,9 +25,13 @@ public final class StepTrace {
     boolean isCleanup;
     boolean isUnwinding;
 
+    /** How many cleanups of earlier steps were entered on the path from the root. */
+    int cleanupDepth;
+
     private Segment(@Nullable Segment parent) {
       this.parent = parent;
       id = parent == null ? 0 : (parent.id + ++parent.childCount) * 0x9E3779B97F4A7C15L;
+      cleanupDepth = parent == null ? 0 : parent.cleanupDepth;
       isUnwinding = parent != null && parent.isUnwinding;
     }
   }
@@ -99,6 +103,17 @@ public final class StepTrace {
         addAncestors(segmentsByRejection.get(promise), failed);
       }
     }
+    return listExclusiveChanges(failed);
+  }
+
+  /** Like {@link #listChangesLeadingTo}, for {@code last}. */
+  List<Long> listChangesBefore(Segment last) {
+    Set<Segment> failed = new HashSet<>();
+    addAncestors(last, failed);
+    return listExclusiveChanges(failed);
+  }
+
+  private List<Long> listExclusiveChanges(Set<Segment> failed) {
     List<Segment> changes = listOrdinaryChanges();
     Set<Segment> kept = new HashSet<>();
     changes.stream()

@@ -39,6 +39,7 @@ public final class LogEntryCodec {
   private static final int COMMIT = 4;
   private static final int RERUN = 5;
   private static final int CANCEL = 6;
+  private static final int CONTINUED_RERUN = 7;
 
   private static final int NUMERIC = 0;
   private static final int IDS = 1;
@@ -174,7 +175,12 @@ public final class LogEntryCodec {
   }
 
   private static void writeRerun(ByteWriter output, StepInput.Rerun rerun) {
-    output.writeByte(RERUN);
+    StepInput.ContinuedError error = rerun.continuedError();
+    output.writeByte(error == null ? RERUN : CONTINUED_RERUN);
+    if (error != null) {
+      output.writeInt(error.cleanupDepth());
+      output.writeString(error.value());
+    }
     writeInput(output, rerun.input());
     FAILURE_CODEC.write(output, rerun.failure());
     output.writeInt(rerun.segmentIds().size());
@@ -189,7 +195,9 @@ public final class LogEntryCodec {
             });
   }
 
-  private static StepInput readRerun(ByteReader input) {
+  private static StepInput readRerun(ByteReader input, int type) {
+    StepInput.ContinuedError error =
+        type == RERUN ? null : new StepInput.ContinuedError(input.readInt(), input.readString());
     StepInput original = readSimpleInput(input, input.readByte());
     Failure failure = FAILURE_CODEC.read(input);
     List<Long> segmentIds = Stream.generate(input::readLong).limit(input.readLength()).toList();
@@ -197,12 +205,14 @@ public final class LogEntryCodec {
     for (int count = input.readLength(); count > 0; count--) {
       caughtValues.put(input.readInt(), input.readString());
     }
-    return new StepInput.Rerun(original, failure, segmentIds, caughtValues);
+    return new StepInput.Rerun(original, failure, segmentIds, caughtValues, error);
   }
 
   private static StepInput readInput(ByteReader input) {
     int type = input.readByte();
-    return type == RERUN ? readRerun(input) : readSimpleInput(input, type);
+    return type == RERUN || type == CONTINUED_RERUN
+        ? readRerun(input, type)
+        : readSimpleInput(input, type);
   }
 
   private static StepInput readSimpleInput(ByteReader input, int type) {

@@ -53,6 +53,10 @@ class FailedTurnTest {
           skipCatchOfSuccessfulCall | 0  | 'finally'
           catchOwnClass             | 0  | 'sword 3'
           awaitInCleanups           | 0  | 'catch','finally'
+          mintBeforeAwaitingFinally | 0  | 'finally'
+          mintBeforeAwaitingCatch   | 0  | 'finally','no'
+          mintBeforeAwaitingCallback| 0  | 'refund'
+          catchAfterAwaitingFinally | 0  | true
           awaitLocalValueInFinally  | 0  | 'callback','finally'
           failOneBranch             | 0  | 'finally','sibling'
           """)
@@ -69,6 +73,26 @@ class FailedTurnTest {
   void runsFinallyOfHandlerThatRuntimeEnds(String method, String expectedMessage) {
     assertThat(object.callExpectingFailure(method)).contains(expectedMessage);
     assertThat(object.getState()).isEqualTo("{'entries':['finally']}");
+  }
+
+  @Test
+  void undoesMintBeforeOrdinaryErrorWhenFinallyAwaits() {
+    StepResult result =
+        object.run(HandlerKind.METHOD, "mintBeforeAwaitingFinally", "{\"isRefusal\":false}");
+    assertThat(result.failure().message()).contains("sword");
+    assertThat(object.getState()).isEqualTo("{'entries':['finally']}");
+    assertThat(object.host.balance).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 5"})
+  void undoesOnlyRefusalWhenAwaitingCatchRecovers(boolean isRefusal, long expectedBalance) {
+    StepResult result =
+        object.run(
+            HandlerKind.METHOD, "recoverInAwaitingCatch", "{\"isRefusal\":" + isRefusal + "}");
+    assertThat(result.failure()).isNull();
+    assertThat(object.getState()).isEqualTo("{'entries':['recovered']}");
+    assertThat(object.host.balance).isEqualTo(expectedBalance);
   }
 
   @Test

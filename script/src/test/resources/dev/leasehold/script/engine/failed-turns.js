@@ -92,6 +92,62 @@ export default defineObject({
         record(ctx, "finally");
       }
     },
+    async mintBeforeAwaitingFinally(ctx, { isRefusal = true }) {
+      try {
+        await wait(ctx);
+        mint(ctx);
+        if (isRefusal) refuse("no");
+        throw new SoldOutError("sword");
+      } finally {
+        await wait(ctx);
+        record(ctx, "finally");
+      }
+    },
+    async mintBeforeAwaitingCatch(ctx) {
+      try {
+        await runWithFinally(ctx, () => wait(ctx).catch(() => record(ctx, "refund")));
+        mintAndRefuse(ctx);
+      } catch (error) {
+        await wait(ctx);
+        record(ctx, error.reason);
+        throw error;
+      }
+    },
+    mintBeforeAwaitingCallback: (ctx) =>
+      wait(ctx)
+        .then(() => mintAndRefuse(ctx))
+        .finally(() => wait(ctx))
+        .catch((error) => {
+          record(ctx, "refund");
+          throw error;
+        }),
+    async catchAfterAwaitingFinally(ctx) {
+      let isMinted = false;
+      try {
+        try {
+          await wait(ctx);
+          mint(ctx);
+          isMinted = true;
+          throw new SoldOutError("sword");
+        } finally {
+          if (isMinted) await wait(ctx);
+        }
+      } catch (error) {
+        record(ctx, error instanceof SoldOutError);
+        refuse("no");
+      }
+    },
+    async recoverInAwaitingCatch(ctx, { isRefusal }) {
+      try {
+        await wait(ctx);
+        mint(ctx);
+        if (isRefusal) refuse("no");
+        throw new SoldOutError("sword");
+      } catch {
+        await wait(ctx);
+      }
+      record(ctx, "recovered");
+    },
     async awaitLocalValueInFinally(ctx) {
       try {
         mintAndRefuse(ctx, await wait(ctx));

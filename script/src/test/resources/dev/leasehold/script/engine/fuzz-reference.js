@@ -20,6 +20,7 @@ function copyTree(value) {
  * @property {number[]} catchIds The `catch` blocks that may run.
  * @property {number} exitId The cleanup at whose end unwinding begins, or 0 for the start of the turn.
  * @property {boolean} isCancellation
+ * @property {number} [endId] The `finally` that awaited, at whose entry unwinding ends.
  */
 
 /**
@@ -37,20 +38,28 @@ async function runAttempt(method, savedState, unwindings) {
   /** @type {Unwinding} */
   let observed = { catchIds: [], exitId: 0, isCancellation: false };
 
+  /** @type {Unwinding | undefined} For the open `finally` that an error has entered in this turn. */
+  let suspended;
+
   /** @param {boolean} isCatch */
   function createCleanup(isCatch) {
     const id = ++cleanupCount;
     const setupTurn = turn;
     let entryTurn;
     return {
+      recordError() {
+        if (setupTurn !== turn && !planned) suspended = { ...observed, endId: id };
+      },
       enter() {
         entryTurn = turn;
+        if (planned?.endId === id) isUnwinding = false;
         if (!isCatch || setupTurn === turn) return;
         if (isUnwinding && !planned.catchIds.includes(id)) throw new Error("unwinding");
         observed.catchIds.push(id);
       },
       /** @param {boolean} isCompensation Whether this is a `finally`, or a `catch` that rethrows. */
       exit(isCompensation) {
+        if (suspended?.endId === id) suspended = undefined;
         if (isCompensation && entryTurn !== turn) observed.exitId = id;
         isUnwinding ||= planned?.exitId === id;
         if (isUnwinding && setupTurn !== turn) throw new Error("unwinding");
@@ -78,6 +87,10 @@ async function runAttempt(method, savedState, unwindings) {
     let isInvalid = false;
     forEachInvalidEntry(ctx.state, () => (isInvalid = true));
     const hasThrown = result === "failed" && !hasReplied;
+    if (suspended) {
+      unwindings.set(turn, suspended);
+      return null;
+    }
     if (hasThrown || isInvalid) {
       if (turn === 0 || planned?.isCancellation) return { result: "failed", state: savedState };
       unwindings.set(turn, hasThrown ? observed : { catchIds: [], exitId: 0, isCancellation: true });
@@ -88,7 +101,7 @@ async function runAttempt(method, savedState, unwindings) {
 
     planned = unwindings.get(++turn);
     observed = { catchIds: [], exitId: 0, isCancellation: false };
-    if (planned) [result, hasReplied] = ["failed", true];
+    if (planned && !planned.endId) [result, hasReplied] = ["failed", true];
     isUnwinding = planned?.exitId === 0;
     const { resolve, reject } = operations.shift();
     if (isUnwinding) reject(new Error("unwinding"));
@@ -109,7 +122,11 @@ async function serveRequests() {
   for await (const line of require("node:readline").createInterface({ input: process.stdin })) {
     const outputs = [];
     let state = {};
-    for (const method of Object.values(eval(`({ ${Buffer.from(line, "base64")} })`))) {
+    const source = String(Buffer.from(line, "base64")).replaceAll(
+      /finally \{ (c\w+)\?\.enter/g,
+      "catch (error) { $1.recordError(); throw error; } $&",
+    );
+    for (const method of Object.values(eval(`({ ${source} })`))) {
       const outcome = await runHandler(method, state);
       state = outcome.state;
       outputs.push(outcome.result, show(state));

@@ -59,8 +59,8 @@ public abstract class CompiledCode extends FunctionCode {
     return realm.cleanups.selectCaughtValue(cleanup, thrown);
   }
 
-  public final void enterCleanup(Cleanup cleanup) {
-    realm.cleanups.enterCleanup(cleanup);
+  public final void enterCleanup(Cleanup cleanup, Object completion) {
+    realm.cleanups.enterCleanup(cleanup, completion);
   }
 
   public final void exitCleanup(Cleanup cleanup, Object completion) {
