@@ -23,6 +23,23 @@ An import of an export first went unreported, so a consumer that had read past t
 imported state would change the bytes of the next export, and raising the event number offset would give every subscriber a gap. So
 the restore ID is the higher of that offset and a second setting, which the import raises in every shard before it writes an object.
 
+A backup cannot know of a later restore, so only a consumer can tell that its data is of another history. Clients first kept the latest
+restore in memory, which failed after a restart, in a second process, and after two restores on the abandoned branch. Reporting every restore
+from offset 0 would delete data beyond the retention. So a consumer stores each restore with its data and sends all of them. The feed
+takes the lowest offset of those that are newer than the group's last notice.
+
+## Unread entries
+
+The retention deleted entries that a group had not read, including the ledger's.
+
+| Option | Assessment |
+|---|---|
+| A setting per topic, on by default for `ledger` | Every other topic still loses entries by default |
+| Stop the publishers | An analytics outage would stop every trade |
+| Keep what any group has not acknowledged, and add `deleteGroup` | Chosen. An abandoned group fills the disk, which has an alert |
+
+The feed's state lists 4,096 segments per GiB. A backlog of many GiB was not measured.
+
 ## Late responses
 
 Only the calling object knows whether a handler waits: a deadline check in the queue would miss cancelled handlers and restores.

@@ -128,12 +128,13 @@ export class LeaseholdClient {
    * @param {(entries: FeedEntry<any>[]) => unknown} onBatch
    */
   async consumeFeed(topic, options, onBatch) {
-    const { group, onError } = options;
+    const { group, onError, loadRestores } = options;
     if (typeof group !== "string" || group.length < 1 || group.length > 256)
       throw new TypeError(`group (${group}) must be a string of 1 to 256 characters`);
     return this.#startConsumer("feed", topic, createFeedHandler(topic, options, onBatch), {
       group,
       concurrency: 1,
+      loadRestores,
       onError,
     });
   }
@@ -152,7 +153,7 @@ export class LeaseholdClient {
    * @param {"feed" | "service"} kind
    * @param {string} name
    * @param {ClaimHandler} handleClaim
-   * @param {ServiceOptions & { group: string, concurrency: number }} options
+   * @param {ServiceOptions & Pick<FeedOptions, "group" | "loadRestores"> & { concurrency: number }} options
    */
   async #startConsumer(kind, name, handleClaim, options) {
     if (typeof name !== "string" || !/^\w[\w.-]{0,63}$/.test(name)) {

@@ -125,16 +125,25 @@ export interface FeedEntry<Data = unknown> {
   data: Data;
 }
 
+export interface FeedRestore {
+  /** An integer of up to 53 bits. */
+  id: number;
+  /** The first undone offset. */
+  from: number;
+}
+
 export interface FeedOptions {
   /** The name under which the position is stored. A new group starts at the topic's first entry. */
   group: string;
   /** The offsets `from` to `to`, inclusive, are no longer retained. Default: `onError`. */
   onGap?: (gap: { from: number; to: number }) => unknown;
   /**
-   * A restore has undone every entry with an offset of at least `from`; remove those from your own data.
+   * A restore has undone every entry with an offset of at least `from`; remove those from your own data, and store `restore` there.
    * Later batches use these offsets again. It is retried like `onBatch`. Default: `onError`.
    */
-  onRestore?: (restore: { from: number }) => unknown;
+  onRestore?: (restore: FeedRestore) => unknown;
+  /** Returns all that `onRestore` has stored. It is required with `onRestore`, and runs before each request for a batch. */
+  loadRestores?: () => FeedRestore[] | Promise<FeedRestore[]>;
   /** Gets the errors after which the client tries again, also those of `onBatch`. Default: `console.error`. */
   onError?: (error: unknown) => void;
 }

@@ -27,17 +27,17 @@ export class QueueConsumer {
   #onHandlerEnded = () => {};
   #latestClaim = Promise.resolve();
   #restoreId = 0;
-  /** @type {{ id: number, from: number } | undefined} */
-  #lastRestore;
+  #loadRestores;
   #isClosed = false;
   #isAborted = false;
 
   /**
    * @param {QueueCall} callQueue
    * @param {ClaimHandler} handleClaim
-   * @param {{ concurrency: number, onError?: (error: unknown) => void }} options
+   * @param {{ concurrency: number } & Pick<FeedOptions, "onError" | "loadRestores">} options
    */
-  constructor(callQueue, handleClaim, { concurrency, onError = console.error }) {
+  constructor(callQueue, handleClaim, { concurrency, onError = console.error, loadRestores }) {
+    this.#loadRestores = loadRestores;
     this.#callQueue = callQueue;
     this.#handleClaim = handleClaim;
     this.#concurrency = concurrency;
@@ -106,10 +106,12 @@ export class QueueConsumer {
 
   /** @param {number} limit */
   async #claimRanges(limit) {
+    // Another process of the group may have handled a restore since the previous claim.
+    const handledRestores = this.#loadRestores && (await this.#loadRestores());
     /** @type {{ timeMs: number, restoreId: number, ranges: { from: number, to: number }[] } | null} */
     const claimed = await this.#callQueue("claim", {
       limit,
-      ...(this.#lastRestore && { lastRestore: this.#lastRestore }),
+      ...(handledRestores && { handledRestores }),
     });
     if (!claimed) return;
     const { timeMs, restoreId, ranges } = claimed;
@@ -144,7 +146,6 @@ export class QueueConsumer {
     const texts = from === to ? [] : await callQueue("read", { from, to });
     const entries = texts?.map((text) => JSON.parse(text));
     await this.#handleClaim(callQueue, claim, entries, this.#onError);
-    if (from === to) this.#lastRestore = { id: restoreId, from };
   }
 }
 
@@ -154,10 +155,12 @@ export class QueueConsumer {
  * @param {(entries: FeedEntry<any>[]) => unknown} onBatch
  * @returns {ClaimHandler}
  */
-export function createFeedHandler(topic, { onGap, onRestore }, onBatch) {
-  return async (callQueue, { from, to }, entries, onError) => {
+export function createFeedHandler(topic, { onGap, onRestore, loadRestores }, onBatch) {
+  if (onRestore && !loadRestores)
+    throw new TypeError("onRestore requires loadRestores, which returns the restores that it has stored");
+  return async (callQueue, { from, to, restoreId }, entries, onError) => {
     if (from === to) {
-      if (onRestore) await onRestore({ from });
+      if (onRestore) await onRestore({ id: restoreId, from });
       else
         onError(
           new Error(

@@ -1,5 +1,6 @@
 // The consumer's side of the queue protocol, against a scripted queue.
 /** @import { TestContext } from "node:test" */
+/** @import { FeedRestore } from "../src/index.js" */
 /** @import { ClaimHandler } from "../src/queue-consumer.js" */
 import assert from "node:assert/strict";
 import { EventEmitter, once } from "node:events";
@@ -14,8 +15,9 @@ const REQUEST = { id: "request-1", object: "player/1", method: "verify", args: {
  *
  * @param {TestContext} context
  * @param {ClaimHandler} handleClaim
+ * @param {() => FeedRestore[]} [loadRestores]
  */
-async function startConsumer(context, handleClaim, concurrency = 1) {
+async function startConsumer(context, handleClaim, concurrency = 1, loadRestores) {
   context.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
   const queue = new EventEmitter();
   /** @type {Record<string, any[]>} The arguments of each method's calls. */
@@ -29,7 +31,7 @@ async function startConsumer(context, handleClaim, concurrency = 1) {
       return method === "read" && [JSON.stringify(REQUEST)];
     },
     handleClaim,
-    { concurrency, onError: (error) => errors.push(String(error)) },
+    { concurrency, loadRestores, onError: (error) => errors.push(String(error)) },
   );
   context.after(() => consumer.abort());
   await consumer.start();
@@ -82,17 +84,22 @@ test("runs a request whose offset is that of a running one only after a restore"
 });
 
 test("acknowledges a restore only when onRestore has succeeded", async (context) => {
-  /** @type {number[]} */
-  const offsets = [];
-  const onRestore = (/** @type {{ from: number }} */ { from }) => assert.equal(offsets.push(from), 2);
-  const handleClaim = createFeedHandler("news", { group: "all", onRestore }, () => assert.fail("onBatch ran"));
-  const { calls, answerClaim } = await startConsumer(context, handleClaim);
+  /** @type {FeedRestore[]} An earlier process has stored the first. */
+  const restores = [{ id: 5, from: 9 }];
+  const onRestore = (/** @type {FeedRestore} */ restore) => assert.equal(restores.push(restore), 3);
+  const loadRestores = () => [...restores];
+  assert.throws(() => createFeedHandler("news", { group: "all", onRestore }, () => {}), /requires loadRestores/);
+  const handleClaim = createFeedHandler("news", { group: "all", onRestore, loadRestores }, () =>
+    assert.fail("onBatch ran"),
+  );
+  const { calls, answerClaim } = await startConsumer(context, handleClaim, 1, loadRestores);
+  assert.deepEqual(calls.claim[0].handledRestores, [{ id: 5, from: 9 }]);
   await answerClaim(7, { from: 3, to: 3 });
   assert.equal("acknowledge" in calls, false);
   await answerClaim(7, { from: 3, to: 3 });
-  assert.deepEqual(offsets, [3, 3]);
+  assert.deepEqual(restores.slice(1), Array(2).fill({ id: 7, from: 3 }));
   assert.deepEqual(calls.acknowledge, [{ from: 3, to: 3, restoreId: 7 }]);
-  assert.deepEqual(calls.claim.at(-1).lastRestore, { id: 7, from: 3 });
+  assert.deepEqual(calls.claim.at(-1).handledRestores, restores);
 });
 
 test("reports a restore to onError if there is no onRestore", async (context) => {

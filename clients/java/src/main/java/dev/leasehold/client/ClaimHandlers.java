@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /** What a {@link QueueConsumer} does with a claim of a feed or of a service. */
 final class ClaimHandlers {
@@ -20,9 +19,9 @@ final class ClaimHandlers {
       QueueConsumer queue,
       QueueConsumer.Claim claim,
       Consumer<FeedBatch> onBatch,
-      LongConsumer onRestore) {
+      RestoreHandler restores) {
     if (claim.from() == claim.to()) {
-      onRestore.accept(claim.from());
+      restores.onRestore(new RestoreHandler.Restore(claim.restoreId(), claim.from()));
     } else {
       onBatch.accept(createBatch(claim));
     }

@@ -10,7 +10,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
@@ -143,6 +142,7 @@ public final class LeaseholdClient implements AutoCloseable {
             "default",
             concurrency,
             onError,
+            List::of,
             (queue, claim) -> ClaimHandlers.answerRequest(queue, claim, copy))
         .start();
   }
@@ -157,22 +157,29 @@ public final class LeaseholdClient implements AutoCloseable {
         topic,
         group,
         onBatch,
-        firstOffset ->
+        new RestoreHandler() {
+          @Override
+          public void onRestore(Restore restore) {
             QueueConsumer.logError(
                 topic,
                 new IllegalStateException(
-                    "a restore has undone the entries from offset %d on; the consumer has no onRestore"
-                        .formatted(firstOffset))));
+                    "a restore has undone the entries from offset %d on; the consumer has no RestoreHandler"
+                        .formatted(restore.from())));
+          }
+
+          @Override
+          public List<Restore> loadRestores() {
+            return List.of();
+          }
+        });
   }
 
   /**
-   * Like {@link #consumeFeed(String, String, Consumer)}.
-   *
-   * @param onRestore gets the offset from which a restore has undone all entries; remove those from
-   *     your own data. Later batches use these offsets again. It is retried like {@code onBatch}
+   * Like {@link #consumeFeed(String, String, Consumer)}, and reports each restore to {@code
+   * restores}.
    */
   public QueueConsumer consumeFeed(
-      String topic, String group, Consumer<FeedBatch> onBatch, LongConsumer onRestore) {
+      String topic, String group, Consumer<FeedBatch> onBatch, RestoreHandler restores) {
     Consumer<FeedBatch> logGap =
         batch -> {
           if (batch.missedCount() > 0) {
@@ -190,8 +197,9 @@ public final class LeaseholdClient implements AutoCloseable {
             group,
             1,
             error -> QueueConsumer.logError(topic, error),
+            restores::loadRestores,
             (queue, claim) ->
-                ClaimHandlers.deliverBatch(queue, claim, logGap.andThen(onBatch), onRestore))
+                ClaimHandlers.deliverBatch(queue, claim, logGap.andThen(onBatch), restores))
         .start();
   }
 

@@ -17,6 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,7 @@ public final class QueueConsumer implements AutoCloseable {
   private final BiConsumer<QueueConsumer, Claim> handler;
   private final Semaphore freeSlots;
   private final Consumer<Exception> onError;
+  private final Supplier<List<RestoreHandler.Restore>> restoreLoader;
   private final Set<ClaimKey> runningClaims = ConcurrentHashMap.newKeySet();
 
   /** Held from the start of a claim until its ranges are running or released. */
@@ -53,9 +55,6 @@ public final class QueueConsumer implements AutoCloseable {
 
   /** That of the latest claim. */
   private volatile long restoreId;
-
-  /** The {@code id} and {@code from} of the latest restore that was handled, if any. */
-  private volatile Map<String, Long> lastRestore = Map.of();
 
   private volatile boolean closed;
 
@@ -67,6 +66,7 @@ public final class QueueConsumer implements AutoCloseable {
       String group,
       int concurrency,
       Consumer<Exception> onError,
+      Supplier<List<RestoreHandler.Restore>> restoreLoader,
       BiConsumer<QueueConsumer, Claim> handler) {
     if (!NAME.matcher(name).matches()) {
       throw new IllegalArgumentException(
@@ -80,6 +80,7 @@ public final class QueueConsumer implements AutoCloseable {
     this.client = client;
     this.group = group;
     this.onError = onError;
+    this.restoreLoader = restoreLoader;
     this.handler = handler;
     objectId = "leasehold-" + kind + "/" + name;
     freeSlots = new Semaphore(concurrency);
@@ -157,8 +158,10 @@ public final class QueueConsumer implements AutoCloseable {
         return;
       }
       Map<String, Object> request = new HashMap<>(Map.of("limit", freeSlots.availablePermits()));
-      if (!lastRestore.isEmpty()) {
-        request.put("lastRestore", lastRestore);
+      // Another process of the group may have handled a restore since the previous claim.
+      List<RestoreHandler.Restore> restores = restoreLoader.get();
+      if (!restores.isEmpty()) {
+        request.put("handledRestores", restores);
       }
       JsonNode claimed = callQueue("claim", request);
       if (!claimed.has("ranges")) {
@@ -190,9 +193,6 @@ public final class QueueConsumer implements AutoCloseable {
             List<JsonNode> entries = key.from() == to ? List.of() : readEntries(key, to);
             handler.accept(
                 this, new Claim(key.restoreId(), key.from(), to, serverTimeMillis, entries));
-            if (key.from() == to) {
-              lastRestore = Map.of("id", key.restoreId(), "from", key.from());
-            }
           } finally {
             runningClaims.remove(key);
             freeSlots.release();

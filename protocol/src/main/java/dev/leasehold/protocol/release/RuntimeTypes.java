@@ -24,7 +24,9 @@ public final class RuntimeTypes {
   /** The queue of one topic of {@code ctx.publish}. */
   public static final TypeManifest FEED =
       createManifest(
-          "feed", List.of(APPEND, CLAIM, "renew", "release", "acknowledge"), List.of("read"));
+          "feed",
+          List.of(APPEND, CLAIM, "renew", "release", "acknowledge", "deleteGroup"),
+          List.of("read"));
 
   /** The queue of one service of {@code ctx.callService}. */
   public static final TypeManifest SERVICE =

@@ -160,6 +160,52 @@ class QueuesTest extends ScriptedClusterTestBase {
   }
 
   @Test
+  void keepsEntriesBeyondRetentionUntilEachGroupHasAcknowledgedOrIsDeleted() {
+    callMethod("box/1", "post", "{'first':0}");
+    assertThat(claimEntries(FEED, "slow")).hasSize(1);
+    assertThat(claimEntries(FEED, "abandoned")).hasSize(1);
+    for (int first = 1; first < 401; first += 50) {
+      callMethod("box/1", "post", "{'first':%d,'count':50,'length':2000}".formatted(first));
+    }
+    restartWorker();
+    assertThat(callMethod(FEED, "read", "{'from':0,'to':1}")).isNotEqualTo("null");
+    assertThat(consumeFeed("{'group':'slow'}"))
+        .isEqualTo(IntStream.range(0, 401).mapToObj(String::valueOf).toList());
+    assertThat(callMethod(FEED, "read", "{'from':0,'to':1}")).isNotEqualTo("null");
+
+    callMethod(FEED, "deleteGroup", "{'group':'abandoned'}");
+    assertThat(callMethod(FEED, "read", "{'from':0,'to':1}")).isEqualTo("null");
+    callMethod("box/1", "post", "{'first':401,'count':99,'length':2000}");
+    assertThat(consumeFeed("{'group':'slow'}"))
+        .isEqualTo(IntStream.range(401, 500).mapToObj(String::valueOf).toList());
+  }
+
+  @Test
+  void reportsEarliestOffsetOfAllRestoresOfAnotherHistoryOnce() {
+    callMethod("box/1", "post", "{'first':0}");
+    consumeFeed("{'group':'all'}");
+    var earlyBackup = new SimulatedBackup(cluster).takeBackup();
+    callMethod("box/1", "post", "{'first':1,'count':3}");
+    consumeFeed("{'group':'all'}");
+    var lateBackup = new SimulatedBackup(cluster).takeBackup();
+
+    cluster = cluster.restoreBackup(earlyBackup);
+    callMethod("box/1", "post", "{'first':11}");
+    assertThat(consumeFeed("{'group':'all'}")).containsExactly("restore 1", "11");
+    long firstId = cluster.getSettings().getRestoreId();
+    cluster = cluster.restoreBackup(new SimulatedBackup(cluster).takeBackup());
+    assertThat(consumeFeed("{'group':'all'}")).containsExactly("restore 2");
+    String claim =
+        "{'group':'all','handledRestores':[{'id':%d,'from':1},{'id':%d,'from':2}]}"
+            .formatted(firstId, cluster.getSettings().getRestoreId());
+
+    cluster = cluster.restoreBackup(lateBackup);
+    assertThat(consumeFeed(claim)).containsExactly("restore 1", "1", "2", "3");
+    cluster = cluster.restoreBackup(new SimulatedBackup(cluster).takeBackup());
+    assertThat(consumeFeed(claim)).containsExactly("restore 4");
+  }
+
+  @Test
   void publishesOnlySavedChangesToLedger() {
     assertThat(callMethod("box/1", "craft", "{'item':'box/failed','fails':true}"))
         .isEqualTo("undone");
@@ -263,7 +309,9 @@ class QueuesTest extends ScriptedClusterTestBase {
     long restoreId = cluster.getSettings().getRestoreId();
 
     cluster = cluster.restoreBackup(laterBackup);
-    assertThat(consumeFeed("{'group':'all','lastRestore':{'id':%d,'from':0}}".formatted(restoreId)))
+    assertThat(
+            consumeFeed(
+                "{'group':'all','handledRestores':[{'id':%d,'from':0}]}".formatted(restoreId)))
         .containsExactly("restore 0", "0", "1");
   }
 

@@ -17,6 +17,7 @@ import dev.leasehold.client.LeaseholdClient;
 import dev.leasehold.client.Notification;
 import dev.leasehold.client.QueueConsumer;
 import dev.leasehold.client.RefusedException;
+import dev.leasehold.client.RestoreHandler;
 import dev.leasehold.client.ServiceHandler;
 import dev.leasehold.client.ServiceRequest;
 import dev.leasehold.gateway.auth.Tokens;
@@ -69,6 +70,7 @@ class ServicesClusterTest {
   @TempDir Path directory;
   private LocalCluster cluster;
   private TokenKey loginKey;
+  private final List<RestoreHandler.Restore> handledRestores = new CopyOnWriteArrayList<>();
   private final long startNanos = System.nanoTime();
   private final List<AutoCloseable> resources = new ArrayList<>();
 
@@ -324,7 +326,7 @@ class ServicesClusterTest {
 
   private void startJavaConsumers(LeaseholdClient client) {
     client.serveRequests("payments", Map.of("verify", this::verifyReceipt));
-    client.consumeFeed("ledger", "totals", this::recordBatch, this::removeUndoneEntries);
+    client.consumeFeed("ledger", "totals", this::recordBatch, new LedgerRestores());
   }
 
   private Object verifyReceipt(ServiceRequest request) {
@@ -342,8 +344,17 @@ class ServicesClusterTest {
     batch.entries().forEach(entry -> javaEntryOffsets.put(entry.id(), entry.offset()));
   }
 
-  private void removeUndoneEntries(long firstOffset) {
-    ledger.keySet().removeIf(id -> javaEntryOffsets.getOrDefault(id, -1L) >= firstOffset);
+  private final class LedgerRestores implements RestoreHandler {
+    @Override
+    public void onRestore(Restore restore) {
+      ledger.keySet().removeIf(id -> javaEntryOffsets.getOrDefault(id, -1L) >= restore.from());
+      handledRestores.add(restore);
+    }
+
+    @Override
+    public List<Restore> loadRestores() {
+      return handledRestores;
+    }
   }
 
   private void waitUntilLedgerEqualsAudit(int purchaseCount) throws Exception {

@@ -7,6 +7,7 @@ import {
   append,
   claimRanges,
   defineMethods,
+  deleteExcessSegments,
   findOpenOffset,
   getOrCreateGroup,
   getRestoreId,
@@ -19,7 +20,7 @@ import {
 
 /**
  * @param {Context<State>} ctx
- * @param {{ group: string, limit?: number, lastRestore?: Restore }} request
+ * @param {{ group: string, limit?: number, handledRestores?: Restore[] }} request
  */
 function claim(ctx, request) {
   const { state } = ctx;
@@ -28,7 +29,7 @@ function claim(ctx, request) {
     (group.restoreId ?? 0) < getRestoreId(state) &&
     group.claims.range().every(([, { expiryMs }]) => expiryMs <= Date.now())
   ) {
-    reportRestores(state, group, request.lastRestore);
+    reportRestores(state, group, request.handledRestores ?? []);
   }
   return claimRanges(ctx, request, { maxClaimCount: 1, maxRangeLength: 1000 });
 }
@@ -38,16 +39,16 @@ function claim(ctx, request) {
  *
  * @param {State} state
  * @param {Group} group
- * @param {Restore} [lastRestore] The latest that the consumer has handled. If this state does not descend from it, the
+ * @param {Restore[]} handledRestores Those that the consumer has handled. If this state does not descend from one, the
  *   consumer has the entries of another history from there on.
  */
-function reportRestores(state, group, lastRestore) {
-  const { restores = [] } = state;
-  const offsets = restores.filter(({ id }) => id > (group.restoreId ?? 0)).map(({ from }) => from);
-  if (lastRestore && !restores.some(({ id }) => id === lastRestore.id)) {
-    if (!Number.isInteger(lastRestore.from) || lastRestore.from < 0) refuse("invalid_last_restore", lastRestore);
-    offsets.push(lastRestore.from);
-  }
+function reportRestores(state, group, handledRestores) {
+  const isValid = (/** @type {Restore} */ restore) =>
+    Number.isInteger(restore?.id) && Number.isInteger(restore.from) && restore.from >= 0;
+  if (!Array.isArray(handledRestores) || !handledRestores.every(isValid)) refuse("invalid_handled_restores");
+  const offsets = [...(state.restores ?? []), ...handledRestores]
+    .filter(({ id }) => id > (group.restoreId ?? 0))
+    .map(({ from }) => from);
   const openOffset = findOpenOffset(group);
   for (const [key, expired] of group.claims.range()) {
     if (expired.from === expired.to) offsets.push(expired.from);
@@ -63,7 +64,14 @@ function reportRestores(state, group, lastRestore) {
 export default defineObject({
   init,
   methods: defineMethods({
-    append,
+    append: (ctx, entry) => append(ctx, entry, true),
+    /** Returns whether the group existed. */
+    deleteGroup(ctx, { group }) {
+      if (typeof group !== "string") refuse("invalid_group");
+      const hasExisted = ctx.state.groups.delete(group);
+      deleteExcessSegments(ctx);
+      return hasExisted;
+    },
     claim,
     renew,
     release,
@@ -74,6 +82,7 @@ export default defineObject({
         const group = getOrCreateGroup(ctx.state, request.group);
         if (request.restoreId < (group.restoreId ?? 0)) group.restoreId = Math.max(0, request.restoreId);
       }
+      deleteExcessSegments(ctx);
     },
   }),
   queries: { read },

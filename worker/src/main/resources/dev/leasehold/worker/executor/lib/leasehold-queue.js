@@ -95,12 +95,13 @@ export function isStale(state, { restoreId }) {
 /**
  * @param {Context<State>} ctx
  * @param {string} entry
+ * @param {boolean} [keepsUnacknowledged] Whether entries stay beyond the retention until every group has acknowledged them.
  */
-export function append(ctx, entry) {
+export function append(ctx, entry, keepsUnacknowledged = false) {
   const { state } = ctx;
   state.tail.push(entry);
   state.tailLength += entry.length;
-  if (state.tailLength >= SEGMENT_LENGTH) moveTailToSegment(ctx);
+  if (state.tailLength >= SEGMENT_LENGTH) moveTailToSegment(ctx, keepsUnacknowledged);
   if (state.hasWaiter) {
     state.hasWaiter = false;
     ctx.emit("appended");
@@ -197,23 +198,54 @@ export function read(ctx, input) {
   return index < 0 ? null : ctx.call(getSegmentId(ctx.id, segments[index].slot), "read", { from, to });
 }
 
-/** @param {Context<State>} ctx */
-function moveTailToSegment(ctx) {
+/**
+ * @param {Context<State>} ctx
+ * @param {boolean} keepsUnacknowledged
+ */
+function moveTailToSegment(ctx, keepsUnacknowledged) {
   const { state } = ctx;
-  const freeSlots = [];
   state.segmentsLength += state.tailLength;
-  while (
-    state.segmentsLength > RETENTION_MIB * 2 ** 20 &&
-    state.segments.length > 0 &&
-    freeSlots.length < MAX_DELETED_SEGMENTS_PER_TURN
-  ) {
-    freeSlots.push(removeOldestSegment(state));
-  }
+  const freeSlots = removeExcessSegments(state, keepsUnacknowledged);
   const slot = freeSlots.pop() ?? state.emptySlots.pop() ?? state.segments.length;
   for (const freeSlot of freeSlots) clearSlot(ctx, freeSlot);
   ctx.send(getSegmentId(ctx.id, slot), "store", { from: state.tailOffset, entries: state.tail });
   state.segments.push({ from: state.tailOffset, length: state.tailLength, slot });
   clearTail(state);
+}
+
+/**
+ * Removes the oldest segments beyond the retention, and returns their slots.
+ *
+ * @param {State} state
+ * @param {boolean} keepsUnacknowledged
+ */
+function removeExcessSegments(state, keepsUnacknowledged) {
+  const hasExcess = () => state.segmentsLength > RETENTION_MIB * 2 ** 20;
+  if (!hasExcess()) return [];
+  const removableCount = findSegmentIndex(state, keepsUnacknowledged ? findFirstOpenOffset(state) : Infinity);
+  const slots = [];
+  while (hasExcess() && slots.length < Math.min(removableCount, MAX_DELETED_SEGMENTS_PER_TURN)) {
+    slots.push(removeOldestSegment(state));
+  }
+  return slots;
+}
+
+/**
+ * Deletes the segments beyond the retention that every group has acknowledged.
+ *
+ * @param {Context<State>} ctx
+ */
+export function deleteExcessSegments(ctx) {
+  for (const slot of removeExcessSegments(ctx.state, true)) clearSlot(ctx, slot);
+}
+
+/**
+ * Returns the first offset that some group has not acknowledged, or `Infinity` without a group.
+ *
+ * @param {State} state
+ */
+function findFirstOpenOffset({ groups }) {
+  return Math.min(...groups.range().map(([, group]) => findOpenOffset(group)));
 }
 
 /**
@@ -223,7 +255,7 @@ function moveTailToSegment(ctx) {
  */
 export function deleteAcknowledged(ctx) {
   const { state } = ctx;
-  const openOffset = Math.min(...state.groups.range().map(([, group]) => findOpenOffset(group)));
+  const openOffset = findFirstOpenOffset(state);
   const segmentCount = Math.min(findSegmentIndex(state, openOffset), MAX_DELETED_SEGMENTS_PER_TURN);
   for (let index = 0; index < segmentCount; index++) clearSlot(ctx, removeOldestSegment(state));
   if (state.tail.length > 0 && state.tailOffset + state.tail.length <= openOffset) clearTail(state);

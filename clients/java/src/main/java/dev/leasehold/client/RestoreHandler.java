@@ -1,0 +1,18 @@
+package dev.leasehold.client;
+
+import java.util.List;
+
+/** Keeps a feed consumer's own data consistent with a world that is restored from a backup. */
+public interface RestoreHandler {
+  /** {@code from} is the first undone offset. */
+  record Restore(long id, long from) {}
+
+  /**
+   * Removes the undone entries from your own data, and stores {@code restore} there. Later batches
+   * use these offsets again. It is retried like a batch.
+   */
+  void onRestore(Restore restore);
+
+  /** Returns all that {@link #onRestore} has stored. It runs before each request for a batch. */
+  List<Restore> loadRestores();
+}
