@@ -142,19 +142,18 @@ tests:
   - interval: 30s
     input_series:
       - series: leasehold_shard_dead_letter_bytes{shard="0"}
-        values: 1000x20 1073741000x60
-      - series: leasehold_shard_dropped_dead_letters_total{shard="0"}
-        values: 0x20 15+15x60
+        values: 1000x20 2147484000x60
     alert_rule_test:
       - { alertname: LeaseholdDeadLettersAlmostFull, eval_time: 10m }
-      - { alertname: LeaseholdDeadLettersDropped, eval_time: 10m }
+      - { alertname: LeaseholdDeadLettersFull, eval_time: 10m }
       - alertname: LeaseholdDeadLettersAlmostFull
         eval_time: 25m
         exp_alerts:
           - exp_labels: { shard: "0" }
-            exp_annotations: { summary: "Shard 0 may soon drop dead letters. See 'leasehold dead-letters list'." }
-      - alertname: LeaseholdDeadLettersDropped
+            exp_annotations:
+              { summary: "Shard 0 will stop at 2 GiB of dead letters. See 'leasehold dead-letters list'." }
+      - alertname: LeaseholdDeadLettersFull
         eval_time: 25m
         exp_alerts:
           - exp_labels: { shard: "0" }
-            exp_annotations: { summary: "Shard 0 drops new dead letters. Retry or discard the stored ones." }
+            exp_annotations: { summary: "Shard 0 refuses commands. Retry or discard its dead letters." }

@@ -2,7 +2,11 @@ package dev.leasehold.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.shard.state.Command;
@@ -46,8 +50,9 @@ class ResourceBoundsTest {
           },
           save(ctx, text) { ctx.state.text = String(ctx.state.count++ % 10).repeat(text.length); },
           async sleep(ctx) { await ctx.sleep(8000); },
-          fail() { throw new Error("failed"); },
+          fail(ctx) { if (Date.now() < ctx.state.recoveryTimeMs) throw new Error("failed"); },
           sendFailures(ctx, count) {
+            ctx.state.recoveryTimeMs = Date.now() + 5000;
             for (let index = 0; index < count; index++) ctx.send(ctx.id, "fail", "x".repeat(10000));
           },
         },
@@ -135,7 +140,7 @@ class ResourceBoundsTest {
   }
 
   @Test
-  void boundsTheDeadLettersOfOneTypeAndCountsTheRest() {
+  void keepsAllDeadLettersAndRefusesCommandsAboveTheirLimit() {
     startCluster(1);
     shard.commitBetweenTerms(
         Command.Entry.CODEC.encode(
@@ -143,24 +148,28 @@ class ResourceBoundsTest {
                 Command.Entry.FORMAT_VERSION, List.of(new Command.LimitDeadLetters(215_000)))));
     cluster.runFor(Duration.ofSeconds(1));
     sendFailures("box/1", 25);
-    assertThat(listDeadLetters()).hasSize(10);
-    assertThat(readDroppedCount()).isEqualTo(15);
+    assertThat(listDeadLetters()).hasSize(25);
 
     cluster.storeNames.forEach(cluster::killNode);
     cluster.storeNames.forEach(cluster::startNode);
-    sendFailures("box/2", 1);
-    sendFailures("shop/1", 2);
-    assertThat(listDeadLetters()).hasSize(12);
-    assertThat(readDroppedCount()).isEqualTo(16);
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.waitFor(cluster.submitCall("box/2", "save", createText(1))))
+        .isInstanceOfSatisfying(
+            ObjectReply.Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.OVERLOADED));
+    DeadLetterContent content =
+        DeadLetterContent.CODEC.decode(listDeadLetters().getFirst().payload());
+    assertSuccess(
+        cluster.submitRequest(
+            "box/1", GatewayMessage.CallMode.CREATE, new ObjectRequest.RetryDeadLetter(content)));
+    callMethod("box/1", "getCount", "{}");
 
     listDeadLetters()
         .forEach(
             letter ->
                 cluster.sendRequest(
                     0, new ShardRequest.DeleteDeadLetter(letter.objectId(), letter.version())));
-    sendFailures("box/2", 10);
-    assertThat(listDeadLetters()).hasSize(10);
-    assertThat(readDroppedCount()).isEqualTo(16);
+    callMethod("box/2", "save", createText(1));
   }
 
   private void startCluster(int workerCount) {
@@ -207,15 +216,6 @@ class ResourceBoundsTest {
     return ((ShardResponse.DeadLetterPage)
             cluster.sendRequest(0, new ShardRequest.ListDeadLetters("", 0, 100)))
         .deadLetters();
-  }
-
-  private double readDroppedCount() {
-    return cluster
-        .getProcess(shard.findLeaderName())
-        .meters
-        .get("leasehold.shard.dropped.dead.letters")
-        .functionCounter()
-        .count();
   }
 
   private void callMethod(String objectId, String method, String arguments) {

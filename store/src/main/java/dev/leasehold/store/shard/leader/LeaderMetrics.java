@@ -67,10 +67,6 @@ final class LeaderMetrics {
         "leasehold.shard.dead.letter.bytes",
         "Stored dead letters",
         _ -> state.deadLetters.getByteCount());
-    addCounter(
-        "leasehold.shard.dropped.dead.letters",
-        "Dead letters beyond the limit",
-        _ -> state.deadLetters.getDroppedCount());
     addGauge("leasehold.shard.objects", "Stored objects", _ -> state.getObjectCount());
     addGauge(
         "leasehold.shard.registrations",

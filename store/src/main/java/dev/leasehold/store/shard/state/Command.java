@@ -88,7 +88,7 @@ public sealed interface Command {
   @Tag(10)
   record DeleteDeadLetter(String objectId, long version) implements Command {}
 
-  /** The limit is logged, so that entries from before it replay without one on every replica. */
+  /** Sets the size above which the {@link DeadLetterTable} is full. */
   @Tag(47)
   record LimitDeadLetters(long maxBytes) implements Command {}
 

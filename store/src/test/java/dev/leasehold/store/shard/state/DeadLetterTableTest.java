@@ -20,7 +20,7 @@ class DeadLetterTableTest {
       DeadLetterTable upgraded = new DeadLetterTable(overlay, null);
       assertThat(upgraded.toRow()).isEqualTo(earlier.toRow());
       upgraded.setLimit(500);
-      upgraded.put("box/1", 2, new byte[1]);
+      assertThat(upgraded.isFull()).isTrue();
       upgraded.importLetter("box/2", 1, new byte[1_000]);
       upgraded.importLetter("box/2", 1, new byte[1_000]);
       assertThat(upgraded.getByteCount()).isEqualTo(2 * earlier.getByteCount()).isPositive();
@@ -30,7 +30,7 @@ class DeadLetterTableTest {
         restarted.delete(objectId, 1);
       }
       assertThat(restarted.getByteCount()).isZero();
-      assertThat(restarted.getDroppedCount()).isOne();
+      assertThat(restarted.isFull()).isFalse();
       assertThat(restarted.hasLimit()).isTrue();
     }
   }
