@@ -1,5 +1,7 @@
 package dev.leasehold.gateway.api;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.auth.Principal;
 import dev.leasehold.gateway.forwarding.SessionRegistry;
@@ -21,7 +23,8 @@ final class PlayerSession {
   private static final int MAX_WAITING_BYTES = 2 << 20;
   private static final int REQUEST_OVERHEAD_BYTES = 4 << 10;
 
-  private record WaitingRequest(Runnable action, Consumer<ObjectReply.Failure> refusal) {}
+  private record WaitingRequest(
+      int byteCount, int attemptCount, Runnable action, Consumer<ObjectReply.Failure> refusal) {}
 
   private final ObjectApi api;
   private final List<WaitingRequest> waitingRequests = new ArrayList<>(0);
@@ -67,8 +70,14 @@ final class PlayerSession {
       throw new ApiException(
           ErrorCode.OVERLOADED, "too many requests wait for the session to start");
     }
-    waitingBytes += byteCount + REQUEST_OVERHEAD_BYTES;
-    waitingRequests.add(new WaitingRequest(action, refusal));
+    addRequest(
+        new WaitingRequest(
+            byteCount, requireNonNull(attachment).getAttemptCount(), action, refusal));
+  }
+
+  private void addRequest(WaitingRequest request) {
+    waitingBytes += request.byteCount() + REQUEST_OVERHEAD_BYTES;
+    waitingRequests.add(request);
   }
 
   void close() {
@@ -84,10 +93,12 @@ final class PlayerSession {
     waitingRequests.clear();
     waitingBytes = 0;
     for (WaitingRequest request : requests) {
-      if (failure == null) {
+      if (failure != null) {
+        request.refusal().accept(failure);
+      } else if (requireNonNull(attachment).admitsDeferredRequest(request.attemptCount())) {
         request.action().run();
       } else {
-        request.refusal().accept(failure);
+        addRequest(request);
       }
     }
   }

@@ -39,7 +39,7 @@ public final class SessionRegistry {
   /** How long requests wait for an earlier session hook of their subject before they fail. */
   private static final long HOOK_TIMEOUT_NANOS = Call.DEFAULT_TIMEOUT_MILLIS * 1_000_000L;
 
-  private static final long MIN_HOOK_POLL_NANOS = 20_000_000L;
+  private static final long MIN_POLL_NANOS = 20_000_000L;
 
   private static final int MAX_CONNECTIONS_PER_SUBJECT = 16;
 
@@ -197,6 +197,11 @@ public final class SessionRegistry {
     /** The number of consecutive attempts that the subject's object has refused. */
     private int refusalCount;
 
+    private int attemptCount;
+
+    /** Whether a request has been deferred since the latest attempt began. */
+    private boolean hasNewRequest;
+
     /** When the attempts began to find an earlier session hook running; otherwise null. */
     private @Nullable Long hookWaitStartNanos;
 
@@ -208,14 +213,34 @@ public final class SessionRegistry {
     }
 
     /**
-     * Returns whether the session is known to be open, or the subject's object can have none. If
-     * not, requests must wait for the listener.
+     * Returns whether the session is known to be open. If not, the request must wait for the
+     * listener.
      */
     public boolean admitRequest() {
       if (objectId != null && loop.getNanoTime() - renewalNanos > RENEWAL_VALIDITY_NANOS) {
         abandonObject(objectId);
       }
-      return isAttached || refusalCount > 0;
+      if (!isAttached && !hasNewRequest) {
+        hasNewRequest = true;
+        if (refusalCount > 0 && connectionId == null) {
+          scheduleOpen(MIN_POLL_NANOS);
+        }
+      }
+      return isAttached;
+    }
+
+    public int getAttemptCount() {
+      return attemptCount;
+    }
+
+    /**
+     * Call it when the listener gets null. A request runs without a session only if an attempt that
+     * began after its arrival has found no object, because it may be the one that creates it.
+     *
+     * @param arrivalAttemptCount {@link #getAttemptCount} when the request arrived
+     */
+    public boolean admitsDeferredRequest(int arrivalAttemptCount) {
+      return isAttached || arrivalAttemptCount != attemptCount;
     }
 
     /** Detaches the connection; call it once. An unanswered {@code open} is completed first. */
@@ -236,6 +261,8 @@ public final class SessionRegistry {
         return;
       }
       connectionId = createId();
+      attemptCount++;
+      hasNewRequest = false;
       sendUntilAnswered(
           createCall(getOrCreateObjectId(), "open", connectionId, subject, sessionKey),
           failure -> reportDelay(failure.reason()),
@@ -244,7 +271,7 @@ public final class SessionRegistry {
             if (json.equals("null")) {
               awaitEarlierHook();
             } else {
-              completeOpen(Boolean.parseBoolean(json));
+              completeOpen(Boolean.parseBoolean(json), json.equals("\"blocked\""));
             }
           });
     }
@@ -264,22 +291,27 @@ public final class SessionRegistry {
         hookWaitStartNanos = loop.getNanoTime();
       }
       long waitNanos = loop.getNanoTime() - hookWaitStartNanos;
-      scheduleOpen(Math.clamp(waitNanos / 2, MIN_HOOK_POLL_NANOS, RENEWAL_INTERVAL_NANOS));
+      scheduleOpen(Math.clamp(waitNanos / 2, MIN_POLL_NANOS, RENEWAL_INTERVAL_NANOS));
       if (waitNanos > HOOK_TIMEOUT_NANOS) {
         reportDelay(null);
       }
     }
 
-    private void completeOpen(boolean isAccepted) {
+    private void completeOpen(boolean isAccepted, boolean isBlocked) {
       isAttached = isAccepted;
       hookWaitStartNanos = null;
       refusalCount = isAccepted ? 0 : refusalCount + 1;
       if (!isAccepted) {
-        scheduleOpen(RENEWAL_INTERVAL_NANOS << Math.min(refusalCount - 1, MAX_REFUSAL_DOUBLINGS));
+        scheduleOpen(
+            hasNewRequest
+                ? MIN_POLL_NANOS
+                : RENEWAL_INTERVAL_NANOS << Math.min(refusalCount - 1, MAX_REFUSAL_DOUBLINGS));
       } else if (isClosed) {
         close();
       }
-      if (admitRequest()) {
+      if (isBlocked) {
+        reportDelay(RuntimeTypes.SESSION_BLOCKED);
+      } else if (!isAccepted || admitRequest()) {
         listener.accept(null);
       }
     }
@@ -290,7 +322,14 @@ public final class SessionRegistry {
       if (isClosed) {
         removeAttachment();
       } else {
-        loop.schedule(delayNanos, this::sendOpen);
+        int scheduledAttemptCount = attemptCount;
+        loop.schedule(
+            delayNanos,
+            () -> {
+              if (attemptCount == scheduledAttemptCount) {
+                sendOpen();
+              }
+            });
       }
     }
 

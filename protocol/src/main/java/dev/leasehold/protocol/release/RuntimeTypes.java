@@ -44,6 +44,11 @@ public final class RuntimeTypes {
   /** The topic of exchanges, mints and burns. */
   public static final String LEDGER_TOPIC = "ledger";
 
+  /**
+   * The reason with which a quarantined object, or one that failed to migrate, refuses a session.
+   */
+  public static final String SESSION_BLOCKED = "session_blocked";
+
   /** The timers with this prefix hold an object's sessions, so scripts cannot name them. */
   public static final String SESSION_TIMER_PREFIX = "leasehold:session:";
 

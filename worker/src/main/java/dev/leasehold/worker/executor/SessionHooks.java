@@ -168,7 +168,8 @@ final class SessionHooks {
     Activation activation = turn.getActivation();
     TypeBinding type = activation.getType();
     if (activation.getBlockingFailure() != null) {
-      return activation.getBlockingFailure();
+      return RequestFailures.createRefusal(
+          RuntimeTypes.SESSION_BLOCKED, activation.getBlockingFailure().message());
     } else if (type == null) {
       return RequestFailures.createUnknownType(activation);
     } else if (activation.exists()) {

@@ -28,7 +28,7 @@ export default defineObject({
   init: () => ({ connections: new SortedMap() }),
   methods: {
     renew,
-    /** Returns whether the subject's object has accepted the connection, or null if it cannot decide yet. */
+    /** Returns whether the subject's object has accepted the connection, null if it cannot decide yet, or "blocked". */
     async open(ctx, /** @type {string[]} */ [connectionId, subject, sessionKey]) {
       renew(ctx);
       ctx.state.connections.set(connectionId, { subject, sessionKey });
@@ -37,7 +37,9 @@ export default defineObject({
         return true;
       } catch (error) {
         ctx.state.connections.delete(connectionId);
-        return error instanceof CallError && error.reason === "session_hook_running" ? null : false;
+        const reason = error instanceof CallError && error.reason;
+        if (reason === "session_blocked") return "blocked";
+        return reason === "session_hook_running" ? null : false;
       }
     },
     close(ctx, /** @type {string[]} */ [connectionId]) {
