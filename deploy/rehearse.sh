@@ -162,6 +162,7 @@ rehearse_lost_disk() {
   local leader
   jq -nc 'range(10000) | {id: "shop/imported-\(.)", state: {stock: ., text: ("x" * 2000)}}' | leasehold import -
   leader=$(leasehold cluster status --json | jq -r '.shards[0].leader')
+  backup_key_ids=$(leasehold token key list --json | jq -r '[.keys[].id] | join(",")')
   leasehold backup monday >backup.log 2>&1 &
   pids[backup]=$!
   wait_until test -e monday/shard-0.data
@@ -198,8 +199,8 @@ rehearse_restore() {
   stores[2]=store-6
   find "${stores[@]/%//var/leasehold}" -mindepth 1 ! -name lost+found -delete
   cp -R monday store-1/var && chown -R leasehold store-1/var/monday
-  local restore=(exec_on_host store-1 leasehold restore /var/lib/monday --data-dir /var/lib/leasehold --keep-keys
-    --name store-1 --stores "$(format_stores)" --json)
+  local restore=(exec_on_host store-1 leasehold restore /var/lib/monday --data-dir /var/lib/leasehold
+    --keep-keys "$backup_key_ids" --name store-1 --stores "$(format_stores)" --json)
   truncate -s -1 store-1/var/monday/shard-0.data && expect_failure damaged "${restore[@]}"
   cp monday/shard-0.data store-1/var/monday
   cluster_id=$("${restore[@]}" | jq -r .clusterId)

@@ -18,6 +18,16 @@ would then repeat events, so the shard confirms its leadership first.
 An import continues the numbers, as documented, so that a move costs subscribers nothing. If the old world runs on after
 the export, a subscriber is told only while its position is ahead.
 
+## Revoked keys
+
+`--keep-keys` revived every key that was revoked after the backup.
+
+| Option | Result |
+|---|---|
+| Ask the old cluster | It is lost when this option is needed |
+| Write revocations to earlier backups, or to a file on the operator's machine | Neither need be present at the restore, and nothing would show that |
+| The operator names each key to keep | Chosen. A forgotten key now causes refused tokens, which are noticed |
+
 ## Pairing an export with its runtime file
 
 A digest or export ID in the JSON lines would break "export, import and export gives the same bytes", because call IDs

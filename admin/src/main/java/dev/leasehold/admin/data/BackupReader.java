@@ -1,7 +1,10 @@
 package dev.leasehold.admin.data;
 
+import dev.leasehold.protocol.auth.TokenKey;
 import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.store.control.ControlStateMachine;
 import dev.leasehold.store.storage.DurableFiles;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -12,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -33,6 +37,14 @@ public final class BackupReader {
 
   public BackupManifest getManifest() {
     return manifest;
+  }
+
+  public List<TokenKey> listTokenKeys() throws IOException {
+    List<TokenKey> keys = new ArrayList<>();
+    readEntries(
+        Frame.CONTROL_GROUP_ID,
+        (key, value) -> keys.addAll(ControlStateMachine.readTokenKeys(key, value)));
+    return keys;
   }
 
   /** Passes the keys and values of one group to {@code consumer}, in key order. */

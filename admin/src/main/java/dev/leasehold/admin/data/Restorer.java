@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -29,20 +30,18 @@ import org.jspecify.annotations.Nullable;
 public final class Restorer {
   private static final String STAGED_DIRECTORY = "restore";
 
-  /** An empty file in the staged backup that records {@code restore --keep-keys}. */
+  /** A file in the staged backup with one line for each ID of {@code restore --keep-keys}. */
   private static final String KEEP_KEYS_FILE = "keep-keys";
 
   private Restorer() {}
 
   /** Copies {@code backup} into {@code dataDirectory}, which must be absent or empty. */
-  public static void stageBackup(BackupReader backup, Path dataDirectory, boolean keepsTokenKeys)
+  public static void stageBackup(BackupReader backup, Path dataDirectory, List<String> keptKeyIds)
       throws IOException {
     BackupWriter.requireEmptyDirectory(dataDirectory);
     Path staged = dataDirectory.resolve(STAGED_DIRECTORY);
     PrivateFiles.createDirectories(staged);
-    if (keepsTokenKeys) {
-      Files.createFile(staged.resolve(KEEP_KEYS_FILE));
-    }
+    DurableFiles.syncPath(Files.write(staged.resolve(KEEP_KEYS_FILE), keptKeyIds));
     backup.copyTo(staged);
     DurableFiles.syncPath(dataDirectory);
   }
@@ -86,13 +85,14 @@ public final class Restorer {
       Map<String, String> addresses =
           cluster.getStores().stream()
               .collect(Collectors.toMap(LocalNode::name, LocalNode::formatAddress));
+      Path keysFile = staged.resolve(KEEP_KEYS_FILE);
       seedStore(
           backup,
           partial,
           cluster.getClusterId(),
           store.name(),
           addresses,
-          Files.exists(staged.resolve(KEEP_KEYS_FILE)),
+          Files.exists(keysFile) ? Files.readAllLines(keysFile) : List.of(),
           progressListener);
       DurableFiles.moveAtomically(partial, storeDirectory);
     }
@@ -108,7 +108,7 @@ public final class Restorer {
       String clusterId,
       String name,
       Map<String, String> storeAddresses,
-      boolean keepsTokenKeys,
+      List<String> keptKeyIds,
       Consumer<String> progressListener)
       throws IOException {
     BackupWriter.requireEmptyDirectory(dataDirectory);
@@ -136,7 +136,7 @@ public final class Restorer {
                           key,
                           groupId == Frame.CONTROL_GROUP_ID
                               ? ControlStateMachine.convertBackupEntry(
-                                  key, value, keepsTokenKeys, nowMillis)
+                                  key, value, keptKeyIds, nowMillis)
                               : ShardRestore.convertBackupEntry(key, value, nowMillis)));
             } catch (IOException error) {
               throw new UncheckedIOException(error);

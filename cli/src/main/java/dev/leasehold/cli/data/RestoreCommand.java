@@ -7,9 +7,12 @@ import dev.leasehold.admin.data.BackupReader;
 import dev.leasehold.admin.data.BackupWriter;
 import dev.leasehold.admin.data.Restorer;
 import dev.leasehold.cli.OutputOptions;
+import dev.leasehold.protocol.auth.IdentityProvider;
+import dev.leasehold.protocol.auth.TokenKey;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -50,9 +53,12 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Option(
       names = "--keep-keys",
+      arity = "0..1",
+      split = ",",
+      paramLabel = "KEY_ID",
       description =
-          "Keep the backup's token keys, so that existing tokens and login servers work with the new cluster. By default it has only a new key.")
-  private boolean keepsTokenKeys;
+          "Keep these token keys of the backup, so that their tokens and login servers work with the new cluster. Without IDs, list the keys and fail. By default the cluster has only a new key.")
+  private @Nullable List<String> requestedKeyIds;
 
   @Mixin private final OutputOptions output = new OutputOptions();
 
@@ -64,6 +70,7 @@ public final class RestoreCommand implements Callable<Integer> {
     BackupWriter.requireEmptyDirectory(dataDirectory);
     BackupReader backup = new BackupReader(backupDirectory);
     BackupManifest manifest = backup.getManifest();
+    List<String> keptKeyIds = selectKeyIds(backup);
     ObjectNode result =
         JsonNodeFactory.instance
             .objectNode()
@@ -71,7 +78,7 @@ public final class RestoreCommand implements Callable<Integer> {
             .put("shardCount", manifest.shardCount());
     String nextStep;
     if (name == null) {
-      Restorer.stageBackup(backup, dataDirectory, keepsTokenKeys);
+      Restorer.stageBackup(backup, dataDirectory, keptKeyIds);
       nextStep = "Start it with 'leasehold cluster up --data-dir " + dataDirectory + "'.";
     } else {
       String clusterId = UUID.randomUUID().toString();
@@ -81,7 +88,7 @@ public final class RestoreCommand implements Callable<Integer> {
           clusterId,
           name,
           stores,
-          keepsTokenKeys,
+          keptKeyIds,
           output.getErrorWriter()::println);
       result.put("clusterId", clusterId);
       nextStep =
@@ -89,10 +96,31 @@ public final class RestoreCommand implements Callable<Integer> {
               .formatted(clusterId, manifest.shardCount());
     }
     String keysNote =
-        keepsTokenKeys
-            ? "It has the token keys of that time; remove any that were revoked since. "
+        !keptKeyIds.isEmpty()
+            ? "It has the token keys " + String.join(", ", keptKeyIds) + " and a new one. "
             : "It has a new token key, so existing tokens and login keys are not valid on it. ";
     output.print(result, "Restored the backup of " + manifest.time() + ". " + keysNote + nextStep);
     return 0;
+  }
+
+  private List<String> selectKeyIds(BackupReader backup) throws IOException {
+    if (requestedKeyIds == null) {
+      return List.of();
+    }
+    List<TokenKey> keys = backup.listTokenKeys();
+    if (requestedKeyIds.isEmpty()
+        || !keys.stream().map(TokenKey::id).toList().containsAll(requestedKeyIds)) {
+      throw new IllegalArgumentException(
+          "--keep-keys must name each key to keep, because a backup cannot know which were revoked after it. The backup has: "
+              + String.join(", ", keys.stream().map(RestoreCommand::describeKey).toList()));
+    }
+    return requestedKeyIds;
+  }
+
+  private static String describeKey(TokenKey key) {
+    IdentityProvider provider = key.provider();
+    return "%s (%s)"
+        .formatted(
+            key.id(), provider == null ? key.maxRole().getExternalName() : provider.issuer());
   }
 }

@@ -203,9 +203,9 @@ final class ControlState {
   }
 
   /** Adds a new signing key, so that no other cluster accepts the tokens that this one issues. */
-  void renewTokenKeys(boolean keepsExistingKeys) {
-    List<TokenKey> keys =
-        new ArrayList<>(keepsExistingKeys ? configuration.tokenKeys() : List.of());
+  void renewTokenKeys(List<String> keptKeyIds) {
+    List<TokenKey> keys = new ArrayList<>(configuration.tokenKeys());
+    keys.removeIf(key -> !keptKeyIds.contains(key.id()));
     keys.add(TokenKey.generate(Role.ADMIN));
     replaceConfiguration(configuration.settings(), keys);
   }

@@ -64,15 +64,22 @@ public final class ControlStateMachine implements StateMachine {
     }
   }
 
+  /** Returns the token keys in one entry of a backup. */
+  public static List<TokenKey> readTokenKeys(byte[] key, byte[] value) {
+    return Arrays.equals(key, STATE_KEY)
+        ? ControlState.decode(value).getConfiguration().tokenKeys()
+        : List.of();
+  }
+
   /** Returns the value that a restored cluster stores for one entry of a backup. */
   public static byte[] convertBackupEntry(
-      byte[] key, byte[] value, boolean keepsTokenKeys, long nowMillis) {
+      byte[] key, byte[] value, List<String> keptKeyIds, long nowMillis) {
     if (!Arrays.equals(key, STATE_KEY)) {
       return value;
     }
     ControlState restored = ControlState.decode(value);
     restored.skipEventNumbers(nowMillis);
-    restored.renewTokenKeys(keepsTokenKeys);
+    restored.renewTokenKeys(keptKeyIds);
     return restored.encode();
   }
 

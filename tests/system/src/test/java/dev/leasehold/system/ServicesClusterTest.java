@@ -286,7 +286,7 @@ class ServicesClusterTest {
     earlierService.call("member/undone", "buy", "valid");
     waitUntilLedgerEqualsAudit(PURCHASE_COUNT + 4);
     closeResources();
-    CommandResult.execute("restore", backup, "--keep-keys", "--data-dir", restored)
+    CommandResult.execute("restore", backup, "--keep-keys", loginKey.id(), "--data-dir", restored)
         .requireSuccess();
     CommandResult startup =
         CommandResult.execute(
@@ -295,6 +295,13 @@ class ServicesClusterTest {
     resources.add(cluster);
     startup.requireSuccess();
     reportProgress("the restored cluster runs");
+    assertThat(
+            CommandResult.execute("token", "key", "list", "--json", "--data-dir", restored)
+                .requireJson()
+                .findValuesAsText("id"))
+        .as("the named key and a new one")
+        .hasSize(2)
+        .contains(loginKey.id());
 
     javaBatchOffsets.clear();
     LeaseholdClient service = connectClient(Role.SERVICE, "service");

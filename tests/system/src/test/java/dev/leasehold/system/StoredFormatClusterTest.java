@@ -140,12 +140,16 @@ final class StoredFormatClusterTest {
   @EnumSource
   void restoresBackupAndFinishesItsWork(Release release) throws Exception {
     Path restored = directory.resolve("restored");
-    CommandResult.execute(
-            "restore",
-            extractPath(release.getArchive(), "backup"),
-            "--data-dir",
-            restored,
-            "--keep-keys")
+    Path backup = extractPath(release.getArchive(), "backup");
+    String refusal =
+        CommandResult.execute("restore", backup, "--data-dir", restored, "--keep-keys")
+            .requireFailure();
+    String listedKeyId = refusal.replaceFirst("(?s).*?(\\w+) \\(admin\\).*", "$1");
+    assertThat(
+            CommandResult.execute("restore", backup, "--data-dir", restored, "--keep-keys=unknown")
+                .requireFailure())
+        .contains(listedKeyId);
+    CommandResult.execute("restore", backup, "--data-dir", restored, "--keep-keys", listedKeyId)
         .requireSuccess();
     CommandResult startup =
         CommandResult.execute(
@@ -155,7 +159,7 @@ final class StoredFormatClusterTest {
       String keyId =
           runCommand(cluster, "token", "key", "list").requireJson().findPath("id").asText();
       assertThat(keyId)
-          .isNotEmpty()
+          .isEqualTo(listedKeyId)
           .isSubstringOf(Files.readString(directory.resolve("backup/control.data"), ISO_8859_1));
       finishOpenWork(cluster, release);
     }
