@@ -63,12 +63,15 @@ recovers is known only after the response.
 The rerun finds the cleanup by the number of cleanups on its path. Unwinding past it would skip an outer `catch` that the first run
 had not reached yet. The fuzzer's reference follows the rule for `finally`; its programs do not refuse.
 
+A `try` can also begin in the failing turn: `await lock(); try { mint(); refuse() } finally { await unlock() }`. Unwinding from
+`await lock()` would skip `unlock`, so the rerun throws at the start of the block. Only a block whose cleanup contains an `await` is
+numbered and computes a change stamp; that cost was not measured. A handler's first step runs again without a reload.
+
 ## Limits
 
-A `try` that begins in the failing turn is not covered: `await lock(); try { mint(); refuse() } finally { await unlock() }`
-keeps the mint. Unwinding from `await lock()` would skip `unlock`. It needs a segment that begins at a `try`, numbered alike in
-compiled and interpreted code, and a rerun of a handler's first step. That was not built. Neither was a syntactic test for a `catch`
-that always rethrows, which would cover errors other than refusals.
+Changes before such a block stay, because its cleanup may compensate for them. So do those before an error other than a refusal
+whose `catch` awaits and rethrows, and those before a promise callback of the same turn. A syntactic test for a `catch` that
+always rethrows was not built.
 
 `await deliver(); isDelivered = true; state.count++; refuse()` undoes the flag, so `finally { if (!isDelivered) refund() }` refunds
 a real delivery. With `await reserve(); isDelivered = true; state.swords++; refuse()` the runtime sees the same steps, and the refund is

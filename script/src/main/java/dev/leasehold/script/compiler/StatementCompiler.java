@@ -315,9 +315,13 @@ final class StatementCompiler {
     } else if (isAsync) {
       emitter.invoke(CompiledCode.class, "createFinally", Operand.CODE);
       Operand cleanup = emitter.popToLocal();
+      AtomicBoolean hasAwait = new AtomicBoolean();
       flow.withFinalizer(
-          () -> compileTryCatch(node),
-          completion -> compileCleanup(node.getFinallyBody(), cleanup, completion));
+          () -> {
+            emitTryStart(cleanup, hasAwait);
+            compileTryCatch(node);
+          },
+          completion -> hasAwait.set(compileCleanup(node.getFinallyBody(), cleanup, completion)));
     } else {
       flow.withFinalizer(() -> compileTryCatch(node), _ -> compileBlock(node.getFinallyBody()));
     }
@@ -325,14 +329,25 @@ final class StatementCompiler {
 
   /**
    * Compiles a {@code catch} or {@code finally} block that can run in a later step than its {@code
-   * try}.
+   * try}. Returns whether it contains an {@code await}.
    */
-  private void compileCleanup(Block block, Operand cleanup, Operand tryCompletion) {
+  private boolean compileCleanup(Block block, Operand cleanup, Operand tryCompletion) {
+    int earlierAwaitCount = emitter.awaitCount;
     emitter.invoke(CompiledCode.class, "enterCleanup", Operand.CODE, cleanup, tryCompletion);
     flow.withFinalizer(
         () -> compileBlock(block),
         completion ->
             emitter.invoke(CompiledCode.class, "exitCleanup", Operand.CODE, cleanup, completion));
+    return emitter.awaitCount > earlierAwaitCount;
+  }
+
+  private void emitTryStart(Operand cleanup, AtomicBoolean hasAwaitingCleanup) {
+    emitter.invoke(
+        CompiledCode.class,
+        "beginTry",
+        Operand.CODE,
+        cleanup,
+        emitter.addField(Object.class, _ -> hasAwaitingCleanup.get()));
   }
 
   private void compileTryCatch(TryNode node) {
@@ -340,33 +355,34 @@ final class StatementCompiler {
       compileBlock(node.getBody());
       return;
     }
-    // The field is initialized after the body is compiled, when this value is known.
+    // The fields are initialized after the blocks are compiled, when these values are known.
     AtomicBoolean canSuspend = new AtomicBoolean();
-    Operand cleanup = Operand.NULL;
+    AtomicBoolean hasAwaitingCatch = new AtomicBoolean();
     if (isAsync) {
       emitter.invoke(
           CompiledCode.class,
           "createCatch",
           Operand.CODE,
           emitter.addField(Object.class, _ -> canSuspend.get()));
-      cleanup = emitter.popToLocal();
     }
+    Operand cleanup = isAsync ? emitter.popToLocal() : Operand.NULL;
     int earlierAwaitCount = emitter.awaitCount;
     Label end = code.newLabel();
     emitter.catchExceptions(
         () -> {
+          if (isAsync) {
+            emitTryStart(cleanup, hasAwaitingCatch);
+          }
           compileBlock(node.getBody());
           code.goto_(end);
         });
     emitter.checkStopped();
     emitter.invoke(Operators.class, "getThrownValue", Operand.STACK);
     Operand.Local thrown = emitter.popToLocal();
-    canSuspend.set(emitter.awaitCount > earlierAwaitCount);
-    if (canSuspend.get()) {
+    if (isAsync) {
       emitter.invoke(CompiledCode.class, "selectCaughtValue", Operand.CODE, cleanup, thrown);
       code.astore(thrown.slot());
     }
-    Operand trackedCleanup = canSuspend.get() ? cleanup : null;
     Block block = node.getCatchBlocks().getFirst();
     CatchNode clause = (CatchNode) block.getLastStatement();
     Expression parameter =
@@ -379,12 +395,13 @@ final class StatementCompiler {
           if (parameter != null) {
             expressions.assignments.evaluateTarget(parameter, true).writer().accept(thrown);
           }
-          if (trackedCleanup == null) {
+          if (!isAsync) {
             compileBlock(clause.getBody());
           } else {
-            compileCleanup(clause.getBody(), trackedCleanup, Operand.NULL);
+            hasAwaitingCatch.set(compileCleanup(clause.getBody(), cleanup, Operand.NULL));
           }
         });
+    canSuspend.set(emitter.awaitCount > earlierAwaitCount);
     emitter.bindLabel(end);
   }
 }

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.graal.CleanupTracker;
 import dev.leasehold.script.graal.StepTrace;
+import dev.leasehold.script.graal.TryTracker;
+import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.replay.StepInput;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class FailedSteps {
   private static final int MAX_CAUGHT_VALUES_LENGTH = 4 << 20;
+
+  /** Each such block takes a rerun of its own. */
+  private static final int MAX_INTERLEAVED_TRIES = 64;
 
   private FailedSteps() {}
 
@@ -72,6 +77,55 @@ final class FailedSteps {
         return;
       }
     }
+    List<TryTracker.FailedTry> failedTries =
+        step.release.realm.cleanups.tries.listSuspendedTries().stream()
+            .filter(failed -> !failed.isCaught() || failures.isRefusal(failed.error()))
+            .toList();
+    if (!failedTries.isEmpty()) {
+      step.rerun = skipTries(step, failedTries);
+      step.undo();
+    }
+  }
+
+  private static StepInput.Rerun skipTries(Step step, List<TryTracker.FailedTry> failedTries) {
+    Failures failures = step.release.failures;
+    TreeMap<Integer, StepInput.SkippedTry> skipped = new TreeMap<>();
+    if (step.input instanceof StepInput.Rerun previous) {
+      skipped.putAll(previous.skippedTries());
+    }
+    long totalLength = 0;
+    for (TryTracker.FailedTry failed : failedTries) {
+      String text = failures.encodeThrownValue(step.release, failed.error());
+      totalLength += text.length();
+      if (totalLength > MAX_CAUGHT_VALUES_LENGTH
+          || (failed.containsOthers() && skipped.size() >= MAX_INTERLEAVED_TRIES)) {
+        throw Values.createTypeError(
+            "The errors of this turn's try blocks whose catch or finally awaits are too many or too large");
+      }
+      skipped.put(
+          failed.number(),
+          new StepInput.SkippedTry(text, failures.toFailure(step, failed.error(), failed.error())));
+      if (failed.containsOthers()) {
+        // Skipping it changes the numbers of later blocks.
+        skipped.tailMap(failed.number(), false).clear();
+        break;
+      }
+    }
+    return step.input instanceof StepInput.Rerun previous
+        ? new StepInput.Rerun(
+            previous.input(),
+            previous.failure(),
+            previous.segmentIds(),
+            previous.caughtValues(),
+            previous.continuedError(),
+            skipped)
+        : new StepInput.Rerun(
+            step.input,
+            skipped.firstEntry().getValue().failure(),
+            List.of(),
+            Map.of(),
+            null,
+            skipped);
   }
 
   private static StepInput.Rerun createRerun(
@@ -93,6 +147,7 @@ final class FailedSteps {
       totalLength += text.length();
       caughtValues.put(caught.getKey(), totalLength > MAX_CAUGHT_VALUES_LENGTH ? "" : text);
     }
-    return new StepInput.Rerun(input, failure, allSegmentIds, caughtValues, continuedError);
+    return new StepInput.Rerun(
+        input, failure, allSegmentIds, caughtValues, continuedError, Map.of());
   }
 }

@@ -57,7 +57,7 @@ final class Handler {
   void countStep(LogEntry.HandlerStep step) {
     stepCount++;
     hasReplied = step.hasReplied();
-    StepInput input = step.input() instanceof StepInput.Rerun rerun ? rerun.input() : step.input();
+    StepInput input = StepInput.getOriginal(step.input());
     replayBytes +=
         step.changes().length
             + (input instanceof StepInput.Resolve resolve ? resolve.result().length : 0L);

@@ -62,12 +62,16 @@ final class InputDispatcher {
     GraalRelease release = step.release;
     StepInput.ContinuedError continued = rerun.continuedError();
     Object error =
-        continued == null || continued.value().isEmpty()
+        continued == null
             ? release.failures.toScriptValue(rerun.failure())
-            : release.failures.decodeThrownValue(release, continued.value());
-    if (continued != null) {
-      step.continuation.copiedError = Map.entry(error, rerun.failure());
-    }
+            : copyError(step, continued.value(), rerun.failure());
+    Map<Integer, Object> tryErrors = new HashMap<>();
+    rerun
+        .skippedTries()
+        .forEach(
+            (number, skipped) ->
+                tryErrors.put(number, copyError(step, skipped.value(), skipped.failure())));
+    release.realm.cleanups.tries.skipTries(tryErrors);
     Map<Integer, Object> caughtValues = new HashMap<>();
     rerun
         .caughtValues()
@@ -86,6 +90,16 @@ final class InputDispatcher {
             continued == null ? 0 : continued.cleanupDepth()));
     // The first run has written it.
     step.hostAccess.suppressOutput();
+  }
+
+  private static Object copyError(Step step, String text, Failure failure) {
+    Failures failures = step.release.failures;
+    Object error =
+        text.isEmpty()
+            ? failures.toScriptValue(failure)
+            : failures.decodeThrownValue(step.release, text);
+    step.continuation.copiedError = Map.entry(error, failure);
+    return error;
   }
 
   /** Also rejects what a {@code finally} awaits, so that an enclosing one runs too. */

@@ -210,6 +210,10 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     handler.id = handlerId;
     handler.continuation = new Continuation(release);
     Step step = runStep(handler, StepInput.START, host);
+    while (step.rerun != null) {
+      handler.continuation = new Continuation(release);
+      step = runStep(handler, step.rerun, host);
+    }
     commitStep(step, host);
     if (!step.undone
         && (invocation.kind() == HandlerKind.INIT || invocation.kind() == HandlerKind.MIGRATION)) {

@@ -20,6 +20,7 @@ import dev.leasehold.script.state.StateTree;
 import dev.leasehold.script.state.Transaction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * {@link #run}, then {@link #commit} unless the step was undone.
  */
 @SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
-final class Step {
+final class Step implements LongSupplier {
   private static final Logger LOGGER = LoggerFactory.getLogger(Step.class);
   private static final int MAX_RESULT_BYTES = 16 << 20;
 
@@ -97,7 +98,9 @@ final class Step {
     Invocation invocation = handler.invocation;
     hadOpenFinally =
         continuation.cleanups.hasOpenFinally() && invocation.kind() != HandlerKind.QUERY;
-    hadReplied = continuation.returnedValue == null && !(input instanceof StepInput.Start);
+    hadReplied =
+        continuation.returnedValue == null
+            && !(StepInput.getOriginal(input) instanceof StepInput.Start);
     if (input instanceof StepInput.Plan) {
       readOnlyScope = "an exchange's plan";
     } else if (invocation.kind() == HandlerKind.QUERY) {
@@ -120,7 +123,7 @@ final class Step {
     try {
       continuation.views.beginStep(transaction, readOnlyScope);
       release.sharedData.setPatternIndexes(continuation.patternIndexes);
-      release.realm.cleanups.beginStep(continuation.cleanups, createTrace());
+      release.realm.cleanups.beginStep(continuation.cleanups, createTrace(), this);
       runWatched();
     } catch (Execution.StoppedError error) {
       limitExceeded = true;
@@ -168,9 +171,13 @@ final class Step {
                 && readOnlyScope == null
                 && !isExchangeCallback()
                 && !hostAccess.isReplay());
-    return isNeeded
-        ? new StepTrace(() -> continuation.views.computeChangeStamp() + hostAccess.getEffectCount())
-        : null;
+    return isNeeded ? new StepTrace(this) : null;
+  }
+
+  /** Returns the change stamp; see {@link StepTrace}. A lambda would be allocated in each step. */
+  @Override
+  public long getAsLong() {
+    return continuation.views.computeChangeStamp() + hostAccess.getEffectCount();
   }
 
   /** Returns the input that must run after a replay in place of this step, or null. */
@@ -239,7 +246,9 @@ final class Step {
           takeReply();
         }
         checkRejections();
-        if (release.realm.cleanups.getTrace() != null && !undone && !hostAccess.isReplay()) {
+        if ((release.realm.cleanups.getTrace() != null
+                || release.realm.cleanups.tries.hasFailedTry())
+            && canRerun()) {
           FailedSteps.undoChangesBeforeSuspendedError(this);
         }
       }
@@ -281,6 +290,14 @@ final class Step {
     }
     // A handler cannot catch an error of its own end of step, so it must not continue.
     aborted = !isExchangeCallback();
+  }
+
+  private boolean canRerun() {
+    HandlerKind kind = handler.invocation.kind();
+    return !undone
+        && !hostAccess.isReplay()
+        && !isExchangeCallback()
+        && (kind == HandlerKind.METHOD || kind == HandlerKind.TICK);
   }
 
   private boolean isExchangeCallback() {

@@ -27,6 +27,11 @@ public final class Cleanup {
   final long setupStep;
   long entryStep;
 
+  /** 0 unless a {@link TryTracker} has numbered its {@code try}. */
+  int tryNumber;
+
+  long tryChangeStamp;
+
   /** Whether its entry began a segment, which its exit must end. */
   boolean ownsSegment;
 
@@ -43,7 +48,6 @@ public final class Cleanup {
     this.setupStep = setupStep;
   }
 
-  /** Requires {@link #ownsSegment}. */
   boolean isSuspended() {
     return result == null || Promises.isPending(result);
   }

@@ -4,7 +4,9 @@ import com.oracle.truffle.api.exception.AbstractTruffleException;
 import com.oracle.truffle.api.frame.VirtualFrame;
 import com.oracle.truffle.api.instrumentation.Tag;
 import com.oracle.truffle.api.nodes.ControlFlowException;
+import com.oracle.truffle.api.nodes.NodeUtil;
 import com.oracle.truffle.js.nodes.JavaScriptNode;
+import com.oracle.truffle.js.nodes.control.AbstractAwaitNode;
 import com.oracle.truffle.js.nodes.control.ResumableNode;
 import com.oracle.truffle.js.nodes.control.YieldException;
 import java.util.Set;
@@ -28,6 +30,10 @@ final class CleanupNodes {
     this.tracker = tracker;
   }
 
+  static boolean containsAwait(JavaScriptNode block) {
+    return !NodeUtil.findAllNodeInstances(block, AbstractAwaitNode.class).isEmpty();
+  }
+
   void discardNextCleanup() {
     nextException = null;
     nextCleanup = null;
@@ -44,28 +50,42 @@ final class CleanupNodes {
     @Child private JavaScriptNode body;
     private final boolean hasFinally;
 
-    ProtectedBlock(JavaScriptNode body, boolean hasFinally) {
+    private final boolean hasAwaitingCleanup;
+
+    ProtectedBlock(JavaScriptNode body, boolean hasFinally, boolean hasAwaitingCleanup) {
+      this.hasAwaitingCleanup = hasAwaitingCleanup;
       this.body = body;
       this.hasFinally = hasFinally;
     }
 
     @Override
     public Object execute(VirtualFrame frame) {
-      return body.execute(frame);
+      return hasAwaitingCleanup
+          ? executeBody(frame, tracker.createCleanup(hasFinally), true)
+          : body.execute(frame);
     }
 
     @Override
     public Object resume(VirtualFrame frame, int stateSlot) {
-      Cleanup cleanup =
-          getStateAndReset(frame, stateSlot) instanceof Cleanup saved
-              ? saved
-              : tracker.createCleanup(hasFinally);
+      Object state = getStateAndReset(frame, stateSlot);
+      Cleanup cleanup = state instanceof Cleanup saved ? saved : tracker.createCleanup(hasFinally);
+      try {
+        return executeBody(frame, cleanup, cleanup != state);
+      } catch (YieldException suspension) {
+        setState(frame, stateSlot, cleanup);
+        throw suspension;
+      }
+    }
+
+    private Object executeBody(VirtualFrame frame, Cleanup cleanup, boolean isStart) {
       boolean entersCleanup = hasFinally;
       Throwable exception = null;
       try {
+        if (isStart && hasAwaitingCleanup) {
+          tracker.tries.beginTry(cleanup);
+        }
         return body.execute(frame);
       } catch (YieldException suspension) {
-        setState(frame, stateSlot, cleanup);
         entersCleanup = false;
         throw suspension;
       } catch (AbstractTruffleException | StackOverflowError error) {
@@ -90,7 +110,8 @@ final class CleanupNodes {
 
     @Override
     protected JavaScriptNode copyUninitialized(Set<Class<? extends Tag>> materializedTags) {
-      return new ProtectedBlock(cloneUninitialized(body, materializedTags), hasFinally);
+      return new ProtectedBlock(
+          cloneUninitialized(body, materializedTags), hasFinally, hasAwaitingCleanup);
     }
   }
 

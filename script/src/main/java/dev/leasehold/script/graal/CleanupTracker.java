@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,7 @@ public final class CleanupTracker {
 
   private record ErrorEntry(Cleanup cleanup, Object error, StepTrace.Segment segment) {}
 
+  public final TryTracker tries = new TryTracker();
   final CleanupNodes nodes = new CleanupNodes(this);
 
   /** The queue of {@link Promises}. */
@@ -78,7 +80,11 @@ public final class CleanupTracker {
   }
 
   /** {@code stepTrace} is null if a failure undoes the whole step. */
-  public void beginStep(Cleanup.Counts handlerCounts, @Nullable StepTrace stepTrace) {
+  public void beginStep(
+      Cleanup.Counts handlerCounts,
+      @Nullable StepTrace stepTrace,
+      @Nullable LongSupplier changeStamps) {
+    tries.changeStamps = changeStamps;
     stepNumber++;
     counts = handlerCounts;
     trace = stepTrace;
@@ -88,6 +94,7 @@ public final class CleanupTracker {
   public void endStep() {
     counts = null;
     nodes.discardNextCleanup();
+    tries.endStep();
     if (trace != null) {
       trace = null;
       unwinding = null;
@@ -106,7 +113,7 @@ public final class CleanupTracker {
 
   /** Runs only {@code finally} from now on, also one that the step itself has set up so far. */
   public void unwindAll(Object error) {
-    beginStep(requireNonNull(counts), new StepTrace(() -> 0));
+    beginStep(requireNonNull(counts), new StepTrace(() -> 0), null);
     unwinding = new Unwinding(error, Set.of(), true, Map.of(), 0);
     hasUnwound = true;
   }
@@ -192,6 +199,10 @@ public final class CleanupTracker {
             && (cleanup.isFinally() || unwinding.caughtValues.containsKey(cleanup.catchNumber)))) {
       throwIfUnwinding();
     }
+    Object error = cleanup.isFinally() ? findError(completion) : cleanup.caughtValue;
+    if (error != null && !isFromEarlierStep) {
+      tries.recordError(cleanup, error);
+    }
     if (trace != null && isFromEarlierStep && !trace.current.isCleanup) {
       cleanup.ownsSegment = true;
       hasRunCleanup = true;
@@ -205,7 +216,6 @@ public final class CleanupTracker {
       if (unwinding != null && segment.cleanupDepth == unwinding.endDepth) {
         segment.isUnwinding = false;
       }
-      Object error = cleanup.isFinally() ? findError(completion) : cleanup.caughtValue;
       if (error != null) {
         errorEntries.add(new ErrorEntry(cleanup, error, segment));
       }
@@ -229,10 +239,10 @@ public final class CleanupTracker {
     if (counts != null && cleanup.isFinally()) {
       counts.openFinallyCount--;
     }
+    cleanup.result = completion == null ? Values.UNDEFINED : completion;
     if (trace == null || (cleanup.entryStep == stepNumber && !cleanup.ownsSegment)) {
       return;
     }
-    cleanup.result = completion == null ? Values.UNDEFINED : completion;
     Object thrown =
         completion instanceof Throwable error ? ScriptErrors.getThrownValue(error) : null;
     // A block that has awaited may be a fallback with a failure of its own, and not a compensation.

@@ -61,7 +61,8 @@ class ScriptNodeFactory extends NodeFactory {
       JavaScriptNode condition) {
     return super.createTryCatch(
         context,
-        realm.cleanups.nodes.new ProtectedBlock(tryBlock, false),
+        realm.cleanups.nodes
+        .new ProtectedBlock(tryBlock, false, CleanupNodes.containsAwait(catchBlock)),
         createExprBlock(new StopCheck(), realm.cleanups.nodes.new CleanupBlock(catchBlock, false)),
         writeErrorVariable,
         blockScope,
@@ -77,7 +78,7 @@ class ScriptNodeFactory extends NodeFactory {
     }
     CleanupNodes nodes = realm.cleanups.nodes;
     return super.createTryFinally(
-        nodes.new ProtectedBlock(tryBlock, true),
+        nodes.new ProtectedBlock(tryBlock, true, CleanupNodes.containsAwait(finallyBlock)),
         createExprBlock(new StopCheck(), nodes.new CleanupBlock(finallyBlock, true)));
   }
 

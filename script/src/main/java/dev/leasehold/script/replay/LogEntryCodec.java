@@ -193,6 +193,12 @@ public final class LogEntryCodec {
               output.writeInt(catchNumber);
               output.writeString(json);
             });
+    output.writeInt(rerun.skippedTries().size());
+    for (var entry : rerun.skippedTries().entrySet()) {
+      output.writeInt(entry.getKey());
+      output.writeString(entry.getValue().value());
+      FAILURE_CODEC.write(output, entry.getValue().failure());
+    }
   }
 
   private static StepInput readRerun(ByteReader input, int type) {
@@ -205,7 +211,12 @@ public final class LogEntryCodec {
     for (int count = input.readLength(); count > 0; count--) {
       caughtValues.put(input.readInt(), input.readString());
     }
-    return new StepInput.Rerun(original, failure, segmentIds, caughtValues, error);
+    Map<Integer, StepInput.SkippedTry> skippedTries = new TreeMap<>();
+    for (int count = input.readLength(); count > 0; count--) {
+      skippedTries.put(
+          input.readInt(), new StepInput.SkippedTry(input.readString(), FAILURE_CODEC.read(input)));
+    }
+    return new StepInput.Rerun(original, failure, segmentIds, caughtValues, error, skippedTries);
   }
 
   private static StepInput readInput(ByteReader input) {

@@ -25,13 +25,16 @@ public sealed interface StepInput {
    * @param segmentIds where unwinding begins; see {@code StepTrace}
    * @param caughtValues what each {@code catch} received, as JSON; empty if that was too long
    * @param continuedError null if the step ends with {@code failure}
+   * @param skippedTries by number; see {@code TryTracker}. If there is one, {@code segmentIds} may
+   *     be empty
    */
   record Rerun(
       StepInput input,
       Failure failure,
       List<Long> segmentIds,
       Map<Integer, String> caughtValues,
-      @Nullable ContinuedError continuedError)
+      @Nullable ContinuedError continuedError,
+      Map<Integer, SkippedTry> skippedTries)
       implements StepInput {}
 
   /**
@@ -40,6 +43,14 @@ public sealed interface StepInput {
    * @param value encoded like a caught value
    */
   record ContinuedError(int cleanupDepth, String value) {}
+
+  /** The error that a {@code try} block throws at its start, and the failure of its original. */
+  record SkippedTry(String value, Failure failure) {}
+
+  /** Returns the input of the step's first run. */
+  static StepInput getOriginal(StepInput input) {
+    return input instanceof Rerun rerun ? rerun.input() : input;
+  }
 
   /** Runs each open {@code finally}, and ends the handler with {@code failure}. */
   record Cancel(Failure failure) implements StepInput {}

@@ -57,6 +57,9 @@ class FailedTurnTest {
           mintBeforeAwaitingCatch   | 0  | 'finally','no'
           mintBeforeAwaitingCallback| 0  | 'refund'
           catchAfterAwaitingFinally | 0  | true
+          mintUnderLock             | 0  | 'lock',false
+          mintInFirstTurn           | 0  | 'pay','refund'
+          mintInParallelTries       | 0  | 1
           awaitLocalValueInFinally  | 0  | 'callback','finally'
           failOneBranch             | 0  | 'finally','sibling'
           """)

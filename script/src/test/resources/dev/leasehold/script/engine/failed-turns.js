@@ -137,6 +137,39 @@ export default defineObject({
         refuse("no");
       }
     },
+    async mintUnderLock(ctx) {
+      await wait(ctx);
+      record(ctx, "lock");
+      let isMinted = false;
+      try {
+        isMinted = true;
+        mintAndRefuse(ctx);
+      } finally {
+        await wait(ctx);
+        record(ctx, isMinted);
+      }
+    },
+    async mintInFirstTurn(ctx) {
+      record(ctx, "pay");
+      try {
+        mintAndRefuse(ctx);
+      } catch (error) {
+        await wait(ctx);
+        record(ctx, "refund");
+        throw error;
+      }
+    },
+    async mintInParallelTries(ctx) {
+      const failBranch = async (index) => {
+        try {
+          record(ctx, index);
+          if (index !== 1) mintAndRefuse(ctx);
+        } finally {
+          await wait(ctx);
+        }
+      };
+      throw (await Promise.allSettled([0, 1, 2].map(failBranch)))[2].reason;
+    },
     async recoverInAwaitingCatch(ctx, { isRefusal }) {
       try {
         await wait(ctx);

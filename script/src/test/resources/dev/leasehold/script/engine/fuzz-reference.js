@@ -26,8 +26,9 @@ function copyTree(value) {
 /**
  * Runs `method` from its start. Returns null after it has changed `unwindings`, whose keys are turn numbers.
  * @param {(ctx: object) => Promise<string>} method @param {object} savedState @param {Map<number, Unwinding>} unwindings
+ * @param {Map<number, Set<number>>} skippedTries Likewise, for the `try` blocks that throw at their start.
  */
-async function runAttempt(method, savedState, unwindings) {
+async function runAttempt(method, savedState, unwindings, skippedTries) {
   const operations = [];
   let turn = 0;
   let cleanupCount = 0;
@@ -40,6 +41,8 @@ async function runAttempt(method, savedState, unwindings) {
 
   /** @type {Unwinding | undefined} For the open `finally` that an error has entered in this turn. */
   let suspended;
+  /** Its ID instead, if its `try` has begun in this turn too. */
+  let suspendedTryId = 0;
 
   /** @param {boolean} isCatch */
   function createCleanup(isCatch) {
@@ -47,7 +50,12 @@ async function runAttempt(method, savedState, unwindings) {
     const setupTurn = turn;
     let entryTurn;
     return {
+      begin() {
+        if (skippedTries.get(turn)?.has(id)) throw new Error("unwinding");
+      },
       recordError() {
+        if (setupTurn === turn && !skippedTries.get(turn)?.has(id) && (!planned || planned.endId))
+          suspendedTryId ||= id;
         if (setupTurn !== turn && !planned) suspended = { ...observed, endId: id };
       },
       enter() {
@@ -59,6 +67,7 @@ async function runAttempt(method, savedState, unwindings) {
       },
       /** @param {boolean} isCompensation Whether this is a `finally`, or a `catch` that rethrows. */
       exit(isCompensation) {
+        if (suspendedTryId === id) suspendedTryId = 0;
         if (suspended?.endId === id) suspended = undefined;
         if (isCompensation && entryTurn !== turn) observed.exitId = id;
         isUnwinding ||= planned?.exitId === id;
@@ -90,6 +99,9 @@ async function runAttempt(method, savedState, unwindings) {
     if (suspended) {
       unwindings.set(turn, suspended);
       return null;
+    } else if (suspendedTryId) {
+      skippedTries.set(turn, new Set(skippedTries.get(turn)).add(suspendedTryId));
+      return null;
     }
     if (hasThrown || isInvalid) {
       if (turn === 0 || planned?.isCancellation) return { result: "failed", state: savedState };
@@ -112,8 +124,9 @@ async function runAttempt(method, savedState, unwindings) {
 /** @param {(ctx: object) => Promise<string>} method @param {object} savedState */
 async function runHandler(method, savedState) {
   const unwindings = new Map();
+  const skippedTries = new Map();
   for (;;) {
-    const outcome = await runAttempt(method, savedState, unwindings);
+    const outcome = await runAttempt(method, savedState, unwindings, skippedTries);
     if (outcome) return outcome;
   }
 }

@@ -55,16 +55,24 @@ public abstract class CompiledCode extends FunctionCode {
     return realm.cleanups.createCleanup(true);
   }
 
-  public final Object selectCaughtValue(Cleanup cleanup, Object thrown) {
-    return realm.cleanups.selectCaughtValue(cleanup, thrown);
+  public final void beginTry(Cleanup cleanup, Object hasAwaitingCleanup) {
+    if ((Boolean) hasAwaitingCleanup) {
+      realm.cleanups.tries.beginTry(cleanup);
+    }
   }
 
-  public final void enterCleanup(Cleanup cleanup, Object completion) {
+  public final Object selectCaughtValue(@Nullable Cleanup cleanup, Object thrown) {
+    return cleanup == null ? thrown : realm.cleanups.selectCaughtValue(cleanup, thrown);
+  }
+
+  public final void enterCleanup(@Nullable Cleanup cleanup, Object completion) {
     realm.cleanups.enterCleanup(cleanup, completion);
   }
 
-  public final void exitCleanup(Cleanup cleanup, Object completion) {
-    realm.cleanups.exitCleanup(cleanup, completion);
+  public final void exitCleanup(@Nullable Cleanup cleanup, Object completion) {
+    if (cleanup != null) {
+      realm.cleanups.exitCleanup(cleanup, completion);
+    }
   }
 
   public final Object beginAsyncCall(Object function) {

@@ -1,0 +1,79 @@
+package dev.leasehold.script.graal;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers the {@code try} blocks that begin in one step and whose {@link Cleanup} contains an
+ * {@code await}. If one makes changes and then throws, a rerun of the step can throw at its start
+ * instead.
+ */
+public final class TryTracker {
+  /** {@code containsOthers} if another numbered block began before this one threw. */
+  public record FailedTry(int number, Object error, boolean containsOthers, Cleanup cleanup) {
+    public boolean isCaught() {
+      return !cleanup.isFinally();
+    }
+  }
+
+  private final List<FailedTry> failedTries = new ArrayList<>();
+  private Map<Integer, Object> errorsByNumber = Map.of();
+  private int tryCount;
+
+  /** As for a {@link StepTrace}; null outside a step. */
+  @Nullable LongSupplier changeStamps;
+
+  void endStep() {
+    changeStamps = null;
+    if (tryCount > 0 || !errorsByNumber.isEmpty()) {
+      tryCount = 0;
+      errorsByNumber = Map.of();
+      failedTries.clear();
+    }
+  }
+
+  public void skipTries(Map<Integer, Object> errors) {
+    errorsByNumber = errors;
+  }
+
+  /** Called inside the block, before its first statement. */
+  public void beginTry(Cleanup cleanup) {
+    if (changeStamps != null) {
+      Object error = errorsByNumber.get(++tryCount);
+      if (error != null) {
+        throw Values.createThrow(error);
+      }
+      cleanup.tryNumber = tryCount;
+      cleanup.tryChangeStamp = changeStamps.getAsLong();
+    }
+  }
+
+  /** Requires that the block has begun in this step. */
+  void recordError(Cleanup cleanup, Object error) {
+    if (cleanup.tryNumber != 0
+        && cleanup.tryChangeStamp != requireNonNull(changeStamps).getAsLong()) {
+      failedTries.add(
+          new FailedTry(cleanup.tryNumber, error, tryCount > cleanup.tryNumber, cleanup));
+    }
+  }
+
+  /** Lists the failed blocks whose cleanup still awaits, in the order in which they began. */
+  public List<FailedTry> listSuspendedTries() {
+    return failedTries.isEmpty()
+        ? List.of()
+        : failedTries.stream()
+            .filter(failed -> failed.cleanup.isSuspended())
+            .sorted(Comparator.comparingInt(FailedTry::number))
+            .toList();
+  }
+
+  public boolean hasFailedTry() {
+    return !failedTries.isEmpty();
+  }
+}
