@@ -38,7 +38,7 @@ final class SimulatedPlayer implements SimulatedClient {
   private final int homeRoom;
   private final RandomGenerator random;
   private final Set<String> inventory;
-  private int room;
+  private final LocationHistory history = new LocationHistory(); private int room;
   private long x;
   private long y;
   private long stepCount;
@@ -161,7 +161,9 @@ final class SimulatedPlayer implements SimulatedClient {
                 == homeRoom / ROOMS_PER_DISTRICT);
   }
 
-  private Command createLook() {
+  private LocationHistory.Location getLocation() { return new LocationHistory.Location(getRoomId(), x, y); }
+
+private Command createLook() { var locations = history.beginQuery(getLocation());
     return Command.createQuery(
         id,
         "look",
@@ -171,24 +173,23 @@ final class SimulatedPlayer implements SimulatedClient {
           JsonNode items = result.path("items");
           itemOnFloor =
               items.isEmpty() ? null : items.get(random.nextInt(items.size())).textValue();
-          return result.path("id").asText().equals(getRoomId()) && showsOwnPosition(result);
+          return showsLocation(result, locations.get());
         });
   }
 
-  private boolean showsOwnPosition(JsonNode description) {
+  private boolean showsLocation(JsonNode description, List<LocationHistory.Location> locations) { String roomId = description.path("id").asText();
     for (JsonNode occupant : description.path("occupants")) {
       if (occupant.path("id").asText().equals(id)) {
-        return hasOwnPosition(occupant);
+        return locations.contains(readLocation(roomId, occupant));
       }
     }
-    return description.path("playerCount").intValue() > PAGE_SIZE;
+    List<String> roomIds = locations.stream().map(LocationHistory.Location::roomId).distinct().toList();
+return roomIds.contains(roomId) && (roomIds.size() > 1 || description.path("playerCount").intValue() > PAGE_SIZE);
   }
 
-  private boolean hasOwnPosition(JsonNode position) {
-    return position.path("x").asLong(-1) == x && position.path("y").asLong(-1) == y;
-  }
+  private static LocationHistory.Location readLocation(String roomId, JsonNode position) { return new LocationHistory.Location(roomId, position.path("x").asLong(-1), position.path("y").asLong(-1)); }
 
-  private Command createStatusQuery() {
+  private Command createStatusQuery() { var locations = history.beginQuery(getLocation()); Set<String> initialItems = Set.copyOf(inventory);
     return Command.createQuery(
         id,
         "getStatus",
@@ -196,18 +197,17 @@ final class SimulatedPlayer implements SimulatedClient {
         List.of(),
         result -> {
           List<String> items = result.path("items").valueStream().map(JsonNode::asText).toList();
-          return items.size() == inventory.size()
-              && items.containsAll(inventory)
-              && result.path("room").asText().equals(getRoomId())
-              && hasOwnPosition(result);
+          Set<String> itemSet = Set.copyOf(items);
+long changeCount = itemSet.size() + initialItems.size() - 2 * itemSet.stream().filter(initialItems::contains).count();
+// Each later command moves at most one item.
+return itemSet.size() == items.size() && changeCount < locations.get().size() && locations.get().contains(readLocation(result.path("room").asText(), result));
         });
   }
 
   private Command createWalk() {
     int targetX = random.nextInt(WorldLayout.GRID_SIZE);
     int targetY = random.nextInt(WorldLayout.GRID_SIZE);
-    return createAction(
-        "walk",
+    return createMovement(new LocationHistory.Location(getRoomId(), targetX, targetY), "walk",
         "{\"x\":" + targetX + ",\"y\":" + targetY + "}",
         List.of(getRoomId()),
         Set.of(),
@@ -215,7 +215,7 @@ final class SimulatedPlayer implements SimulatedClient {
           x = targetX;
           y = targetY;
           stepCount++;
-          return hasOwnPosition(result);
+          return readLocation(getRoomId(), result).equals(getLocation());
         });
   }
 
@@ -267,8 +267,7 @@ final class SimulatedPlayer implements SimulatedClient {
           Set.of(),
           result -> result.path("isOpen").booleanValue());
     }
-    return createAction(
-        "go",
+    return createMovement(new LocationHistory.Location(destinationId, x, y), "go",
         "{" + direction + "}",
         door == null ? List.of(getRoomId()) : List.of(getRoomId(), door),
         door == null ? Set.of() : Set.of("door_closed"),
@@ -422,8 +421,9 @@ final class SimulatedPlayer implements SimulatedClient {
       String arguments,
       List<String> relatedObjects,
       Set<String> allowedRefusals,
-      Predicate<JsonNode> resultCheck) {
-    return new Command(
+      Predicate<JsonNode> resultCheck) { return createMovement(getLocation(), method, arguments, relatedObjects, allowedRefusals, resultCheck); }
+
+private Command createMovement(LocationHistory.Location target, String method, String arguments, List<String> relatedObjects, Set<String> allowedRefusals, Predicate<JsonNode> resultCheck) { history.addCommand(target); return new Command(
         id, method, arguments, false, relatedObjects, allowedRefusals, resultCheck, null);
   }
 
