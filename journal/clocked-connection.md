@@ -37,7 +37,7 @@ On 200 workers this costs the leader 0.47 cores for outbound frames, 0.18 for in
 |---|---|---|
 | 32 vCPUs: frames to the leader per turn | 0.044 | 0.008 |
 | 32 vCPUs: sequencer | 0.79 | 0.75 |
-| 200 workers: the leader's packets per second | 50,000 (prototype) | 17,000 to 23,000 |
+| 200 workers: the leader's link | 173 MB/s in 50,000 packets at a period of 20 to 70 ms (prototype) | 136 MB/s in 49,000 at about 10 ms |
 
 It has a cost: each worker has one more thread on the path, 0.9 cores in all on 32 vCPUs. The first two runs with the clock were worse than
 the one without (see [flat-sequencer.md](flat-sequencer.md)). The old pacing had limited the records in flight, and nothing replaced that
