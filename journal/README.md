@@ -9,8 +9,10 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [Call IDs after a sleep, and unknown outcomes](call-id-clock.md)
 - [Call tracing](call-tracing.md)
 - [Review of caveats](caveat-review.md)
+- [Three failed checks after the sequencer's rewrite](checks-after-the-rewrite.md)
 - [The duration of CI in 0.2.0](ci-duration.md)
 - [How a client leaves a silent worker](client-failover.md)
+- [One clocked connection per worker](clocked-connection.md)
 - [One load on 5 to 200 workers and 3 to 64 shards](cluster-sizes.md)
 - [Reading the code against the promises and the libraries](code-reading.md)
 - [A codec derived from record declarations](codec.md)
@@ -36,6 +38,7 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [What remains of a failed turn](failed-turns.md)
 - [Recovering a worker in 0.6 s](fast-failover.md)
 - [The figures of version 0.1.0](figures-of-0.1.0.md)
+- [The flat sequencer](flat-sequencer.md)
 - [200 workers on separate machines, with the clocked connection](fleet-runs.md)
 - [Formats that can evolve](format-evolution.md)
 - [One budget of frames per leader](frame-pacing.md)
@@ -102,6 +105,7 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [Review of the core modules against the style guide](style-review.md)
 - [Review of the fault tests that changed in 0.2.0](test-change-review.md)
 - [A stall that the benchmark reported as lost ticks](tick-check-during-stalls.md)
+- [Ticks use the capacity that commands leave](tick-credit.md)
 - [Tick schedule](tick-schedule.md)
 - [Review of the clients, command line and test kit](tools-review.md)
 - [Queries that write nothing](unlogged-queries.md)

@@ -38,7 +38,8 @@ final class SimulatedPlayer implements SimulatedClient {
   private final int homeRoom;
   private final RandomGenerator random;
   private final Set<String> inventory;
-  private final LocationHistory history = new LocationHistory(); private int room;
+  private final LocationHistory history = new LocationHistory();
+  private int room;
   private long x;
   private long y;
   private long stepCount;
@@ -161,9 +162,12 @@ final class SimulatedPlayer implements SimulatedClient {
                 == homeRoom / ROOMS_PER_DISTRICT);
   }
 
-  private LocationHistory.Location getLocation() { return new LocationHistory.Location(getRoomId(), x, y); }
+  private LocationHistory.Location getLocation() {
+    return new LocationHistory.Location(getRoomId(), x, y);
+  }
 
-private Command createLook() { var locations = history.beginQuery(getLocation());
+  private Command createLook() {
+    var locations = history.beginQuery(getLocation());
     return Command.createQuery(
         id,
         "look",
@@ -177,19 +181,27 @@ private Command createLook() { var locations = history.beginQuery(getLocation())
         });
   }
 
-  private boolean showsLocation(JsonNode description, List<LocationHistory.Location> locations) { String roomId = description.path("id").asText();
+  private boolean showsLocation(JsonNode description, List<LocationHistory.Location> locations) {
+    String roomId = description.path("id").asText();
     for (JsonNode occupant : description.path("occupants")) {
       if (occupant.path("id").asText().equals(id)) {
         return locations.contains(readLocation(roomId, occupant));
       }
     }
-    List<String> roomIds = locations.stream().map(LocationHistory.Location::roomId).distinct().toList();
-return roomIds.contains(roomId) && (roomIds.size() > 1 || description.path("playerCount").intValue() > PAGE_SIZE);
+    List<String> roomIds =
+        locations.stream().map(LocationHistory.Location::roomId).distinct().toList();
+    return roomIds.contains(roomId)
+        && (roomIds.size() > 1 || description.path("playerCount").intValue() > PAGE_SIZE);
   }
 
-  private static LocationHistory.Location readLocation(String roomId, JsonNode position) { return new LocationHistory.Location(roomId, position.path("x").asLong(-1), position.path("y").asLong(-1)); }
+  private static LocationHistory.Location readLocation(String roomId, JsonNode position) {
+    return new LocationHistory.Location(
+        roomId, position.path("x").asLong(-1), position.path("y").asLong(-1));
+  }
 
-  private Command createStatusQuery() { var locations = history.beginQuery(getLocation()); Set<String> initialItems = Set.copyOf(inventory);
+  private Command createStatusQuery() {
+    var locations = history.beginQuery(getLocation());
+    Set<String> initialItems = Set.copyOf(inventory);
     return Command.createQuery(
         id,
         "getStatus",
@@ -198,16 +210,23 @@ return roomIds.contains(roomId) && (roomIds.size() > 1 || description.path("play
         result -> {
           List<String> items = result.path("items").valueStream().map(JsonNode::asText).toList();
           Set<String> itemSet = Set.copyOf(items);
-long changeCount = itemSet.size() + initialItems.size() - 2 * itemSet.stream().filter(initialItems::contains).count();
-// Each later command moves at most one item.
-return itemSet.size() == items.size() && changeCount < locations.get().size() && locations.get().contains(readLocation(result.path("room").asText(), result));
+          long changeCount =
+              itemSet.size()
+                  + initialItems.size()
+                  - 2 * itemSet.stream().filter(initialItems::contains).count();
+          // Each later command moves at most one item.
+          return itemSet.size() == items.size()
+              && changeCount < locations.get().size()
+              && locations.get().contains(readLocation(result.path("room").asText(), result));
         });
   }
 
   private Command createWalk() {
     int targetX = random.nextInt(WorldLayout.GRID_SIZE);
     int targetY = random.nextInt(WorldLayout.GRID_SIZE);
-    return createMovement(new LocationHistory.Location(getRoomId(), targetX, targetY), "walk",
+    return createMovement(
+        new LocationHistory.Location(getRoomId(), targetX, targetY),
+        "walk",
         "{\"x\":" + targetX + ",\"y\":" + targetY + "}",
         List.of(getRoomId()),
         Set.of(),
@@ -267,7 +286,9 @@ return itemSet.size() == items.size() && changeCount < locations.get().size() &&
           Set.of(),
           result -> result.path("isOpen").booleanValue());
     }
-    return createMovement(new LocationHistory.Location(destinationId, x, y), "go",
+    return createMovement(
+        new LocationHistory.Location(destinationId, x, y),
+        "go",
         "{" + direction + "}",
         door == null ? List.of(getRoomId()) : List.of(getRoomId(), door),
         door == null ? Set.of() : Set.of("door_closed"),
@@ -421,9 +442,20 @@ return itemSet.size() == items.size() && changeCount < locations.get().size() &&
       String arguments,
       List<String> relatedObjects,
       Set<String> allowedRefusals,
-      Predicate<JsonNode> resultCheck) { return createMovement(getLocation(), method, arguments, relatedObjects, allowedRefusals, resultCheck); }
+      Predicate<JsonNode> resultCheck) {
+    return createMovement(
+        getLocation(), method, arguments, relatedObjects, allowedRefusals, resultCheck);
+  }
 
-private Command createMovement(LocationHistory.Location target, String method, String arguments, List<String> relatedObjects, Set<String> allowedRefusals, Predicate<JsonNode> resultCheck) { history.addCommand(target); return new Command(
+  private Command createMovement(
+      LocationHistory.Location target,
+      String method,
+      String arguments,
+      List<String> relatedObjects,
+      Set<String> allowedRefusals,
+      Predicate<JsonNode> resultCheck) {
+    history.addCommand(target);
+    return new Command(
         id, method, arguments, false, relatedObjects, allowedRefusals, resultCheck, null);
   }
 

@@ -33,24 +33,35 @@ final class LeaseChecker {
       for (Call.Attempt attempt : call.attempts()) {
         Completion completion = attempt.completion();
         if (completion != null && !isExplainedByOutage(faults, attempt.invocation(), completion)) {
-          isolations.stream().filter(isolation -> !joinsEarlierAttempt(call, attempt.invocation(), isolation)).forEach( isolation -> checkAttempt(isolation, attempt.invocation(), completion, violations));
+          isolations.stream()
+              .filter(isolation -> !joinsEarlierAttempt(call, attempt.invocation(), isolation))
+              .forEach(
+                  isolation ->
+                      checkAttempt(isolation, attempt.invocation(), completion, violations));
         }
       }
     }
   }
 
   /**
- * Returns whether the worker still had an unanswered attempt of {@code call} from before {@code isolation}. The store's reply to that one may already be in its socket, and answers both.
- */
-private static boolean joinsEarlierAttempt(Call call, Invocation invocation, Fault isolation) {
-  return invocation.timeMicros() <= isolation.startMicros() + LEASE_EXPIRY_MICROS && call.attempts().stream().anyMatch(earlier -> {
-    Completion completion = earlier.completion();
-    return earlier.invocation().gateway().equals(invocation.gateway()) && earlier.invocation().timeMicros() < isolation.startMicros()
-      && (completion == null || completion.code().equals(Completion.NO_RESPONSE) || completion.timeMicros() >= invocation.timeMicros());
-  });
-}
+   * Returns whether the worker still had an unanswered attempt of {@code call} from before {@code
+   * isolation}. The store's reply to that one may already be in its socket, and answers both.
+   */
+  private static boolean joinsEarlierAttempt(Call call, Invocation invocation, Fault isolation) {
+    return invocation.timeMicros() <= isolation.startMicros() + LEASE_EXPIRY_MICROS
+        && call.attempts().stream()
+            .anyMatch(
+                earlier -> {
+                  Completion completion = earlier.completion();
+                  return earlier.invocation().gateway().equals(invocation.gateway())
+                      && earlier.invocation().timeMicros() < isolation.startMicros()
+                      && (completion == null
+                          || completion.code().equals(Completion.NO_RESPONSE)
+                          || completion.timeMicros() >= invocation.timeMicros());
+                });
+  }
 
-/** Returns whether an attempt got no response from a worker that was dead or paused meanwhile. */
+  /** Returns whether an attempt got no response from a worker that was dead or paused meanwhile. */
   private static boolean isExplainedByOutage(
       List<Fault> faults, Invocation invocation, Completion completion) {
     return completion.code().equals(Completion.NO_RESPONSE)

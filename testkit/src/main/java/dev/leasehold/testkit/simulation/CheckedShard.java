@@ -46,7 +46,11 @@ final class CheckedShard implements StateMachine {
   @Override
   public void apply(byte[] entry) {
     // Replication may prepare any entry ahead, even one that this replica has proposed.
-if (appliedCount.getAsInt() % 2 == 0) { shard.prepareEntry(entry).run(); } else { shard.apply(entry); }
+    if (appliedCount.getAsInt() % 2 == 0) {
+      shard.prepareEntry(entry).run();
+    } else {
+      shard.apply(entry);
+    }
     invariants.checkState();
     shard.checkLeaderInvariants();
     int entryCount = appliedCount.getAsInt();
