@@ -8,7 +8,7 @@ One was a defect of the store, and two were defects of the checks.
 the committed entry". Followers now parse entries ahead, and that path assumed that an entry without a closure never reaches a leader. We
 infer from the log that JRaft cleared the closures when it stepped down, before the state machine had applied the last committed entries.
 0.2.0 had no such assumption. The entry is now compared with the oldest proposal, as before, and the simulator sends every second entry
-through that path. The race is rare, so a passing rerun of the seed proves little.
+through that path. The race is rare, so a passing rerun of the seed proves little. After the fix, that seed, seed 606 and 19 new ones passed.
 
 ## 32 wrong replies to `look` during a burst
 
@@ -24,3 +24,5 @@ that was not abandoned, this is the old check.
 Simulator seed 700712, the one failure in 3,000. A worker forwarded a call at 9.24 s, was paused at 9.42 s and isolated at 9.56 s. The client resent
 the call at 9.69 s. When the worker resumed, the committed reply was in its socket, and answered both attempts. No turn ran. `LeaseChecker` now exempts an
 attempt that joins an unanswered one from before the isolation, in the first 2 s only.
+
+Of 2,000 further seeds, none violated a promise. Seed 710886 failed coverage, because none of its 54 crafts succeeded; we did not find out why.

@@ -29,7 +29,8 @@ Each direction is one Zstandard stream at level 1 with a 32 KiB window, so a sma
 peer that is not on loopback. The design had workers compress and the log store those bytes. A stream cannot be stored that way, and a
 batch of eight records compresses badly alone, so the leader compresses each entry again, with Zstandard instead of LZ4, off the sequencer.
 
-On 200 workers this costs the leader 0.47 cores for outbound frames, 0.18 for inbound ones and 0.36 for entries.
+On 200 workers this cost the leader 0.47 cores for outbound frames, 0.18 for inbound ones and 0.36 for entries. A store therefore now
+[compresses each frame by itself](fleet-runs.md#cold-compression-contexts).
 
 ## Results
 

@@ -67,3 +67,36 @@ The sequencer got cheaper at each step while the cluster got no better, because 
 The profile is still flat: no method has over 6%, and the prefetching passes together have 35%. A prefetched line costs 30 to 60 ns
 on these hosts, so only three to five misses overlap; the likely cause is the page walk of a virtual machine, which we could not measure.
 A record touches about 20 lines. The next gains need fewer lines per record, or fewer records (local delivery).
+
+## Capacity
+
+`bench store`, 200 synthetic workers and 300,000 objects on 32 vCPUs, one run each. The target is 1.8 million records a second at 50.
+
+| Build | 8 records per batch | 50 |
+|---|---|---|
+| Fixed windows per object | 649,000 | 689,000 |
+| Windows by rate, one queue per thread, raised priority; another host | 875,000 (1.12 µs) | 1,194,000 (0.81 µs) |
+
+A follower's sequencer needed 0.36 µs per record at 50. Both runs with `--backlog` (4 million messages) **failed**: the leader was replaced before the
+measurement. In the one whose logs we kept, a full collection of its 3.6 GB heap took 1.2 s. Only 256 MiB of messages stay in their batches. The
+spill writes four `TreeMap` entries for each further one, and the sequencer reads them back from RocksDB itself, so that path is not flat.
+
+## Against 0.2.0, alternately
+
+Commits 5a5a833 and 3bb5c2c on another 32-vCPU machine, each with its own generator, in the order of the rows. `world` has 2,000,000 objects and
+60 s of warm-up. The host's wait covers a row's two runs, of about 10,000 vCPU seconds.
+
+| Seed | Build | Host's wait, s | `world` p50 / p99, ms | Tick p99 | Held | Cores | Kill (writes), s | `mesh` p50 / p99 | Held |
+|---|---|---|---|---|---|---|---|---|---|
+| 41 | 0.2.0 | 1,927 | 13,828 / 40,370 | 60 s | No | 18.4 | 21.4 (6.5) | 7,766 / 18,874 | No |
+| 41 | New | 115 | 95 / 4,850 | 3 s | No | 21.0 | 2.3 (1.5) | 39 / 198 | Yes |
+| 42 | 0.2.0 | 2 | 75 / 266 | 5 s | No | 20.9 | 3.0 (2.4) | 68 / 352 | No |
+| 42 | New | 4 | 50 / 185 | 0.1 s | Yes | 21.4 | 3.7 (2.2) | 39 / 176 | Yes |
+| 43 | 0.2.0 | 26 | 103 / 342 | 10 s | No | 20.8 | 2.7 (2.0) | 85 / 532 | No |
+| 43 | New | 389 | 46 / 187 | 0.1 s | Yes | 21.3 | 2.2 (1.3) | Passed our time limit, with ticks behind | No |
+
+The first and last rows are disturbed. The sequencer is still 76 to 78% busy, but its queue is 1 to 3 ms: batches are small when it keeps up.
+
+On a slower virtual machine the new code never held, although it reached the full rates with no failed command in three runs of four: p99 was 457 ms
+with 515,000 objects, 2,032 ms with TLS, and 1,802 ms with 2,000,000. In the fourth, with 40 s of warm-up, commands fell a minute behind. 0.2.0
+collapsed there to 293,000 turns a second. Its kernel left about four vCPUs idle while 70 threads were runnable.

@@ -18,14 +18,14 @@ import org.junit.jupiter.api.Test;
  */
 class FailedLinksTest {
   private static final List<String> STORE_NAMES = List.of("store-1", "store-2", "store-3");
-  private static final int NODE_COUNT = 3;
+  private static final int NODES_PER_ROLE = 3;
   private static final List<Integer> GROUP_IDS = List.of(Frame.CONTROL_GROUP_ID, 0, 1);
   private static final int MAX_TRANSFER_COUNT = 10;
 
   /** The index of the store node that leads each group. */
   private final Map<Integer, Integer> leaders = new TreeMap<>();
 
-  /** Bit {@code NODE_COUNT * worker + store} is set if that link has failed. */
+  /** Bit {@code NODES_PER_ROLE * worker + store} is set if that link has failed. */
   private int failedWorkerLinks;
 
   private boolean hasFailedStoreLink;
@@ -85,14 +85,14 @@ class FailedLinksTest {
   }
 
   private IntStream listConnectedStores(int store) {
-    return IntStream.range(0, NODE_COUNT).filter(peer -> areConnected(store, peer));
+    return IntStream.range(0, NODES_PER_ROLE).filter(peer -> areConnected(store, peer));
   }
 
   private int countCommonWorkers(int store, int peer) {
     int requiredLinks = (1 << store) | (1 << peer);
     return (int)
-        IntStream.range(0, NODE_COUNT)
-            .filter(worker -> ((failedWorkerLinks >> (NODE_COUNT * worker)) & requiredLinks) == 0)
+        IntStream.range(0, NODES_PER_ROLE)
+            .filter(worker -> ((failedWorkerLinks >> (NODES_PER_ROLE * worker)) & requiredLinks) == 0)
             .count();
   }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compresses each direction of a connection as one Zstandard stream, which is flushed with every
- * write. A small frame thus refers to the previous ones; Netty's own encoder would start each
+ * write. A small frame can thus refer to the previous ones; Netty's own encoder would start each
  * afresh.
  */
 final class StreamCompression extends ChannelDuplexHandler {
