@@ -76,6 +76,7 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [Recovery from overload](overload.md)
 - [Keeping an identity provider's keys](provider-keys.md)
 - [Queues under restores, late responses and full heaps](queues-and-restores.md)
+- [Recovery after the sequencer's rewrite](recovery-with-tick-credit.md)
 - [Against Restate, alternately on 32 cores](restate.md)
 - [Silent losses in restore, import and a single node's log](restore-and-import-safety.md)
 - [Releases that can be undone](reversible-releases.md)

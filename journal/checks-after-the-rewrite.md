@@ -17,7 +17,7 @@ position when that reply arrived, although a `walk` or `go` could have run on ei
 run was already 30 s behind. The final state was right. The log lacks the model's values, so the 32 cases are explained by reading the code, not one by one.
 
 `LocationHistory` now allows the position at the query's start, and the target of each command that was sent before the reply. For a query
-that was not abandoned, this is the old check.
+that was not abandoned, this is the old check. A later burst, with a p99 of 5 s, had no violation.
 
 ## An answer from an isolated worker
 

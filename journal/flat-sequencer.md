@@ -100,3 +100,15 @@ The first and last rows are disturbed. The sequencer is still 76 to 78% busy, bu
 On a slower virtual machine the new code never held, although it reached the full rates with no failed command in three runs of four: p99 was 457 ms
 with 515,000 objects, 2,032 ms with TLS, and 1,802 ms with 2,000,000. In the fourth, with 40 s of warm-up, commands fell a minute behind. 0.2.0
 collapsed there to 293,000 turns a second. Its kernel left about four vCPUs idle while 70 threads were runnable.
+
+## More shards
+
+Messages between shards are still objects, and are logged twice. On the slower machine, one run each:
+
+| Case | Result |
+|---|---|
+| `bench store`, two shards on six nodes | 941,000 records/s on 22 cores, against 1,196,000 on 11 for one shard |
+| Scale 1 on six shards, 0.2.0 | Not held: 474,000 turns/s; ticks at the full rate; 693,722 commands failed |
+| The same, new | Not held: 384,000 turns/s; 98,000 ticks/s; 12,097 commands failed |
+
+So a cluster with six shards may have lost capacity. Its stores take 12.2 cores instead of 10.8.

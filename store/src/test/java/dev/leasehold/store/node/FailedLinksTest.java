@@ -92,7 +92,8 @@ class FailedLinksTest {
     int requiredLinks = (1 << store) | (1 << peer);
     return (int)
         IntStream.range(0, NODES_PER_ROLE)
-            .filter(worker -> ((failedWorkerLinks >> (NODES_PER_ROLE * worker)) & requiredLinks) == 0)
+            .filter(
+                worker -> ((failedWorkerLinks >> (NODES_PER_ROLE * worker)) & requiredLinks) == 0)
             .count();
   }
 
