@@ -18,11 +18,12 @@ run was already 30 s behind. The final state was right. The log lacks the model'
 
 `LocationHistory` now allows the position at the query's start, and the target of each command that was sent before the reply. For a query
 that was not abandoned, this is the old check. A later burst, with a p99 of 5 s, had no violation.
+A review by a non-author then tightened it: `getStatus` may differ only in items that those commands name.
 
 ## An answer from an isolated worker
 
 Simulator seed 700712, the one failure in 3,000. A worker forwarded a call at 9.24 s, was paused at 9.42 s and isolated at 9.56 s. The client resent
 the call at 9.69 s. When the worker resumed, the committed reply was in its socket, and answered both attempts. No turn ran. `LeaseChecker` now exempts an
-attempt that joins an unanswered one from before the isolation, in the first 2 s only.
+attempt that joins an unanswered one from before the isolation, in the first 2 s only. After the same review, queries and missing responses are never exempt.
 
 Of 2,000 further seeds, none violated a promise. Seed 710886 failed coverage, because none of its 54 crafts succeeded; we did not find out why.

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,37 +13,49 @@ import org.jspecify.annotations.Nullable;
 final class LocationHistory {
   record Location(String roomId, long x, long y) {}
 
+  /** A command that leaves the player at {@code target} if it succeeds. */
+  private record Action(Location target, String arguments) {}
+
   private static final class Entry {
-    final @Nullable Location target;
+    final @Nullable Action action;
     @Nullable Entry next;
 
-    Entry(@Nullable Location target) {
-      this.target = target;
+    Entry(@Nullable Action action) { this.action = action; }
+  }
+
+  /** The commands that were added after a query began. */
+  static final class QueryInterval {
+    private final Location initialLocation;
+    private final Entry start;
+
+    private QueryInterval(Location initialLocation, Entry start) { this.initialLocation = initialLocation; this.start = start; }
+
+    List<Location> listLocations() {
+      List<Location> locations = new ArrayList<>(List.of(initialLocation));
+      listActions().forEach(action -> locations.add(action.target()));
+      return locations;
+    }
+
+    /** A command moves only the item that its arguments name. */
+    boolean mayHaveMovedItem(String item) {
+      return listActions().stream().anyMatch(action -> action.arguments().contains('"' + item + '"'));
+    }
+
+    private List<Action> listActions() {
+      List<Action> actions = new ArrayList<>();
+      for (Entry entry = start.next; entry != null; entry = entry.next) { actions.add(requireNonNull(entry.action)); }
+      return actions;
     }
   }
 
   /** Only open queries refer to earlier entries. */
   private Entry lastEntry = new Entry(null);
 
-  /** Records a command that leaves the player at {@code target} if it succeeds. */
-  void addCommand(Location target) {
-    Entry entry = new Entry(target);
+  void addCommand(Location target, String arguments) {
+    Entry entry = new Entry(new Action(target, arguments));
     lastEntry.next = entry;
     lastEntry = entry;
   }
 
-  /**
-   * Returns a supplier of {@code current} and the targets of the commands that are added from now
-   * on.
-   */
-  Supplier<List<Location>> beginQuery(Location current) {
-    Entry start = lastEntry;
-    return () -> {
-      List<Location> locations = new ArrayList<>(List.of(current));
-      for (Entry entry = start.next; entry != null; entry = entry.next) {
-        locations.add(requireNonNull(entry.target));
-      }
-      return locations;
-    };
-  }
+  QueryInterval beginQuery(Location current) { return new QueryInterval(current, lastEntry); }
 }

@@ -166,8 +166,8 @@ final class SimulatedPlayer implements SimulatedClient {
     return new LocationHistory.Location(getRoomId(), x, y);
   }
 
-  private Command createLook() {
-    var locations = history.beginQuery(getLocation());
+  Command createLook() {
+    var interval = history.beginQuery(getLocation());
     return Command.createQuery(
         id,
         "look",
@@ -177,7 +177,7 @@ final class SimulatedPlayer implements SimulatedClient {
           JsonNode items = result.path("items");
           itemOnFloor =
               items.isEmpty() ? null : items.get(random.nextInt(items.size())).textValue();
-          return showsLocation(result, locations.get());
+          return showsLocation(result, interval.listLocations());
         });
   }
 
@@ -199,8 +199,8 @@ final class SimulatedPlayer implements SimulatedClient {
         roomId, position.path("x").asLong(-1), position.path("y").asLong(-1));
   }
 
-  private Command createStatusQuery() {
-    var locations = history.beginQuery(getLocation());
+  Command createStatusQuery() {
+    var interval = history.beginQuery(getLocation());
     Set<String> initialItems = Set.copyOf(inventory);
     return Command.createQuery(
         id,
@@ -210,18 +210,14 @@ final class SimulatedPlayer implements SimulatedClient {
         result -> {
           List<String> items = result.path("items").valueStream().map(JsonNode::asText).toList();
           Set<String> itemSet = Set.copyOf(items);
-          long changeCount =
-              itemSet.size()
-                  + initialItems.size()
-                  - 2 * itemSet.stream().filter(initialItems::contains).count();
-          // Each later command moves at most one item.
           return itemSet.size() == items.size()
-              && changeCount < locations.get().size()
-              && locations.get().contains(readLocation(result.path("room").asText(), result));
+&& items.stream().allMatch(item -> initialItems.contains(item) || interval.mayHaveMovedItem(item))
+&& initialItems.stream().allMatch(item -> itemSet.contains(item) || interval.mayHaveMovedItem(item))
+&& interval.listLocations().contains(readLocation(result.path("room").asText(), result));
         });
   }
 
-  private Command createWalk() {
+  Command createWalk() {
     int targetX = random.nextInt(WorldLayout.GRID_SIZE);
     int targetY = random.nextInt(WorldLayout.GRID_SIZE);
     return createMovement(
@@ -365,7 +361,7 @@ final class SimulatedPlayer implements SimulatedClient {
         });
   }
 
-  private Command createListing(String item) {
+  Command createListing(String item) {
     int serialNumber = WorldLayout.parseIndex(item);
     return createAction(
         "list",
@@ -454,7 +450,7 @@ final class SimulatedPlayer implements SimulatedClient {
       List<String> relatedObjects,
       Set<String> allowedRefusals,
       Predicate<JsonNode> resultCheck) {
-    history.addCommand(target);
+    history.addCommand(target, arguments);
     return new Command(
         id, method, arguments, false, relatedObjects, allowedRefusals, resultCheck, null);
   }
