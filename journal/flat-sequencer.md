@@ -101,6 +101,22 @@ On a slower virtual machine the new code never held, although it reached the ful
 with 515,000 objects, 2,032 ms with TLS, and 1,802 ms with 2,000,000. In the fourth, with 40 s of warm-up, commands fell a minute behind. 0.2.0
 collapsed there to 293,000 turns a second. Its kernel left about four vCPUs idle while 70 threads were runnable.
 
+## Against 0.1.0, alternately
+
+Commits 65e9703 (six shards) and 619747a, `world` with 2,000,000 objects, each with its own generator; that of 0.1.0 uses two cores fewer. We kept only the
+end of each summary, which lacks the overall latency. The first row is disturbed.
+
+| Seed | Build | Held | Auction p50 / p99, ms | Cores | Commands during the kill, p99 / max, ms |
+|---|---|---|---|---|---|
+| 51 | 0.1.0 | No | 172 / 2,458 | 22.8 | 623 / 1,802 |
+| 51 | New | Yes | 53 / 237 | 21.2 | 840 / 1,614 |
+| 52 | 0.1.0 | Yes | 67 / 326 | 22.4 | 504 / 1,868 |
+| 52 | New | Yes | 50 / 218 | 21.3 | 1,012 / 1,966 |
+| 53 | 0.1.0 | Yes | 83 / 983 | 21.7 | 590 / 1,966 |
+| 53 | New | Yes | 51 / 202 | 21.4 | 1,155 / 2,425 |
+
+The steady state is better, but a killed worker still disturbs players more than in 0.1.0.
+
 ## More shards
 
 Messages between shards are still objects, and are logged twice. On the slower machine, one run each:

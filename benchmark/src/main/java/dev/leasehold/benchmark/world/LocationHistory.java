@@ -20,7 +20,9 @@ final class LocationHistory {
     final @Nullable Action action;
     @Nullable Entry next;
 
-    Entry(@Nullable Action action) { this.action = action; }
+    Entry(@Nullable Action action) {
+      this.action = action;
+    }
   }
 
   /** The commands that were added after a query began. */
@@ -28,7 +30,10 @@ final class LocationHistory {
     private final Location initialLocation;
     private final Entry start;
 
-    private QueryInterval(Location initialLocation, Entry start) { this.initialLocation = initialLocation; this.start = start; }
+    private QueryInterval(Location initialLocation, Entry start) {
+      this.initialLocation = initialLocation;
+      this.start = start;
+    }
 
     List<Location> listLocations() {
       List<Location> locations = new ArrayList<>(List.of(initialLocation));
@@ -38,12 +43,15 @@ final class LocationHistory {
 
     /** A command moves only the item that its arguments name. */
     boolean mayHaveMovedItem(String item) {
-      return listActions().stream().anyMatch(action -> action.arguments().contains('"' + item + '"'));
+      return listActions().stream()
+          .anyMatch(action -> action.arguments().contains('"' + item + '"'));
     }
 
     private List<Action> listActions() {
       List<Action> actions = new ArrayList<>();
-      for (Entry entry = start.next; entry != null; entry = entry.next) { actions.add(requireNonNull(entry.action)); }
+      for (Entry entry = start.next; entry != null; entry = entry.next) {
+        actions.add(requireNonNull(entry.action));
+      }
       return actions;
     }
   }
@@ -57,5 +65,7 @@ final class LocationHistory {
     lastEntry = entry;
   }
 
-  QueryInterval beginQuery(Location current) { return new QueryInterval(current, lastEntry); }
+  QueryInterval beginQuery(Location current) {
+    return new QueryInterval(current, lastEntry);
+  }
 }

@@ -211,9 +211,13 @@ final class SimulatedPlayer implements SimulatedClient {
           List<String> items = result.path("items").valueStream().map(JsonNode::asText).toList();
           Set<String> itemSet = Set.copyOf(items);
           return itemSet.size() == items.size()
-&& items.stream().allMatch(item -> initialItems.contains(item) || interval.mayHaveMovedItem(item))
-&& initialItems.stream().allMatch(item -> itemSet.contains(item) || interval.mayHaveMovedItem(item))
-&& interval.listLocations().contains(readLocation(result.path("room").asText(), result));
+              && items.stream()
+                  .allMatch(item -> initialItems.contains(item) || interval.mayHaveMovedItem(item))
+              && initialItems.stream()
+                  .allMatch(item -> itemSet.contains(item) || interval.mayHaveMovedItem(item))
+              && interval
+                  .listLocations()
+                  .contains(readLocation(result.path("room").asText(), result));
         });
   }
 

@@ -58,7 +58,11 @@ class SimulatedPlayerTest {
 
   private JsonNode describeRoom(JsonNode position) {
     ObjectNode room = JSON.createObjectNode().put("id", status.path("room").asText());
-    room.putArray("occupants").addObject().put("id", PLAYER).put("x", position.path("x").asInt()).put("y", position.path("y").asInt());
+    room.putArray("occupants")
+        .addObject()
+        .put("id", PLAYER)
+        .put("x", position.path("x").asInt())
+        .put("y", position.path("y").asInt());
     return room;
   }
 }

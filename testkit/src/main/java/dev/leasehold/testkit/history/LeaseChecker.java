@@ -34,7 +34,10 @@ final class LeaseChecker {
         Completion completion = attempt.completion();
         if (completion != null && !isExplainedByOutage(faults, attempt.invocation(), completion)) {
           isolations.stream()
-              .filter(isolation -> completion.code().equals(Completion.NO_RESPONSE) || !joinsEarlierAttempt(call, attempt.invocation(), isolation))
+              .filter(
+                  isolation ->
+                      completion.code().equals(Completion.NO_RESPONSE)
+                          || !joinsEarlierAttempt(call, attempt.invocation(), isolation))
               .forEach(
                   isolation ->
                       checkAttempt(isolation, attempt.invocation(), completion, violations));
@@ -45,10 +48,12 @@ final class LeaseChecker {
 
   /**
    * Returns whether the worker still had an unanswered attempt of {@code call} from before {@code
-   * isolation}. The store's reply to that one may already be in its socket, and answers both. A resent query must run again.
+   * isolation}. The store's reply to that one may already be in its socket, and answers both. A
+   * resent query must run again.
    */
   private static boolean joinsEarlierAttempt(Call call, Invocation invocation, Fault isolation) {
-    return !call.operation().isQuery() && invocation.timeMicros() <= isolation.startMicros() + LEASE_EXPIRY_MICROS
+    return !call.operation().isQuery()
+        && invocation.timeMicros() <= isolation.startMicros() + LEASE_EXPIRY_MICROS
         && call.attempts().stream()
             .anyMatch(
                 earlier -> {

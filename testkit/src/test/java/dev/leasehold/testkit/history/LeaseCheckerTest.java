@@ -21,16 +21,25 @@ class LeaseCheckerTest {
     "append, worker-1, no_response, 200000, no_response, 1",
     "read, worker-1, no_response, 200000, ok, 1",
   })
-  void exemptsOnlyReplyToCommandPendingAtIsolatedWorker(String method, String firstGateway, String firstCode, long resendMicros, String resendCode, int expectedViolationCount) {
+  void exemptsOnlyReplyToCommandPendingAtIsolatedWorker(
+      String method,
+      String firstGateway,
+      String firstCode,
+      long resendMicros,
+      String resendCode,
+      int expectedViolationCount) {
     var operation = new Operation("token", "call", "counter/a", method, NullNode.instance);
     long endMicros = resendMicros + 6_000_000;
-    List<HistoryEvent> events = List.of(
-        HistoryEvent.Header.of(1, 0, false, false),
-        new Invocation(1, 1000, firstGateway, operation),
-        Completion.ofError(1, 2000, firstCode, ""),
-        new Fault(Fault.ISOLATE_WORKER, "worker-1", 100_000, 10_000_000),
-        new Invocation(2, resendMicros, "worker-1", operation),
-        resendCode.equals("ok") ? Completion.ofResult(2, endMicros, NullNode.instance, 1) : Completion.ofError(2, endMicros, resendCode, ""));
+    List<HistoryEvent> events =
+        List.of(
+            HistoryEvent.Header.of(1, 0, false, false),
+            new Invocation(1, 1000, firstGateway, operation),
+            Completion.ofError(1, 2000, firstCode, ""),
+            new Fault(Fault.ISOLATE_WORKER, "worker-1", 100_000, 10_000_000),
+            new Invocation(2, resendMicros, "worker-1", operation),
+            resendCode.equals("ok")
+                ? Completion.ofResult(2, endMicros, NullNode.instance, 1)
+                : Completion.ofError(2, endMicros, resendCode, ""));
     List<String> violations = new ArrayList<>();
     LeaseChecker.check(new History(events), violations::add);
     assertThat(violations).hasSize(expectedViolationCount);
