@@ -18,7 +18,7 @@ class LeaseCheckerTest {
     "append, worker-2, no_response, 200000, ok, 1",
     "append, worker-1, unavailable, 200000, ok, 1",
     "append, worker-1, no_response, 2200000, ok, 1",
-    "append, worker-1, no_response, 200000, no_response, 1",
+    "append, worker-1, no_response, 2200000, no_response, 1",
     "read, worker-1, no_response, 200000, ok, 1",
   })
   void exemptsOnlyReplyToCommandPendingAtIsolatedWorker(
