@@ -36,7 +36,9 @@ The retention deleted entries that a group had not read, including the ledger's.
 |---|---|
 | A setting per topic, on by default for `ledger` | Every other topic still loses entries by default |
 | Stop the publishers | An analytics outage would stop every trade |
-| Keep what any group has not acknowledged, and add `deleteGroup` | Chosen. An abandoned group fills the disk, which has an alert |
+| Keep what any group has not acknowledged, and add `deleteGroup` | Built first. An abandoned group filled the disk, which stops the world |
+| Delete a group after some idle time | Loses entries although the disk has room, and bounds no bytes |
+| The same up to 16 GiB, and only while every shard leader's disk is 10% free | Chosen. The group gets a gap. The alert fires at 20%. A follower with a smaller disk is not seen, and a topic shrinks only when it gets entries |
 
 The feed's state lists 4,096 segments per GiB. A backlog of many GiB was not measured.
 
@@ -59,4 +61,6 @@ leave memory after 3 s instead of 30 s. With 187 of 900 large objects refused, 1
 |---|---|
 | A registry object that admits new queues | Exact for the world, but it answers after the publishing turn is saved, so a refusal loses entries |
 | Names declared in `leasehold.json` | Exact and lossless, but breaks every world of 0.2.0 |
-| Each executor counts the names that a type has used under one release | Chosen. The turn fails, so nothing is lost. It stops a topic per player, but starts over at each deployment and restart |
+| Each executor counts the names that a type has used under one release | Built first. The turn fails, so nothing is lost. But it started over at each deployment and restart, so it was no bound |
+| The applier rejects a record that names a further queue | Exact on one shard, but it revokes the lease and makes early delivery mispredict |
+| Shards tell every executor which queues exist, and the turn fails | Chosen. The count survives restarts and restores. Executors can pass it together only until their queues are saved, or while they cannot reach a shard since their start. No queue can be deleted, so the limit is a setting |

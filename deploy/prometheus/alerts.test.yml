@@ -151,9 +151,9 @@ tests:
         exp_alerts:
           - exp_labels: { shard: "0" }
             exp_annotations:
-              { summary: "Shard 0 will stop at 2 GiB of dead letters. See 'leasehold dead-letters list'." }
+              { summary: "Shard 0 will stop the sources of dead letters at 2 GiB. See 'leasehold dead-letters list'." }
       - alertname: LeaseholdDeadLettersFull
         eval_time: 25m
         exp_alerts:
           - exp_labels: { shard: "0" }
-            exp_annotations: { summary: "Shard 0 refuses commands. Retry or discard its dead letters." }
+            exp_annotations: { summary: "Shard 0 stops the sources of dead letters. Retry or discard the letters." }

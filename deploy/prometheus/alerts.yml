@@ -54,11 +54,11 @@ groups:
       - alert: LeaseholdDeadLettersAlmostFull
         expr: leasehold_shard_dead_letter_bytes > 512 * 1024 * 1024
         annotations:
-          summary: "Shard {{ $labels.shard }} will stop at 2 GiB of dead letters. See 'leasehold dead-letters list'."
+          summary: "Shard {{ $labels.shard }} will stop the sources of dead letters at 2 GiB. See 'leasehold dead-letters list'."
       - alert: LeaseholdDeadLettersFull
         expr: leasehold_shard_dead_letter_bytes > 2048 * 1024 * 1024
         annotations:
-          summary: "Shard {{ $labels.shard }} refuses commands. Retry or discard its dead letters."
+          summary: "Shard {{ $labels.shard }} stops the sources of dead letters. Retry or discard the letters."
       - alert: LeaseholdScriptErrors
         expr: sum by (release) (rate(leasehold_script_errors_total[2m])) > 1
         for: 2m

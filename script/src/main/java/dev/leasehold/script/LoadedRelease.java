@@ -9,6 +9,9 @@ public interface LoadedRelease extends AutoCloseable {
   /** Returns the setting {@code publishLedger} of {@code leasehold.json}. */
   boolean publishesLedger();
 
+  /** Returns {@code maxQueueCount} of {@code leasehold.json}, or its default. */
+  int getMaxQueueCount();
+
   /** Frees the context. No handler that began on this release may be resumed afterwards. */
   @Override
   void close();

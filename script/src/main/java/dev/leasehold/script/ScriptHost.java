@@ -55,7 +55,7 @@ public interface ScriptHost {
   }
 
   /**
-   * Called at the end of a step with the topics and services that it uses.
+   * Called at the end of a step with the object IDs of the feeds and services that it uses.
    *
    * @return the message with which the handler fails, or null
    */

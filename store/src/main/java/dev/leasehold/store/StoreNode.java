@@ -146,7 +146,8 @@ public final class StoreNode implements AutoCloseable {
               resources.getReadExecutor(),
               () -> new ClusterRouter(loop, network, List.of(config.getAddress())),
               meterRegistry,
-              Runtime.getRuntime().maxMemory() / config.shardCount());
+              Runtime.getRuntime().maxMemory() / config.shardCount(),
+              coordinator.getDiskSpace()::isLow);
       hosts.add(new GroupHost(groupId, loop, view -> factory.createStateMachine(context, view)));
     }
     servers.forEach(server -> hosts.forEach(server::addGroup));

@@ -69,6 +69,7 @@ final class SyntheticRegistration {
       // Objects stay with their first owner, and the limit on open calls replaces backpressure.
       case WorkerMessage.Shed _, WorkerMessage.Throttle _ -> {}
       case WorkerMessage.DiscardPreloads _, WorkerMessage.ChannelOutage _ -> {}
+      case WorkerMessage.LowDiskSpace _ -> {}
       default ->
           throw new IllegalStateException("registration " + registrationId + " got " + message);
     }

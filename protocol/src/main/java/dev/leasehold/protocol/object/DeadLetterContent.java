@@ -2,6 +2,7 @@ package dev.leasehold.protocol.object;
 
 import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.shard.ChainRoot;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param sender null for a timer or hook
  * @param arguments UTF-8 JSON
  * @param isHook whether {@code method} names a hook, whose argument is the leg
+ * @param source what began the failed handler's chain; null before format version 3
  */
 public record DeadLetterContent(
     @Nullable String sender,
@@ -19,6 +21,7 @@ public record DeadLetterContent(
     int release,
     long timeMillis,
     ObjectReply.Failure failure,
-    @Added boolean isHook) {
+    @Added boolean isHook,
+    @Added @Nullable ChainRoot source) {
   public static final Codec<DeadLetterContent> CODEC = Codec.of(DeadLetterContent.class);
 }

@@ -41,6 +41,9 @@ public final class RuntimeTypes {
 
   public static final List<TypeManifest> ALL = List.of(GATEWAY, FEED, SERVICE, SEGMENT);
 
+  /** The limit on a world's feeds and services, unless it sets {@code maxQueueCount}. */
+  public static final int DEFAULT_MAX_QUEUE_COUNT = 1_000;
+
   /** The topic of exchanges, mints and burns. */
   public static final String LEDGER_TOPIC = "ledger";
 

@@ -31,6 +31,15 @@ public record ChainRoot(String objectId, int methodHash) {
     return 1 + Math.floorMod(method.hashCode(), (1 << 21) - 1);
   }
 
+  /** Returns the root that stands for this method, or schedule, of every object of the type. */
+  public ChainRoot toTypeRoot() {
+    return new ChainRoot(objectId.substring(0, objectId.indexOf('/') + 1), methodHash);
+  }
+
+  public boolean isTypeRoot() {
+    return objectId.endsWith("/");
+  }
+
   public static boolean isRequest(int firstPayloadByte) {
     return firstPayloadByte == REQUEST || firstPayloadByte == REQUEST_WITH_ROOT;
   }

@@ -164,4 +164,18 @@ public sealed interface WorkerMessage extends Message {
    */
   @Tag(26)
   record ChannelOutage(int durationMillis) implements WorkerMessage {}
+
+  /**
+   * Leader to executor: these feeds and services exist. A link gets all of the shard's after {@link
+   * Attached}, and then each new one.
+   */
+  @Tag(60)
+  record ExistingQueues(List<String> objectIds) implements WorkerMessage {}
+
+  /**
+   * Leader to executor: the leader's disk is nearly full. It is repeated within {@code
+   * durationMillis} while that lasts.
+   */
+  @Tag(61)
+  record LowDiskSpace(int durationMillis) implements WorkerMessage {}
 }

@@ -307,6 +307,11 @@ final class GraalRelease implements LoadedRelease {
   }
 
   @Override
+  public int getMaxQueueCount() {
+    return realm.sources.getMaxQueueCount();
+  }
+
+  @Override
   public Release getRelease() {
     return release;
   }

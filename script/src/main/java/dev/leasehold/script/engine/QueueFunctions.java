@@ -54,7 +54,7 @@ final class QueueFunctions {
         ContextObject.computeHash(service.hashCode(), method, json),
         host -> host.callService(step.handler.id, index, call));
     step.hostAccess.countTimer(0);
-    step.hostAccess.addQueueName(service);
+    step.hostAccess.addQueueName(RuntimeTypes.SERVICE.name() + "/" + service);
     return ContextObject.addOperation(step, null);
   }
 
@@ -71,7 +71,7 @@ final class QueueFunctions {
         json.length,
         ContextObject.computeHash(0, topic, json),
         host -> host.publish(topic, json));
-    step.hostAccess.addQueueName(topic);
+    step.hostAccess.addQueueName(RuntimeTypes.FEED.name() + "/" + topic);
     return Values.UNDEFINED;
   }
 

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.leasehold.protocol.release.BundlerComments;
 import dev.leasehold.protocol.release.ModulePaths;
 import dev.leasehold.protocol.release.ReleaseError;
+import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.script.state.ArrayNode;
 import dev.leasehold.script.state.ObjectNode;
 import dev.leasehold.script.state.StateJsonReader;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,9 +33,11 @@ public final class ReleaseSources {
   private static final String LINES_COMMENT = "\n//# leaseholdLines=";
 
   private static final int MAX_QUEUE_RETENTION_MIB = 16_384;
+  private static final int MAX_QUEUE_COUNT = 100_000;
 
   final Map<String, String> texts;
   private boolean publishesLedger;
+  private int maxQueueCount = RuntimeTypes.DEFAULT_MAX_QUEUE_COUNT;
   private final List<String> mutableModules = new ArrayList<>();
   private final Map<String, List<String>> packagesByPath = new HashMap<>();
   private final Map<String, NavigableMap<Integer, Position>> lineMaps = new HashMap<>();
@@ -85,14 +89,25 @@ public final class ReleaseSources {
       throw new IllegalArgumentException("publishLedger must be true or false");
     }
     publishesLedger = ledger instanceof Boolean isEnabled && isEnabled;
-    Object retention = settings.get("queueRetentionMiB");
-    if (retention != null
-        && !(retention instanceof Number size
-            && size.doubleValue() >= 1
-            && size.doubleValue() <= MAX_QUEUE_RETENTION_MIB)) {
-      throw new IllegalArgumentException(
-          "queueRetentionMiB must be a number from 1 to " + MAX_QUEUE_RETENTION_MIB);
+    readLimit(settings, "queueRetentionMiB", MAX_QUEUE_RETENTION_MIB);
+    maxQueueCount = readLimit(settings, "maxQueueCount", MAX_QUEUE_COUNT).orElse(maxQueueCount);
+  }
+
+  private static OptionalInt readLimit(ObjectNode settings, String name, int maxValue) {
+    Object value = settings.get(name);
+    if (value == null) {
+      return OptionalInt.empty();
     }
+    if (value instanceof Number limit
+        && limit.doubleValue() >= 1
+        && limit.doubleValue() <= maxValue) {
+      return OptionalInt.of(limit.intValue());
+    }
+    throw new IllegalArgumentException(name + " must be a number from 1 to " + maxValue);
+  }
+
+  public int getMaxQueueCount() {
+    return maxQueueCount;
   }
 
   public boolean publishesLedger() {

@@ -89,6 +89,10 @@ public final class NodeCoordinator implements PeerTransport.Handler {
             config.name(), transport, new ReplicaPlacement(config.listGroupIds(), placedMembers));
   }
 
+  public DiskSpace getDiskSpace() {
+    return diskSpace;
+  }
+
   /** Registers the groups. Call it once, from any thread, before accepting peers. */
   public void addGroups(List<GroupHost> hosts, MeterRegistry meterRegistry) {
     ReplicaMetrics.registerDiskMetrics(meterRegistry, diskSpace);

@@ -10,6 +10,9 @@ import java.util.concurrent.Executor;
  * Thread-safe.
  */
 public final class DiskSpace {
+  /** Half of the share at which the alert fires. */
+  private static final double LOW_FREE_SHARE = 0.1;
+
   private final File directory;
   private final Executor blockingExecutor;
   private CompletableFuture<?> measurement = CompletableFuture.completedFuture(null);
@@ -32,6 +35,10 @@ public final class DiskSpace {
   private void measureSpace() {
     freeBytes = directory.getUsableSpace();
     totalBytes = directory.getTotalSpace();
+  }
+
+  public boolean isLow() {
+    return freeBytes < LOW_FREE_SHARE * totalBytes;
   }
 
   public long getFreeBytes() {

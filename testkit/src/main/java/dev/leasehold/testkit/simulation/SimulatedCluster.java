@@ -79,6 +79,9 @@ public final class SimulatedCluster {
   private WorldSettings settings = WorldSettings.INITIAL;
   private long callCount;
 
+  /** Whether the store nodes report that their disks are nearly full. */
+  boolean isDiskSpaceLow;
+
   /**
    * The cluster's size and limits.
    *
@@ -435,7 +438,8 @@ public final class SimulatedCluster {
                       5 * network.drawLatencyNanos(), () -> process.runOnReaderThread(task)),
               routerFactory,
               process.meters,
-              options.shardHeapBytes().applyAsLong(random));
+              options.shardHeapBytes().applyAsLong(random),
+              () -> isDiskSpaceLow);
       GroupHost host =
           new GroupHost(shardId, context.loop(), view -> createShard(process.name, context, view));
       shards.get(shardId).startReplica(process.name, host);

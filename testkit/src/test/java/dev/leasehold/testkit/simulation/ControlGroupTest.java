@@ -281,7 +281,8 @@ class ControlGroupTest {
                                   process,
                                   routers,
                                   new SimpleMeterRegistry(),
-                                  1L << 31),
+                                  1L << 31,
+                                  () -> false),
                               view));
           group.startReplica(name, host);
           server.addGroup(host);

@@ -181,6 +181,34 @@ class QueuesTest extends ScriptedClusterTestBase {
   }
 
   @Test
+  void dropsUnacknowledgedEntriesWhileDiskSpaceIsLowAndReportsEachOne() {
+    callMethod("box/1", "post", "{'first':0}");
+    assertThat(claimEntries(FEED, "abandoned")).hasSize(1);
+    cluster.isDiskSpaceLow = true;
+    cluster.runFor(Duration.ofSeconds(7));
+    for (int first = 1; first < 401; first += 50) {
+      callMethod("box/1", "post", "{'first':%d,'count':50,'length':2000}".formatted(first));
+    }
+    assertThat(cluster.listObjects(ShardRequest.ObjectFilter.ALL)).hasSizeLessThanOrEqualTo(2 + 4);
+
+    cluster.isDiskSpaceLow = false;
+    cluster.runFor(Duration.ofSeconds(4));
+    callMethod("box/1", "post", "{'first':401,'count':99,'length':2000}");
+    // The expired claim and the unclaimed entries are one gap each.
+    int offset = 0;
+    for (int index = 0; index < 2; index++) {
+      JsonNode gap = callForJson(FEED, "claim", "{'group':'abandoned'}").at("/ranges/0");
+      assertThat(gap.path("from").asInt()).isEqualTo(offset);
+      assertThat(callMethod(FEED, "read", gap.toString())).isEqualTo("null");
+      callMethod(FEED, "acknowledge", "{'group':'abandoned','from':%d}".formatted(offset));
+      offset = gap.path("to").asInt();
+    }
+    assertThat(offset).isBetween(150, 220);
+    assertThat(consumeFeed("{'group':'abandoned'}"))
+        .isEqualTo(IntStream.range(offset, 500).mapToObj(String::valueOf).toList());
+  }
+
+  @Test
   void reportsEarliestOffsetOfAllRestoresOfAnotherHistoryOnce() {
     callMethod("box/1", "post", "{'first':0}");
     consumeFeed("{'group':'all'}");
@@ -355,6 +383,19 @@ class QueuesTest extends ScriptedClusterTestBase {
     assertThat(callMethod("box/2", "spread", "{'first':0,'count':3}")).isEqualTo("null");
     cluster.waitUntilIdle();
     assertThat(cluster.listObjects(ShardRequest.ObjectFilter.ALL)).hasSize(2 + 3);
+  }
+
+  @Test
+  void countsExistingTopicsAfterRestartOfAllNodes() {
+    assertThat(callMethod("box/1", "spread", "{'first':0,'count':5}")).isEqualTo("null");
+    cluster.waitUntilIdle();
+    restartWorker();
+    assertThat(callMethod("box/2", "spread", "{'first':5,'count':996}"))
+        .contains("exceeds the limit");
+    cluster = cluster.restoreBackup(new SimulatedBackup(cluster).takeBackup());
+    assertThat(callMethod("box/2", "spread", "{'first':5,'count':996}"))
+        .contains("exceeds the limit");
+    assertThat(callMethod("box/2", "spread", "{'first':0,'count':6}")).isEqualTo("null");
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.leasehold.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
@@ -39,12 +40,18 @@ class ResourceBoundsTest {
         tickIntervalMs: 100,
         init: () => ({ count: 0 }),
         tick(ctx) {
+          if (ctx.state.failingId) ctx.send(ctx.state.failingId, "reject", {});
           if (ctx.state.isTicking) ctx.state.count++;
           else ctx.stopTicks();
         },
         methods: {
           startTicks(ctx) { ctx.state.isTicking = true; },
           receive() {},
+          publish(ctx, index) { ctx.publish(`topic${index}`, 0); },
+          reject() { throw new Error("rejected"); },
+          relay(ctx) { ctx.send(ctx.id, "reject", {}); },
+          sendTo(ctx, id) { ctx.send(id, "relay", {}); },
+          sendOnTicks(ctx, id) { Object.assign(ctx.state, { failingId: id, isTicking: true }); },
           broadcast(ctx, count) {
             ctx.send(Array.from({ length: count }, (_, index) => `box/${index}`), "receive", {});
           },
@@ -60,7 +67,15 @@ class ResourceBoundsTest {
       });
       """;
   private static final SimulatedWorld WORLD =
-      new SimulatedWorld(List.of(Map.of("scripts/box.js", SCRIPT, "scripts/shop.js", SCRIPT)));
+      new SimulatedWorld(
+          List.of(
+              Map.of(
+                  "scripts/box.js",
+                  SCRIPT,
+                  "scripts/shop.js",
+                  SCRIPT,
+                  "leasehold.json",
+                  "{\"maxQueueCount\": 10}")));
 
   private SimulatedCluster cluster;
   private SimulatedGroup shard;
@@ -140,23 +155,21 @@ class ResourceBoundsTest {
   }
 
   @Test
-  void keepsAllDeadLettersAndRefusesCommandsAboveTheirLimit() {
+  void keepsAllDeadLettersAndRefusesOnlyTheirSourceAboveTheirLimit() {
     startCluster(1);
-    shard.commitBetweenTerms(
-        Command.Entry.CODEC.encode(
-            new Command.Entry(
-                Command.Entry.FORMAT_VERSION, List.of(new Command.LimitDeadLetters(215_000)))));
-    cluster.runFor(Duration.ofSeconds(1));
+    limitDeadLetters(215_000);
     sendFailures("box/1", 25);
     assertThat(listDeadLetters()).hasSize(25);
 
     cluster.storeNames.forEach(cluster::killNode);
     cluster.storeNames.forEach(cluster::startNode);
     cluster.runFor(Duration.ofSeconds(5));
-    assertThat(cluster.waitFor(cluster.submitCall("box/2", "save", createText(1))))
-        .isInstanceOfSatisfying(
-            ObjectReply.Failure.class,
-            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.OVERLOADED));
+    sendFailures("box/1", 1);
+    cluster.runFor(Duration.ofSeconds(5));
+    assertOverloaded("box/1", "sendFailures", "1");
+    callMethod("box/1", "save", createText(1));
+    callMethod("box/2", "sendFailures", "0");
+    assertThat(listDeadLetters()).hasSize(26);
     DeadLetterContent content =
         DeadLetterContent.CODEC.decode(listDeadLetters().getFirst().payload());
     assertSuccess(
@@ -169,15 +182,84 @@ class ResourceBoundsTest {
             letter ->
                 cluster.sendRequest(
                     0, new ShardRequest.DeleteDeadLetter(letter.objectId(), letter.version())));
-    callMethod("box/2", "save", createText(1));
+    cluster.runFor(Duration.ofSeconds(2));
+    sendFailures("box/1", 1);
+  }
+
+  @Test
+  void stopsMethodAndTicksOfATypeThatKeepAddingDeadLettersOnAnyShard() {
+    startCluster(2, 2);
+    String targetId =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "shop/" + index)
+            .filter(id -> ObjectIds.getShardId(id, 2) == 0)
+            .findFirst()
+            .orElseThrow();
+    String targetJson = '"' + targetId + '"';
+    limitDeadLetters(215_000);
+    callMethod(targetId, "startTicks", "{}");
+    sendFailures(targetId, 25);
+    for (int index = 0; index < 6; index++) {
+      cluster.submitCall("box/" + index, "sendTo", targetJson);
+      cluster.submitCall("box/" + index, "sendOnTicks", targetJson);
+    }
+    cluster.runFor(Duration.ofSeconds(2));
+    int letterCount = listDeadLetters().size();
+    long initialTickCount = sumTickNumbers();
+
+    for (int index = 6; index < 12; index++) {
+      assertOverloaded("box/" + index, "sendTo", targetJson);
+      callMethod("box/" + index, "sendOnTicks", targetJson);
+    }
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(listDeadLetters()).hasSize(letterCount).hasSizeBetween(32, 99);
+    assertThat(sumTickNumbers() - initialTickCount)
+        .as("ticks of the shop")
+        .isGreaterThanOrEqualTo(19);
+  }
+
+  @Test
+  void limitsTopicsAcrossTypesWorkersAndShards() {
+    startCluster(2, 3);
+    for (int index = 0; index < 30; index++) {
+      ObjectReply reply =
+          cluster.waitFor(
+              cluster.submitCall(
+                  (index % 2 == 0 ? "box/" : "shop/") + index, "publish", String.valueOf(index)));
+      assertThat(reply)
+          .isInstanceOf(index < 10 ? ObjectReply.Success.class : ObjectReply.Failure.class);
+      cluster.runFor(Duration.ofMillis(200));
+    }
+    IntStream.range(0, 10)
+        .forEach(index -> callMethod("box/other" + index, "publish", String.valueOf(index)));
+  }
+
+  private void limitDeadLetters(long maxBytes) {
+    shard.commitBetweenTerms(
+        Command.Entry.CODEC.encode(
+            new Command.Entry(
+                Command.Entry.FORMAT_VERSION, List.of(new Command.LimitDeadLetters(maxBytes)))));
+    cluster.runFor(Duration.ofSeconds(1));
+  }
+
+  private void assertOverloaded(String objectId, String method, String arguments) {
+    assertThat(cluster.waitFor(cluster.submitCall(objectId, method, arguments)))
+        .isInstanceOfSatisfying(
+            ObjectReply.Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.OVERLOADED));
   }
 
   private void startCluster(int workerCount) {
+    startCluster(1, workerCount);
+  }
+
+  private void startCluster(int shardCount, int workerCount) {
     cluster =
         new SimulatedCluster(
             1,
             WORLD,
-            new SimulatedCluster.Options(3, 1, workerCount, 500_000, ExecutorLimits.DEFAULT));
+            new SimulatedCluster.Options(
+                3, shardCount, workerCount, 500_000, ExecutorLimits.DEFAULT));
     shard = cluster.shards.getFirst();
     // The gateway learns of the release within this time.
     cluster.runFor(Duration.ofMillis(100));

@@ -117,6 +117,7 @@ final class ActivationTable {
     Activation activation =
         new Activation(registration, header, new Mailbox(inputQueues), clock.getNanoTime());
     activations.put(activation.objectId, activation);
+    admission.applyTypeThrottle(activation);
     releases.activateRelease(header.release());
     return activation;
   }
@@ -161,11 +162,15 @@ final class ActivationTable {
     admission.removeExpiredThrottles();
     for (ChainRoot root : throttle.roots()) {
       Activation activation = activations.get(root.objectId());
-      if (root.methodHash() != ChainRoot.SCHEDULE) {
-        admission.throttleMethod(root, timeNanos);
+      if (root.methodHash() != ChainRoot.SCHEDULE || root.isTypeRoot()) {
+        admission.throttleRoot(root, timeNanos);
       } else if (activation != null) {
         activation.delayTick(timeNanos);
       }
+    }
+    if (throttle.roots().stream()
+        .anyMatch(root -> root.isTypeRoot() && root.methodHash() == ChainRoot.SCHEDULE)) {
+      forEach(admission::applyTypeThrottle);
     }
   }
 

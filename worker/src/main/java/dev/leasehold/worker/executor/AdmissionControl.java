@@ -29,8 +29,8 @@ final class AdmissionControl {
   private final long overloadDelayNanos;
   private final OverloadDetector executorOverload;
 
-  /** The methods whose chains lead to a congested receiver, with the end of their refusal. */
-  private final Map<ChainRoot, Long> throttledMethods = new HashMap<>();
+  /** The stopped methods and types, with the time at which each resumes. */
+  private final Map<ChainRoot, Long> throttledRoots = new HashMap<>();
 
   private long queuedClientBytes;
   private int queuedInputCount;
@@ -60,21 +60,36 @@ final class AdmissionControl {
     return true;
   }
 
-  void throttleMethod(ChainRoot root, long endNanos) {
-    throttledMethods.put(root, endNanos);
+  void throttleRoot(ChainRoot root, long endNanos) {
+    throttledRoots.put(root, endNanos);
+  }
+
+  /** Delays the ticks and timers of {@code activation} if those of its type are stopped. */
+  void applyTypeThrottle(Activation activation) {
+    Long endNanos =
+        throttledRoots.isEmpty()
+            ? null
+            : throttledRoots.get(
+                new ChainRoot(activation.objectId, ChainRoot.SCHEDULE).toTypeRoot());
+    if (endNanos != null) {
+      activation.delayTick(endNanos);
+    }
   }
 
   void removeExpiredThrottles() {
-    throttledMethods.values().removeIf(endNanos -> clock.getNanoTime() - endNanos >= 0);
+    throttledRoots.values().removeIf(endNanos -> clock.getNanoTime() - endNanos >= 0);
   }
 
   private boolean isThrottled(Activation activation, Input.FromClient call) {
-    if (throttledMethods.isEmpty() || !(call.request() instanceof ObjectRequest.Invoke invoke)) {
+    if (throttledRoots.isEmpty() || !(call.request() instanceof ObjectRequest.Invoke invoke)) {
       return false;
     }
-    Long endNanos =
-        throttledMethods.get(
-            new ChainRoot(activation.objectId, ChainRoot.hashMethod(invoke.method())));
+    ChainRoot root = new ChainRoot(activation.objectId, ChainRoot.hashMethod(invoke.method()));
+    return isThrottled(root) || isThrottled(root.toTypeRoot());
+  }
+
+  private boolean isThrottled(ChainRoot root) {
+    Long endNanos = throttledRoots.get(root);
     return endNanos != null && clock.getNanoTime() - endNanos < 0;
   }
 

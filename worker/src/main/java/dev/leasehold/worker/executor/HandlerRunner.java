@@ -138,7 +138,7 @@ final class HandlerRunner {
           new Invocation(
               method.kind,
               method.name,
-              type.isQueue ? QueueBridge.addRestoreId(activation, arguments) : arguments,
+              type.isQueue ? QueueBridge.wrapArguments(activation, arguments) : arguments,
               caller,
               chain.callId());
       ScriptInstance script = activation.getScript();
@@ -388,7 +388,8 @@ final class HandlerRunner {
             releaseNumber,
             clock.getWallTimeMillis(),
             failure,
-            isHook));
+            isHook,
+            turn.resolveRoot()));
   }
 
   private ObjectReply createReadReply(byte[] result, @Nullable SubscriptionCheck check) {

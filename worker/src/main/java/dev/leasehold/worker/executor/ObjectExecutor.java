@@ -59,6 +59,7 @@ public final class ObjectExecutor implements AutoCloseable {
   private final ReleaseCache releases;
   private final AdmissionControl admission;
   private final MemoryBudget memory;
+  private final QueueLimits queueLimits;
   private final CrashLoopDetector crashLoops;
   private final ActivationDriver driver;
   private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
@@ -85,6 +86,7 @@ public final class ObjectExecutor implements AutoCloseable {
     releases = new ReleaseCache(context, clock, scheduler);
     admission = new AdmissionControl(context, clock);
     memory = new MemoryBudget(context.memory(), clock);
+    queueLimits = new QueueLimits(clock, releases);
     crashLoops = new CrashLoopDetector(context, clock, turn, scheduler, releases);
     RetainedLogLimit logLimit =
         new RetainedLogLimit(
@@ -221,7 +223,16 @@ public final class ObjectExecutor implements AutoCloseable {
 
   private ShardRegistration createRegistration(int shardId) {
     return new ShardRegistration(
-        shardId, context, clock, history, scheduler, releases, admission, memory, crashLoops);
+        shardId,
+        context,
+        clock,
+        history,
+        scheduler,
+        releases,
+        admission,
+        memory,
+        crashLoops,
+        queueLimits);
   }
 
   /** Keeps running after the drain is complete, because a grant may have been in flight. */

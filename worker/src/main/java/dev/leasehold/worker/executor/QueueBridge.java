@@ -54,13 +54,19 @@ final class QueueBridge {
         null);
   }
 
-  /** Returns {@code [restoreId, arguments]}, which every function of a queue's script takes. */
-  static byte[] addRestoreId(Activation queue, byte[] arguments) {
+  /**
+   * Returns {@code [restoreId, arguments, isDiskSpaceLow]}, which every function of a queue's
+   * script takes.
+   */
+  static byte[] wrapArguments(Activation queue, byte[] arguments) {
     ByteArrayOutputStream json = new ByteArrayOutputStream(arguments.length + 32);
     json.writeBytes(("[" + queue.registration.getSettings().getRestoreId()).getBytes(UTF_8));
     if (arguments.length > 0) {
       json.write(',');
       json.writeBytes(arguments);
+      if (queue.registration.queueLimits.isDiskSpaceLow()) {
+        json.writeBytes(",true".getBytes(UTF_8));
+      }
     }
     json.write(']');
     return json.toByteArray();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.script.LoadedRelease;
 import java.util.HashMap;
@@ -110,6 +111,14 @@ final class ReleaseCache {
   boolean publishesLedger() {
     Map.Entry<Integer, Entry> active = entries.floorEntry(activeNumber);
     return active != null && active.getValue().scripts().publishesLedger();
+  }
+
+  /** Like {@link #publishesLedger}. */
+  int getMaxQueueCount() {
+    Map.Entry<Integer, Entry> active = entries.floorEntry(activeNumber);
+    return active == null
+        ? RuntimeTypes.DEFAULT_MAX_QUEUE_COUNT
+        : active.getValue().scripts().getMaxQueueCount();
   }
 
   /** Lists the types of the active release, and of its base if it is a canary. */

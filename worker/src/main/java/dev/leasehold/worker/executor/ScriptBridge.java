@@ -175,8 +175,7 @@ final class ScriptBridge implements ScriptHost {
 
   @Override
   public @Nullable String admitQueueNames(List<String> names) {
-    TypeBinding type = turn.getActivation().getType();
-    return type == null ? null : type.queueCountLimit.admitNames(names);
+    return turn.getActivation().registration.queueLimits.admitQueues(names);
   }
 
   private @Nullable String findMemoryViolation(

@@ -69,6 +69,14 @@ final class Turn {
     return root;
   }
 
+  /** Returns the running chain's root with its full object ID. */
+  ChainRoot resolveRoot() {
+    return root != null && !root.objectId().isEmpty()
+        ? root
+        : new ChainRoot(
+            getActivation().objectId, root == null ? ChainRoot.SCHEDULE : root.methodHash());
+  }
+
   void consumeInput(TurnInput consumed) {
     record.input = consumed;
     getActivation().markInputConsumed();

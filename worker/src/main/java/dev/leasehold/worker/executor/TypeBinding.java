@@ -21,7 +21,6 @@ final class TypeBinding {
   final MethodBinding tick;
   final int typeHash;
   final CreationRateLimit creationLimit;
-  final QueueCountLimit queueCountLimit = new QueueCountLimit();
 
   /** Whether this is the runtime's type of feeds or of services. */
   final boolean isQueue;

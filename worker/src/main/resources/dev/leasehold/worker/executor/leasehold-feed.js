@@ -64,7 +64,7 @@ function reportRestores(state, group, handledRestores) {
 export default defineObject({
   init,
   methods: defineMethods({
-    append: (ctx, entry) => append(ctx, entry, true),
+    append: (ctx, entry, isDiskSpaceLow) => append(ctx, entry, !isDiskSpaceLow),
     /** Returns whether the group existed. */
     deleteGroup(ctx, { group }) {
       if (typeof group !== "string") refuse("invalid_group");

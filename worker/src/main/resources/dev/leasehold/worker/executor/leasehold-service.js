@@ -28,7 +28,7 @@ function encodeOutcome({ result, error }) {
 export default defineObject({
   init,
   methods: defineMethods({
-    append,
+    append: (ctx, entry) => append(ctx, entry),
     claim(ctx, request) {
       const group = getOrCreateGroup(ctx.state, request.group);
       // This scans the open claims, so it runs only as often as the search for expired ones.

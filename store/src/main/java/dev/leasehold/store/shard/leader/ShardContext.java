@@ -4,6 +4,7 @@ import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -21,4 +22,5 @@ public record ShardContext(
     Executor backgroundExecutor,
     Supplier<ClusterRouter> routerFactory,
     MeterRegistry meterRegistry,
-    long heapBytes) {}
+    long heapBytes,
+    BooleanSupplier isDiskSpaceLow) {}

@@ -89,7 +89,8 @@ public final class ShardTarget implements FuzzTarget {
             replica.loop,
             () -> new ClusterRouter(replica.loop, (_, _, _) -> {}, List.of("unreachable:1")),
             new CompositeMeterRegistry(),
-            20_000);
+            20_000,
+            () -> false);
     try (GroupHost host = new GroupHost(0, replica.loop, view -> new Shard(context, view))) {
       replica.host = host;
       host.restoreState(new MemoryStorage());

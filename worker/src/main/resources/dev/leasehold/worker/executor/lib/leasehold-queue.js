@@ -5,13 +5,15 @@
 // renewed in time is handed out again. A range never spans segments, so it is retained wholly or not at all.
 //
 // Offsets repeat after a restore, so a claim is valid only with the world's restore ID, which rises with each restore.
-// The runtime passes that ID to every function, as `[restoreId, args]`.
+// The runtime passes that ID to every function, as `[restoreId, args, isDiskSpaceLow]`.
 /** @import { Context, QueryContext } from "leasehold" */
 import { refuse, SortedMap } from "leasehold";
 import settings from "./leasehold-settings.json";
 
 const SEGMENT_LENGTH = 2 ** 18;
 const RETENTION_MIB = /** @type {{ queueRetentionMiB?: number }} */ (settings).queueRetentionMiB ?? 1024;
+/** The highest retention. It also bounds unacknowledged entries, and with them the list of segments in the state. */
+const MAX_QUEUE_LENGTH = 2 ** 34;
 const CLAIM_TIMEOUT_MS = 6000;
 const MAX_GROUP_COUNT = 1000;
 /** Keeps a turn within its limits on CPU time and messages, which would fail an append. */
@@ -59,19 +61,19 @@ export function init() {
 /**
  * Returns the methods of a queue's type. Each first records a restore that the state does not have yet.
  *
- * @param {Record<string, (ctx: Context<State>, args: any) => any>} functions
+ * @param {Record<string, (ctx: Context<State>, args: any, isDiskSpaceLow: boolean) => any>} functions
  */
 export function defineMethods(functions) {
   /** @type {typeof functions} */
   const methods = {};
   for (const [name, runMethod] of Object.entries(functions)) {
-    methods[name] = (ctx, [restoreId, args]) => {
+    methods[name] = (ctx, [restoreId, args, isDiskSpaceLow = false]) => {
       const { state } = ctx;
       if (restoreId > getRestoreId(state)) {
         state.restores ??= [];
         state.restores.push({ id: restoreId, from: state.tailOffset + state.tail.length });
       }
-      return runMethod(ctx, args);
+      return runMethod(ctx, args, isDiskSpaceLow);
     };
   }
   return methods;
@@ -222,7 +224,8 @@ function moveTailToSegment(ctx, keepsUnacknowledged) {
 function removeExcessSegments(state, keepsUnacknowledged) {
   const hasExcess = () => state.segmentsLength > RETENTION_MIB * 2 ** 20;
   if (!hasExcess()) return [];
-  const removableCount = findSegmentIndex(state, keepsUnacknowledged ? findFirstOpenOffset(state) : Infinity);
+  const mayDrop = !keepsUnacknowledged || state.segmentsLength > MAX_QUEUE_LENGTH;
+  const removableCount = findSegmentIndex(state, mayDrop ? Infinity : findFirstOpenOffset(state));
   const slots = [];
   while (hasExcess() && slots.length < Math.min(removableCount, MAX_DELETED_SEGMENTS_PER_TURN)) {
     slots.push(removeOldestSegment(state));
