@@ -36,6 +36,11 @@ routine in a world with a sleeping NPC. A warning alone comes after the activati
 string literal in code that the handler's type imports, and warns otherwise. The search is textual: an equal string with
 another meaning also causes a refusal. Messages that are already queued are not checked; they become dead letters.
 
+At first a computed name, such as `"add" + kind`, got only the warning, which came after the activation. Now a `call`, `send` or
+`setTimer` whose method is not one literal counts as naming every removed method, and an object that does not list its handlers
+counts as having one. The cost: a type that computes names and always has a suspended handler needs `--force` for each removal.
+Running the removed method from the handler's release was rejected, because a method may be removed to close an exploit.
+
 ## Quarantines
 
 A release lifts a quarantine of the runtime, because it may fix the script. An operator's is marked and stays. Those stored

@@ -46,7 +46,7 @@ final class ReleaseCheck {
   private final Release next;
   private final RemovedMethods removed;
   private final SuspendedHandlers handlers;
-  private final Map<HandlerCode, Optional<RemovedMethods.Method>> namedMethods = new HashMap<>();
+  private final Map<HandlerCode, Optional<String>> possibleUses = new HashMap<>();
   private final Map<Integer, ReleaseManifest> manifests = new HashMap<>();
   private final AtomicLong checkedObjectCount = new AtomicLong();
 
@@ -178,24 +178,28 @@ final class ReleaseCheck {
   }
 
   private Optional<String> findHandlerConflict(Stream<ObjectNode> rows) {
-    return rows.filter(row -> !row.has("error"))
-        .flatMap(row -> checkHandler(row).stream())
-        .findFirst();
+    return rows.flatMap(row -> checkHandler(row).stream()).findFirst();
   }
 
+  /** An object that did not list its handlers is assumed to have one of the active release. */
   private Optional<String> checkHandler(ObjectNode row) {
     String objectId = row.path("object").asText();
-    HandlerCode code = new HandlerCode(row.path("release").asInt(), ObjectIds.getType(objectId));
-    return namedMethods
+    HandlerCode code =
+        new HandlerCode(
+            row.path("release").asInt(running.active().number()), ObjectIds.getType(objectId));
+    String subject =
+        row.has("error")
+            ? "%s did not list its handlers (%s), and may run"
+                .formatted(objectId, row.path("error").asText())
+            : "the suspended handler %s of %s runs"
+                .formatted(row.path("method").asText(), objectId);
+    return possibleUses
         .computeIfAbsent(
             code,
             _ ->
-                removed.findNamedMethod(
+                removed.findPossibleUse(
                     cluster.fetchRelease(code.release()).sources(), code.typeName()))
-        .map(
-            method ->
-                "the suspended handler %s of %s runs code of release %d that names the removed method %s"
-                    .formatted(row.path("method").asText(), objectId, code.release(), method));
+        .map(use -> "%s code of release %d that %s".formatted(subject, code.release(), use));
   }
 
   private Optional<String> checkRemovals(TypeManifest current) {

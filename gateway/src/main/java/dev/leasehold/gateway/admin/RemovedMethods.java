@@ -48,14 +48,22 @@ record RemovedMethods(List<Method> methods) {
   }
 
   /**
-   * Returns a method whose name is a string literal in the script of {@code typeName}, or in a
-   * module of {@code sources} that it imports directly or indirectly. The strings of npm packages
-   * do not count.
+   * Describes how the script of {@code typeName}, or a module of {@code sources} that it imports
+   * directly or indirectly, can use one of the methods: by a string literal, or by a computed name.
+   * The code of npm packages does not count. The result continues "code that".
    */
-  Optional<Method> findNamedMethod(Map<String, String> sources, String typeName) {
+  Optional<String> findPossibleUse(Map<String, String> sources, String typeName) {
     Collection<String> modules = collectModules(sources, typeName);
-    return methods.stream()
-        .filter(method -> modules.stream().anyMatch(method::isQuotedIn))
+    return Stream.concat(
+            methods.stream()
+                .filter(method -> modules.stream().anyMatch(method::isQuotedIn))
+                .map(method -> "names the removed method " + method),
+            modules.stream()
+                .flatMap(module -> ComputedMethodNames.findInvocation(module).stream())
+                .map(
+                    invocation ->
+                        "computes a method name in %s, which can be the removed method %s"
+                            .formatted(invocation, methods.getFirst())))
         .findFirst();
   }
 

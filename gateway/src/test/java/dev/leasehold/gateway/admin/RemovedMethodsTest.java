@@ -7,6 +7,8 @@ import dev.leasehold.protocol.release.TypeManifest;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RemovedMethodsTest {
   private static final RemovedMethods REMOVED =
@@ -32,9 +34,40 @@ class RemovedMethodsTest {
                 "import './index.js'; export const build = (ctx) => ctx.send('town/1', 'addTower');",
             "scripts/npc.js", "const addTower = 'getSize';");
 
-    assertThat(REMOVED.findNamedMethod(sources, "player"))
-        .contains(new RemovedMethods.Method("town", "addTower"));
-    assertThat(REMOVED.findNamedMethod(sources, "npc")).isEmpty();
+    assertThat(REMOVED.findPossibleUse(sources, "player"))
+        .contains("names the removed method town.addTower");
+    assertThat(REMOVED.findPossibleUse(sources, "npc")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ctx.setTimer('construction', 100, 'add' + kind)",
+        "ctx.setTimer('construction', Math.max(1, 2), `add${kind}`, {})",
+        "await ctx.call(getTown(ctx, 'north'), args.method)",
+        "ctx.send(['town/1', 'town/2'], 'add' + 'Tower')",
+        "ctx.send('town/)', /* ) */ method)",
+        "ctx['send'](ctx.id, method)",
+        "const { send } = ctx; send(ctx.id, method)",
+        "ctx.send(...message)"
+      })
+  void findsComputedName(String source) {
+    assertThat(REMOVED.findPossibleUse(Map.of("scripts/town.js", source), "town").orElseThrow())
+        .startsWith("computes a method name in ")
+        .endsWith("the removed method town.addTower");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ctx.setTimer(`timer${index}`, delays[index], 'getSize', { kind })",
+        "ctx.send([first, second].map((id) => `town/${id}`),\n  \"getSize\",\n)",
+        "await ctx.callService(service, method); recall(first, second)",
+        "Object.prototype.hasOwnProperty.call(state, key)",
+        "const methods = { async send(ctx, { text }) {} }"
+      })
+  void acceptsCodeWithLiteralNamesOfKeptMethods(String source) {
+    assertThat(REMOVED.findPossibleUse(Map.of("scripts/town.js", source), "town")).isEmpty();
   }
 
   private static TypeManifest createType(String name, String method, String query) {
