@@ -29,3 +29,7 @@ every reading, and kept the wrong keys.
 
 A correct delta of 0.2.0 can be reported too, if its handler began before the log's snapshot and both numberings fit. State
 that an earlier version read wrongly and then wrote to a snapshot leaves no evidence.
+
+We then read every path by which this version could lose the evidence. A snapshot does not begin, and lifting the quarantine
+revokes the lease, so the next load sets it again. An export did lose it: the line held one reading, and the import ran it, at the
+latest after the next deploy. The export now adds an operator's quarantine whose reason lists the possible keys.

@@ -10,6 +10,7 @@ import dev.leasehold.protocol.shard.ObjectHeader;
 import java.io.IOException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Audits custody over a consistent cut of a live cluster. */
 public final class Auditor {
@@ -49,13 +50,15 @@ public final class Auditor {
     return audit.createReport();
   }
 
-  static void addObject(AssetAudit audit, ObjectHeader header, ObjectLog log) {
+  /** Returns the ambiguity of the object's state, or null if it has none. */
+  static @Nullable String addObject(AssetAudit audit, ObjectHeader header, ObjectLog log) {
     audit.addObject(
         header.objectId(), (header.flags() & ObjectFlags.EXISTS) != 0, log.getExchanges());
     try {
       String ambiguity = log.getScript().findStateAmbiguity();
       if (ambiguity != null) {
         audit.addViolation("ambiguous_state", header.objectId(), ambiguity);
+        return ambiguity;
       }
     } catch (DecodingException error) {
       audit.addViolation(
@@ -63,5 +66,6 @@ public final class Auditor {
           header.objectId(),
           "has state that cannot be decoded: " + error.getMessage());
     }
+    return null;
   }
 }

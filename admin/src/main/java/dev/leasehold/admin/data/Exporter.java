@@ -13,6 +13,8 @@ import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ObjectImage;
+import dev.leasehold.protocol.shard.Quarantine;
+import dev.leasehold.protocol.shard.RuntimeRecord;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.security.MessageDigest;
@@ -46,6 +48,7 @@ public final class Exporter {
   private final MessageDigest linesDigest = BackupManifest.createDigest();
   private final Map<String, ObjectHistory> unspooledHistories = new LinkedHashMap<>();
   private final List<Spool.Slice> historyPages = new ArrayList<>();
+  private final List<RuntimeRecord> addedRecords = new ArrayList<>();
   private boolean isFirstLine = true;
 
   private Exporter(OutputStream output, Spool spool, Consumer<String> progressListener) {
@@ -69,7 +72,12 @@ public final class Exporter {
       AuditReport report = exporter.writeDeferredObjects();
       exporter.spoolHistories();
       RuntimeFile.writeContent(
-          exporter.linesDigest.digest(), cut, spool, exporter.historyPages, runtimeOutput);
+          exporter.linesDigest.digest(),
+          cut,
+          exporter.addedRecords,
+          spool,
+          exporter.historyPages,
+          runtimeOutput);
       return report;
     }
   }
@@ -98,7 +106,13 @@ public final class Exporter {
     boolean exists = (image.header().flags() & ObjectFlags.EXISTS) != 0;
     ObjectLog log = ObjectLog.load(objectId, image.log());
     AssetLedger ledger = log.getExchanges().getLedger();
-    Auditor.addObject(audit, image.header(), log);
+    String ambiguity = Auditor.addObject(audit, image.header(), log);
+    if (ambiguity != null) {
+      // The line has only one reading, so no release may lift this quarantine.
+      addedRecords.add(
+          new RuntimeRecord.QuarantinedId(
+              objectId, Quarantine.createManual(objectId + " " + ambiguity)));
+    }
     if (!exists && !log.getExchanges().isLocked()) {
       return;
     }

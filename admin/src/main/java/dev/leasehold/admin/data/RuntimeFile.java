@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.leasehold.object.bulk.ObjectHistory;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import java.io.DataInputStream;
@@ -75,11 +76,12 @@ public final class RuntimeFile {
 
   /**
    * Leaves {@code output} open. {@code historyPages} are encoded {@link HistoryPage}s in {@code
-   * spool}.
+   * spool}. {@code addedRecords} follow the records of {@code cut}, and so take precedence.
    */
   static void writeContent(
       byte[] linesDigest,
       WorldCut cut,
+      List<RuntimeRecord> addedRecords,
       Spool spool,
       List<Spool.Slice> historyPages,
       OutputStream output)
@@ -97,6 +99,9 @@ public final class RuntimeFile {
         }
         lastKey = page.lastKey();
       } while (lastKey.length > 0);
+    }
+    for (RuntimeRecord record : addedRecords) {
+      writePage(data, PAGE_CODEC.encode(new ShardRequest.ImportRuntimeRecords(List.of(record))));
     }
     data.writeInt(0);
     for (Spool.Slice page : historyPages) {

@@ -188,6 +188,7 @@ final class StoredFormatClusterTest {
       verifyFeedEntries(client, Release.V0_2_0.checkpointPhase);
       repairAmbiguousState(cluster);
     }
+    verifyQuarantineOfImportedAmbiguousState();
   }
 
   /** The log has the script sections of the case "ambiguous" of {@code KeyListRepairTest}. */
@@ -237,6 +238,19 @@ final class StoredFormatClusterTest {
     runCommand(cluster, "quarantine", "release", objectId).requireSuccess();
     client.call(objectId, "echo", Map.of(), "after-edit");
     runCommand(cluster, "audit").requireSuccess();
+  }
+
+  private void verifyQuarantineOfImportedAmbiguousState() throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.start(directory.resolve("reimported"), new ClusterSize(1, 1, 1), WORLD)) {
+      runCommand(cluster, "import", directory.resolve("ambiguous.jsonl")).requireSuccess();
+      runCommand(cluster, "deploy", WORLD).requireSuccess();
+
+      assertThat(runCommand(cluster, "quarantine", "list").requireSuccess())
+          .contains("gate/ambiguous", "state.quest.rewards[1]");
+      assertCallFails(
+          cluster.createAdminClient(), "gate/ambiguous", "echo", "after-import", "quarantined");
+    }
   }
 
   private void finishOpenWork(LocalCluster cluster, Release release) throws Exception {
