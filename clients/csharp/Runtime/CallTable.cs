@@ -123,13 +123,13 @@ namespace Leasehold
         /// <summary>Fails with <paramref name="problem"/>, unless that would wrongly deny an execution.</summary>
         private void AbandonCall(PendingCall call, Problem problem)
         {
-            bool isUnknown = call.IsInFlight || call.IsPossiblyExecuted;
+            bool isUnknown = call.IsInFlight || call.IsPossiblyExecuted || (call.IsSuppliedId && problem.IsRetryable);
             FailCall(call, isUnknown ? new Problem(ErrorCodes.OutcomeUnknown, problem.Detail) : problem);
         }
 
         private void FailCall(PendingCall call, Problem problem)
         {
-            call.Outcome.TrySetException(problem.CreateException(call.CallId));
+            call.Outcome.TrySetException(problem.CreateException(call.CallId, call.IsSuppliedId));
             RemoveCall(call, problem.Code == ErrorCodes.OutcomeUnknown);
         }
 

@@ -23,12 +23,16 @@ namespace Leasehold
     /// <summary>A call or subscription that failed, after any retries.</summary>
     public class LeaseholdException : Exception
     {
-        internal LeaseholdException(Problem problem, string callId) : base($"{problem.Code}: {problem.Detail}")
+        private const string OtherAttemptsSuffix = "; another attempt with this call ID may take effect";
+
+        internal LeaseholdException(Problem problem, string callId, bool isSuppliedId)
+            : base($"{problem.Code}: {problem.Detail}" + (isSuppliedId && !problem.IsFinalOutcome ? OtherAttemptsSuffix : ""))
         {
             Code = problem.Code;
             Reason = problem.Reason;
             CallId = callId;
             IsRetrySafe = problem.IsRetrySafe;
+            IsFinal = isSuppliedId ? problem.IsFinalOutcome : Code != ErrorCodes.OutcomeUnknown;
         }
 
         /// <summary>After <c>outcome_unknown</c>, repeat the call with its ID to learn the outcome.</summary>
@@ -40,14 +44,17 @@ namespace Leasehold
         /// <summary>Null if no ID was given and the call was never sent.</summary>
         public string CallId { get; }
 
-        /// <summary>The handler did not start, so a retry with the same ID runs once the cause is repaired.</summary>
+        /// <summary>This attempt did not start the handler, so a retry runs once the cause is repaired.</summary>
         public bool IsRetrySafe { get; }
+
+        /// <summary>Whether this is the outcome of every attempt with the ID. If not, one may take effect.</summary>
+        public bool IsFinal { get; }
     }
 
     /// <summary>A call that a game rule or an exchange refused, by <c>refuse(reason, details)</c>.</summary>
     public sealed class RefusedException : LeaseholdException
     {
-        internal RefusedException(Problem problem, string callId) : base(problem, callId)
+        internal RefusedException(Problem problem, string callId, bool isSuppliedId) : base(problem, callId, isSuppliedId)
         {
             Details = problem.Details ?? JValue.CreateNull();
         }
@@ -90,7 +97,9 @@ namespace Leasehold
             };
         }
 
-        public LeaseholdException CreateException(string callId = null) =>
-            Code == ErrorCodes.Refused ? new RefusedException(this, callId) : new LeaseholdException(this, callId);
+        public LeaseholdException CreateException(string callId = null, bool isSuppliedId = false) =>
+            Code == ErrorCodes.Refused
+                ? new RefusedException(this, callId, isSuppliedId)
+                : new LeaseholdException(this, callId, isSuppliedId);
     }
 }

@@ -30,13 +30,17 @@ namespace Leasehold
                 throw CreateInvalidRequest($"objectId, method, CallId or Caller exceeds {MaxNameLength} characters");
             }
             request = new JObject { ["object"] = objectId, ["method"] = method, ["args"] = SerializeArguments(args) };
-            mayReplaceCallId = options.CallId == null;
-            if (options.CallId != null) request["callId"] = options.CallId;
+            IsSuppliedId = options.CallId != null;
+            mayReplaceCallId = !IsSuppliedId;
+            if (IsSuppliedId) request["callId"] = options.CallId;
             if (options.Caller != null) request["caller"] = options.Caller;
         }
 
         public TaskCompletionSource<CallResult> Outcome { get; } =
             new TaskCompletionSource<CallResult>(TaskCreationOptions.RunContinuationsAsynchronously);
+
+        /// <summary>Whether the application chose the call ID, so that others may have sent it too.</summary>
+        public bool IsSuppliedId { get; }
 
         public long SequenceNumber { get; set; }
         public CancellationTokenSource TimeoutTimer { get; set; }

@@ -4,13 +4,18 @@ export class LeaseholdError extends Error {
   /**
    * @param {Problem} problem
    * @param {string} [callId]
+   * @param {boolean} [isSuppliedId] Whether the application chose `callId`, so that others may have sent it too.
    */
-  constructor(problem, callId) {
-    super(`${problem.code}: ${problem.detail}`);
+  constructor(problem, callId, isSuppliedId = false) {
+    const isAttemptOnly = isSuppliedId && !isFinalOutcome(problem);
+    super(
+      `${problem.code}: ${problem.detail}${isAttemptOnly ? "; another attempt with this call ID may take effect" : ""}`,
+    );
     this.name = "LeaseholdError";
     this.code = problem.code;
     this.callId = callId;
     this.retrySafe = problem.retrySafe ?? false;
+    this.isFinal = !isAttemptOnly && problem.code !== "outcome_unknown";
   }
 }
 
@@ -18,9 +23,10 @@ export class RefusedError extends LeaseholdError {
   /**
    * @param {Problem} problem
    * @param {string} [callId]
+   * @param {boolean} [isSuppliedId]
    */
-  constructor(problem, callId) {
-    super(problem, callId);
+  constructor(problem, callId, isSuppliedId) {
+    super(problem, callId, isSuppliedId);
     this.name = "RefusedError";
     this.reason = problem.reason ?? "";
     this.details = problem.details;
@@ -30,9 +36,10 @@ export class RefusedError extends LeaseholdError {
 /**
  * @param {Problem} problem
  * @param {string} [callId]
+ * @param {boolean} [isSuppliedId]
  */
-export function createError(problem, callId) {
-  return new (problem.code === "refused" ? RefusedError : LeaseholdError)(problem, callId);
+export function createError(problem, callId, isSuppliedId) {
+  return new (problem.code === "refused" ? RefusedError : LeaseholdError)(problem, callId, isSuppliedId);
 }
 
 /** @param {Problem} problem */

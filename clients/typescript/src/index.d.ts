@@ -28,8 +28,10 @@ export class LeaseholdError extends Error {
   readonly code: ErrorCode;
   /** Undefined if the call was never sent. */
   readonly callId: string | undefined;
-  /** The handler did not start. `callId` is unused, so a retry runs once the cause is repaired. */
+  /** This attempt did not start the handler or use up `callId`, so a retry runs once the cause is repaired. */
   readonly retrySafe: boolean;
+  /** Whether this is the outcome of every attempt with `callId`. If not, one may have run or may still run. */
+  readonly isFinal: boolean;
 }
 
 /** A call that a game rule or an exchange refused, by `refuse(reason, details)`. */

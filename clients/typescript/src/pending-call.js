@@ -1,5 +1,5 @@
 /** @import { CallOptions, CallResult, Problem } from "./index.js" */
-import { createError } from "./errors.js";
+import { createError, isRetryable } from "./errors.js";
 
 const MAX_ARGUMENT_LENGTH = 2 ** 20;
 const MAX_NAME_LENGTH = 256;
@@ -26,6 +26,7 @@ export class PendingCall {
   /** @type {Problem["code"] | undefined} The code with which `outcome` was rejected. */
   failureCode;
   #request;
+  #isSuppliedId;
   #mayReplaceCallId;
 
   /**
@@ -40,7 +41,8 @@ export class PendingCall {
   constructor(object, method, args, { callId, caller }) {
     const json = JSON.stringify(args, rejectLossyValue);
     this.#request = { object, method, callId, caller, args: JSON.parse(json) };
-    this.#mayReplaceCallId = callId === undefined;
+    this.#isSuppliedId = callId !== undefined;
+    this.#mayReplaceCallId = !this.#isSuppliedId;
     if (json.length > MAX_ARGUMENT_LENGTH) {
       throw createError({ code: "too_large", detail: `args exceed ${MAX_ARGUMENT_LENGTH} bytes` });
     }
@@ -85,7 +87,7 @@ export class PendingCall {
   /** @param {Problem} problem */
   fail(problem) {
     this.failureCode ??= problem.code;
-    this.#reject(createError(problem, this.#request.callId));
+    this.#reject(createError(problem, this.#request.callId, this.#isSuppliedId));
   }
 
   /**
@@ -94,9 +96,8 @@ export class PendingCall {
    * @param {Problem} problem
    */
   abandon(problem) {
-    this.fail(
-      this.inFlight || this.possiblyExecuted ? { ...problem, code: "outcome_unknown", retrySafe: false } : problem,
-    );
+    const isUnknown = this.inFlight || this.possiblyExecuted || (this.#isSuppliedId && isRetryable(problem));
+    this.fail(isUnknown ? { ...problem, code: "outcome_unknown", retrySafe: false } : problem);
   }
 }
 

@@ -97,6 +97,30 @@ test("reports an unknown outcome after an unanswered attempt, also when the appl
   }
 });
 
+test("reports only a saved outcome as final for a call ID that another client may have sent", async (context) => {
+  for (const [error, code, isFinal] of /** @type {const} */ ([
+    [{ code: "refused" }, "refused", true],
+    [{ code: "refused", retrySafe: true }, "refused", false],
+    [{ code: "not_found", retrySafe: true }, "not_found", false],
+    [{ code: "forbidden" }, "forbidden", false],
+  ])) {
+    const { client } = await connectClient(context, () => ({ error }));
+    await assert.rejects(client.call("orc/1", "hit", {}, { callId: "order-1" }), { code, isFinal });
+    await assert.rejects(client.call("orc/1", "hit"), { code, isFinal: true });
+  }
+});
+
+test("reports an unknown outcome for a supplied call ID that no server has looked up", async (context) => {
+  const { client } = await connectClient(context, () => undefined);
+  const supplied = client.call("orc/1", "hit", {}, { callId: "order-1" });
+  const generated = client.call("orc/1", "hit");
+  client.close();
+  await Promise.all([
+    assert.rejects(supplied, { code: "outcome_unknown", isFinal: false }),
+    assert.rejects(generated, { code: "unavailable", isFinal: true }),
+  ]);
+});
+
 test("dates a call ID by the server after the device has slept", async (context) => {
   const { client, observed } = await connectClient(context, () => ({ result: 7, version: 1 }));
   await client.call("orc/1", "hit");

@@ -130,6 +130,13 @@ internal static class ClientTest
             error = await AssertFails(ErrorCodes.OutcomeUnknown, missingMethodCall);
             var repetition = new CallOptions { CallId = error.CallId };
             await AssertFails(ErrorCodes.OutcomeUnknown, pinned.CallAsync("counter/cs-pinned", "missing", null, repetition));
+            using (var other = new LeaseholdClient(Urls, AdminToken))
+            {
+                error = await AssertFails(ErrorCodes.NotFound, other.CallAsync("counter/cs-pinned", "missing", null, repetition));
+                AssertEqual(false, error.IsFinal);
+                error = await AssertFails(ErrorCodes.NotFound, other.CallAsync("counter/cs-pinned", "missing"));
+                AssertEqual(true, error.IsFinal);
+            }
         }
     }
 

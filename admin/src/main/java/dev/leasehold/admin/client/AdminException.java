@@ -68,7 +68,7 @@ public final class AdminException extends IOException {
       text.append(' ').append(problem.get("details"));
     }
     if (problem.path("retrySafe").asBoolean()) {
-      text.append(" (the handler did not start, so a retry is safe)");
+      text.append(" (this attempt did not start the handler, so a retry is safe)");
     }
     return text.toString();
   }

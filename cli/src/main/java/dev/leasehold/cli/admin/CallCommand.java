@@ -26,7 +26,7 @@ public final class CallCommand extends AdminCommand {
     FINAL,
     /** This attempt was not executed, and a later one may be. */
     TRANSIENT,
-    /** This attempt was not executed, and no later one would be. */
+    /** This attempt was not executed, for a cause that an immediate retry would meet too. */
     REJECTED,
     /** This attempt may have been executed. */
     UNKNOWN
@@ -49,6 +49,14 @@ public final class CallCommand extends AdminCommand {
       names = "--call-id",
       paramLabel = "ID",
       description = "Call ID, which makes it safe to repeat the command. Default: a new UUIDv7.")
+  void setCallId(String suppliedId) {
+    callId = suppliedId;
+    isSuppliedId = true;
+  }
+
+  /** Whether others may have sent {@link #callId} too. */
+  private boolean isSuppliedId;
+
   private String callId =
       CallIds.createUuidV7(System.currentTimeMillis(), ThreadLocalRandom.current());
 
@@ -103,7 +111,7 @@ public final class CallCommand extends AdminCommand {
         }
         possiblyExecuted |= kind == FailureKind.UNKNOWN;
         if (kind == FailureKind.REJECTED || attempt == MAX_ATTEMPT_COUNT) {
-          if (!possiblyExecuted) {
+          if (!possiblyExecuted && !(isSuppliedId && kind == FailureKind.TRANSIENT)) {
             throw e;
           }
           output.getErrorWriter().println("To repeat this call safely, add --call-id " + callId);
@@ -120,11 +128,14 @@ public final class CallCommand extends AdminCommand {
     }
     return switch (response.getCode()) {
       case "unavailable", "overloaded" -> FailureKind.TRANSIENT;
-      case "unauthenticated", "call_id_expired" -> FailureKind.REJECTED;
+      case "refused", "script_error", "call_id_conflict" ->
+          response.getProblem().path("retrySafe").asBoolean()
+              ? FailureKind.REJECTED
+              : FailureKind.FINAL;
       // A response without a code comes from a proxy.
       case "outcome_unknown", "" ->
           response.getStatus() >= 500 ? FailureKind.UNKNOWN : FailureKind.REJECTED;
-      default -> FailureKind.FINAL;
+      default -> FailureKind.REJECTED;
     };
   }
 }

@@ -11,37 +11,66 @@ public sealed class LeaseholdException extends RuntimeException permits RefusedE
   private final @Nullable String callId;
   private final boolean isRetrySafe;
 
+  /** Whether the application chose {@link #callId}, so that others may have sent it too. */
+  private final boolean isSuppliedId;
+
   LeaseholdException(ErrorCode code, String message, @Nullable String callId) {
-    this(code, message, callId, false);
+    this(code, message, callId, /* isRetrySafe= */ false, /* isSuppliedId= */ false);
   }
 
-  LeaseholdException(ErrorCode code, String message, @Nullable String callId, boolean isRetrySafe) {
+  LeaseholdException(
+      ErrorCode code,
+      String message,
+      @Nullable String callId,
+      boolean isRetrySafe,
+      boolean isSuppliedId) {
     super(message);
     this.code = code;
     this.callId = callId;
     this.isRetrySafe = isRetrySafe;
+    this.isSuppliedId = isSuppliedId;
   }
 
-  static LeaseholdException fromProblem(JsonNode problem, @Nullable String callId) {
+  static LeaseholdException fromProblem(
+      JsonNode problem, @Nullable String callId, boolean isSuppliedId) {
     ErrorCode code = ErrorCode.parse(problem.path("code").asText());
     String message = describeProblem(problem);
     boolean isRetrySafe = problem.path("retrySafe").asBoolean();
     return code == ErrorCode.REFUSED
         ? new RefusedException(
-            message, callId, problem.path("reason").asText(), problem.path("details"), isRetrySafe)
-        : new LeaseholdException(code, message, callId, isRetrySafe);
+            message,
+            callId,
+            problem.path("reason").asText(),
+            problem.path("details"),
+            isRetrySafe,
+            isSuppliedId)
+        : new LeaseholdException(code, message, callId, isRetrySafe, isSuppliedId);
   }
 
   static String describeProblem(JsonNode problem) {
     return problem.path("code").asText() + ": " + problem.path("detail").asText();
   }
 
-  /** Returns whether this holds for every attempt with the call ID, and not only for one. */
+  /** Returns whether the server gives this error to every attempt with the call ID. */
   boolean isFinalOutcome() {
     return !isRetrySafe
         && (code == ErrorCode.REFUSED
             || code == ErrorCode.SCRIPT_ERROR
             || code == ErrorCode.CALL_ID_CONFLICT);
+  }
+
+  /**
+   * Returns whether this is the outcome of every attempt with the call ID. If not, one may have run
+   * or may still run.
+   */
+  public boolean isFinal() {
+    return isSuppliedId ? isFinalOutcome() : code != ErrorCode.OUTCOME_UNKNOWN;
+  }
+
+  @Override
+  public String getMessage() {
+    return super.getMessage()
+        + (isSuppliedId && !isFinal() ? "; another attempt with this call ID may take effect" : "");
   }
 
   public ErrorCode getCode() {
@@ -54,8 +83,8 @@ public sealed class LeaseholdException extends RuntimeException permits RefusedE
   }
 
   /**
-   * Returns whether the call failed before its handler started. Its call ID is then unused, so a
-   * retry runs once the cause is repaired.
+   * Returns whether this attempt failed before its handler started. It did not use up the call ID,
+   * so a retry runs once the cause is repaired.
    */
   public boolean isRetrySafe() {
     return isRetrySafe;

@@ -18,6 +18,9 @@ final class PendingCall {
 
   final CompletableFuture<CallResult> outcome = new CompletableFuture<>();
 
+  /** Whether the application chose the call ID, so that others may have sent it too. */
+  final boolean isSuppliedId;
+
   /** Whether an attempt on the current connection has no response yet. */
   boolean inFlight;
 
@@ -37,7 +40,8 @@ final class PendingCall {
    */
   PendingCall(String objectId, String method, @Nullable Object arguments, CallOptions options) {
     callId = options.callId();
-    mayReplaceCallId = callId == null;
+    isSuppliedId = callId != null;
+    mayReplaceCallId = !isSuppliedId;
     for (String name : new String[] {objectId, method, "" + callId, "" + options.caller()}) {
       if (name.length() > MAX_NAME_LENGTH || !UTF_8.newEncoder().canEncode(name)) {
         throw createError(
@@ -87,8 +91,9 @@ final class PendingCall {
 
   /** Fails the call with {@code code}, unless that would wrongly claim it was not executed. */
   void abandon(ErrorCode code, String message) {
+    boolean isUnknown = inFlight || possiblyExecuted || (isSuppliedId && code.isRetryable());
     outcome.completeExceptionally(
-        createError(inFlight || possiblyExecuted ? ErrorCode.OUTCOME_UNKNOWN : code, message));
+        createError(isUnknown ? ErrorCode.OUTCOME_UNKNOWN : code, message));
   }
 
   private String serializeArguments(Object arguments) {
@@ -107,7 +112,7 @@ final class PendingCall {
   }
 
   private LeaseholdException createError(ErrorCode code, String message) {
-    return new LeaseholdException(code, message, callId);
+    return new LeaseholdException(code, message, callId, /* isRetrySafe= */ false, isSuppliedId);
   }
 
   private static String generateUuidV7(long timestampMillis) {

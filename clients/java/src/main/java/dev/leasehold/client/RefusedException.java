@@ -15,8 +15,9 @@ public final class RefusedException extends LeaseholdException {
       @Nullable String callId,
       String reason,
       JsonNode details,
-      boolean isRetrySafe) {
-    super(ErrorCode.REFUSED, message, callId, isRetrySafe);
+      boolean isRetrySafe,
+      boolean isSuppliedId) {
+    super(ErrorCode.REFUSED, message, callId, isRetrySafe, isSuppliedId);
     this.reason = reason;
     this.details = details;
   }
@@ -30,7 +31,8 @@ public final class RefusedException extends LeaseholdException {
         null,
         reason,
         details == null ? Json.MAPPER.missingNode() : Json.MAPPER.valueToTree(details),
-        false);
+        /* isRetrySafe= */ false,
+        /* isSuppliedId= */ false);
   }
 
   /** Returns the first argument of the script's {@code refuse}, or the runtime's reason. */

@@ -186,7 +186,7 @@ final class Session implements Connector.Listener {
       return;
     }
     LeaseholdException error =
-        LeaseholdException.fromProblem(response.path("error"), call.getCallId());
+        LeaseholdException.fromProblem(response.path("error"), call.getCallId(), call.isSuppliedId);
     String message = LeaseholdException.describeProblem(response.path("error"));
     call.lastErrorCode = error.getCode();
     call.lastErrorMessage = message;
@@ -224,7 +224,8 @@ final class Session implements Connector.Listener {
 
   private void handleSubscriptionError(
       Subscription subscription, int retryCount, JsonNode problem) {
-    LeaseholdException error = LeaseholdException.fromProblem(problem, null);
+    LeaseholdException error =
+        LeaseholdException.fromProblem(problem, null, /* isSuppliedId= */ false);
     if (reconnectIfNeeded(problem)) {
       return;
     }

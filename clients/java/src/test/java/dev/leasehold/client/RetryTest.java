@@ -147,6 +147,48 @@ class RetryTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "refused, false, true",
+    "refused, true, false",
+    "not_found, true, false",
+    "forbidden, false, false"
+  })
+  void reportsOnlySavedOutcomeAsFinalForSuppliedCallId(
+      String code, boolean isRetrySafe, boolean isFinal) {
+    ObjectNode problem =
+        Json.MAPPER.createObjectNode().put("code", code).put("retrySafe", isRetrySafe);
+    for (CallOptions options :
+        List.of(CallOptions.DEFAULTS.withCallId("order-1"), CallOptions.DEFAULTS)) {
+      errors.add(problem);
+      assertThatThrownBy(() -> client.call("orc/1", "hit", null, options))
+          .isInstanceOfSatisfying(
+              LeaseholdException.class,
+              error -> {
+                assertThat(error.getCode()).isEqualTo(ErrorCode.parse(code));
+                assertThat(error.isFinal()).isEqualTo(isFinal || options.callId() == null);
+              });
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"order-1, OUTCOME_UNKNOWN", ", UNAVAILABLE"})
+  void reportsUnknownOutcomeForSuppliedCallIdThatNoServerLookedUp(
+      String callId, ErrorCode expected) {
+    CallOptions options = new CallOptions(callId, null, Duration.ofMillis(1));
+    try (LeaseholdClient unauthenticated =
+        LeaseholdClient.builder(
+                List.of(url),
+                () -> {
+                  throw new IllegalStateException("no token");
+                })
+            .build()) {
+      assertThatThrownBy(() -> unauthenticated.call("orc/1", "hit", null, options))
+          .isInstanceOfSatisfying(
+              LeaseholdException.class, error -> assertThat(error.getCode()).isEqualTo(expected));
+    }
+  }
+
   @Test
   void datesCallIdByServerAfterLocalClocksHaveStopped() {
     client.call("orc/1", "hit", null);

@@ -246,6 +246,20 @@ class ClientRequestTest {
   }
 
   @Test
+  void reportsConflictOnlyWithACallThatHasUsedUpItsId() {
+    RawGateway gateway = new RawGateway();
+    cluster.pauseNode("worker-1");
+    gateway.sendCall(CallMode.WRITE, "add", "{\"amount\":5}");
+    gateway.sendCall(CallMode.WRITE, "add", "{\"amount\":6}");
+    cluster.runFor(Duration.ofMillis(20));
+    assertThat(gateway.verdicts).isEmpty();
+    cluster.resumeNode("worker-1");
+
+    cluster.runUntil("both calls are answered", () -> gateway.verdicts.size() == 2);
+    assertThat(gateway.verdicts).containsExactly(Verdict.REPLY, Verdict.CALL_ID_CONFLICT);
+  }
+
+  @Test
   void boundsTheBuffersOfAGatewayThatDoesNotRead() {
     RawGateway gateway = new RawGateway();
     gateway.process.pause();
