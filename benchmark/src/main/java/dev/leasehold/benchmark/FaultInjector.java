@@ -46,6 +46,9 @@ final class FaultInjector {
    */
   private static final int SAMPLE_SIZE = 1000;
 
+  /** Covers the difference between machines' clocks, so that no old process answers a probe. */
+  private static final Duration EXTERNAL_STOP_TIME = Duration.ofSeconds(1);
+
   private final TargetCluster cluster;
   private final ClusterSampler sampler;
   private final List<String> tickingObjects;
@@ -129,21 +132,31 @@ final class FaultInjector {
         });
   }
 
-  /** Plans the measurement of a failure that the user causes. Its nodes stay excluded. */
-  PhasePlan planExternalFault(WorldOptions.ExternalFault fault)
+  /** Plans the measurement of a failure that the user causes at {@code time}. */
+  PhasePlan planExternalFault(List<String> nodeNames, Instant time)
       throws IOException, InterruptedException {
-    List<Node> nodes = fault.nodeNames().stream().map(cluster::getRunningNode).toList();
+    List<Node> nodes = nodeNames.stream().map(cluster::getRunningNode).toList();
     return planProbedFault(
         nodes,
         () -> {
           nodes.forEach(cluster::excludeStoppedNode);
-          long signalNanos =
-              System.nanoTime() + Duration.between(Instant.now(), fault.time()).toNanos();
-          Polling.sleepUntil(signalNanos);
-          return signalNanos;
+          return sleepUntil(time);
         },
         _ -> {},
         _ -> {});
+  }
+
+  /** Players keep trying to reconnect, because the benchmark does not know when the nodes start. */
+  PhasePlan planExternalRestart(Instant time) throws IOException, InterruptedException {
+    return planProbedRestart(
+        () -> sleepUntil(time), _ -> Thread.sleep(EXTERNAL_STOP_TIME), _ -> {});
+  }
+
+  /** Returns {@code time} as a value of {@link System#nanoTime}. */
+  private static long sleepUntil(Instant time) {
+    long timeNanos = System.nanoTime() + Duration.between(Instant.now(), time).toNanos();
+    Polling.sleepUntil(timeNanos);
+    return timeNanos;
   }
 
   PhasePlan planRollingRestart() {
@@ -164,16 +177,27 @@ final class FaultInjector {
   }
 
   PhasePlan planRestart() throws IOException, InterruptedException {
+    return planProbedRestart(
+        () -> {
+          cluster.getRunningNodes().forEach(cluster::excludeStoppedNode);
+          return System.nanoTime();
+        },
+        _ -> cluster.getLocalCluster().killAllNodes(),
+        _ -> cluster.restartMissingNodes());
+  }
+
+  private PhasePlan planProbedRestart(
+      LongSupplier awaitSignalTime, PhasePlan.Action stop, PhasePlan.Action start)
+      throws IOException, InterruptedException {
     var prober = new Prober(cluster, List.of(), sampleObjects(), probeCounts, violations);
     return new PhasePlan(
         statistics -> {
           try (prober) {
             RecoveryMeter meter = statistics.getRecoveryMeter();
-            cluster.getRunningNodes().forEach(cluster::excludeStoppedNode);
-            meter.markSignal("all nodes", System.nanoTime());
-            cluster.getLocalCluster().killAllNodes();
+            meter.markSignal("all nodes", awaitSignalTime.getAsLong());
+            stop.run(statistics);
             prober.sendProbes(meter);
-            cluster.restartMissingNodes();
+            start.run(statistics);
             waitForTickingObjects();
             meter.markPart("ticking", System.nanoTime());
             prober.awaitAcknowledgements();

@@ -49,6 +49,7 @@ record PhaseSchedule(
     }
     for (WorldOptions.ExternalFault fault : options.externalFaults()) {
       observeExternalFault(fault);
+      cluster.refreshNodes();
     }
   }
 
@@ -60,14 +61,33 @@ record PhaseSchedule(
     String name = "external " + fault.nodeNames().getFirst();
     Instant phaseStart = fault.time().minus(EXTERNAL_LEAD_TIME);
     if (Instant.now().isAfter(phaseStart)) {
-      fault.nodeNames().stream().map(cluster::getRunningNode).forEach(cluster::excludeStoppedNode);
+      cluster.getRunningNodes().stream()
+          .filter(node -> fault.nodeNames().contains(node.name()))
+          .forEach(cluster::excludeStoppedNode);
       runner.runPhase("MISSED " + name, getRate(), 1, options.faultDuration(), PhasePlan.NONE);
       return;
     }
     Thread.sleep(Duration.between(Instant.now(), fault.time().minus(EXTERNAL_PLANNING_TIME)));
-    PhasePlan plan = injector.planExternalFault(fault);
+    cluster.refreshNodes();
+    boolean isRestart = fault.nodeNames().contains(WorldOptions.ExternalFault.ALL_NODES);
+    PhasePlan plan =
+        isRestart
+            ? injector.planExternalRestart(fault.time())
+            : injector.planExternalFault(
+                fault.nodeNames().stream().map(this::resolveRole).distinct().toList(),
+                fault.time());
+    Duration duration =
+        options.faultDuration().multipliedBy(isRestart ? RESTART_DURATION_FACTOR : 1);
     Thread.sleep(Duration.between(Instant.now(), phaseStart));
-    runner.runPhase(name, getRate(), 1, options.faultDuration().plus(EXTERNAL_LEAD_TIME), plan);
+    runner.runPhase(name, getRate(), 1, duration.plus(EXTERNAL_LEAD_TIME), plan);
+  }
+
+  private String resolveRole(String name) {
+    return switch (name) {
+      case WorldOptions.ExternalFault.LEADER -> injector.selectLeader();
+      case WorldOptions.ExternalFault.HOT_WORKER -> findHotWorker();
+      default -> name;
+    };
   }
 
   private void applyFault(Fault fault) throws IOException, InterruptedException {

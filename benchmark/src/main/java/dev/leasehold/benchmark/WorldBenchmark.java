@@ -64,7 +64,10 @@ public final class WorldBenchmark {
 
   /** A failure after the start of the load is returned in the report, with the figures so far. */
   public WorldReport run() throws IOException, InterruptedException {
-    options.externalFaults().forEach(fault -> fault.nodeNames().forEach(cluster::getRunningNode));
+    options.externalFaults().stream()
+        .flatMap(fault -> fault.nodeNames().stream())
+        .filter(name -> !WorldOptions.ExternalFault.ROLES.contains(name))
+        .forEach(cluster::getRunningNode);
     long workerCount =
         cluster.getRunningNodes().stream().filter(TargetCluster.Node::isWorker).count();
     int shardCount = cluster.getApi().listShardLeaders().size();

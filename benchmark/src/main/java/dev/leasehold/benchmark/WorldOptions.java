@@ -5,6 +5,7 @@ import dev.leasehold.benchmark.workload.Workload;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,5 +35,12 @@ public record WorldOptions(
     SocketProvider.@Nullable RemoteRelays relays) {
 
   /** A failure of nodes that the user causes at {@code time}, such as on other machines. */
-  public record ExternalFault(List<String> nodeNames, Instant time) {}
+  public record ExternalFault(List<String> nodeNames, Instant time) {
+    static final String LEADER = ":leader";
+    static final String HOT_WORKER = ":hot-worker";
+    static final String ALL_NODES = ":all";
+
+    /** Names that stand for the nodes that have this role shortly before the fault. */
+    static final Set<String> ROLES = Set.of(LEADER, HOT_WORKER, ALL_NODES);
+  }
 }

@@ -155,7 +155,8 @@ public final class TargetCluster implements AutoCloseable {
     refreshNodes();
   }
 
-  private synchronized void refreshNodes() throws IOException {
+  /** Ends the exclusion of each node that is running. */
+  public synchronized void refreshNodes() throws IOException {
     List<Node> nodes = new ArrayList<>();
     if (local == null) {
       for (JsonNode node : api.getStatus().path("nodes")) {
@@ -184,7 +185,12 @@ public final class TargetCluster implements AutoCloseable {
       }
     }
     runningNodes = nodes;
-    gatewayUrls = admin.getUrls().stream().distinct().toList();
+    List<URI> runningUrls = nodes.stream().map(Node::url).toList();
+    gatewayUrls =
+        admin.getUrls().stream()
+            .distinct()
+            .filter(url -> local != null || gatewayUrls.contains(url) || runningUrls.contains(url))
+            .toList();
     answeringUrls = gatewayUrls;
   }
 

@@ -28,7 +28,8 @@ final class FaultOptions {
       names = "--external-fault",
       paramLabel = "NODES@TIME",
       description =
-          "Measure a failure that you cause: node names separated by commas, and seconds since 1970. Repeatable.")
+          "Measure a failure that you cause: node names separated by commas, and seconds since 1970."
+              + " A name can also be :leader, :hot-worker or :all. Repeatable.")
   private List<String> externalFaults = new ArrayList<>();
 
   @Option(

@@ -11,7 +11,6 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,9 +44,12 @@ public final class ClusterSampler {
   /** One sample is taken at a time, so that a lower counter proves a restart. */
   public synchronized Sample takeSample() {
     Sample total = takeResourceSample();
-    Set<TargetCluster.Node> nodes = new HashSet<>(cluster.getRunningNodes());
-    nodes.stream().map(this::scrapeMetrics).toList().forEach(CompletableFuture::join);
-    metricsByNode.forEach((node, sample) -> total.addSample(sample, nodes.contains(node)));
+    Set<TargetCluster.Node> answeringNodes = ConcurrentHashMap.newKeySet();
+    cluster.getRunningNodes().stream()
+        .map(node -> scrapeMetrics(node, answeringNodes))
+        .toList()
+        .forEach(CompletableFuture::join);
+    metricsByNode.forEach((node, sample) -> total.addSample(sample, answeringNodes.contains(node)));
     metricsBeforeRestarts.forEach(sample -> total.addSample(sample, false));
     if (cluster.isLocal()) {
       total.addValue(
@@ -97,17 +99,20 @@ public final class ClusterSampler {
     return total;
   }
 
-  /** A node that does not answer, as during its start, keeps its previous readings. */
-  private CompletableFuture<?> scrapeMetrics(TargetCluster.Node node) {
+  /** A node that does not answer, as during its start, keeps its previous counters. */
+  private CompletableFuture<?> scrapeMetrics(
+      TargetCluster.Node node, Set<TargetCluster.Node> answeringNodes) {
     HttpRequest request =
         HttpRequest.newBuilder(node.url().resolve("/metrics")).timeout(SCRAPE_TIMEOUT).build();
     return http.sendAsync(request, BodyHandlers.ofString())
         .handle(
-            (response, _) ->
-                response != null && response.statusCode() == 200
-                    ? metricsByNode.merge(
-                        node, parseMetrics(node, response.body()), this::replaceMetrics)
-                    : null);
+            (response, _) -> {
+              if (response == null || response.statusCode() != 200) {
+                return false;
+              }
+              metricsByNode.merge(node, parseMetrics(node, response.body()), this::replaceMetrics);
+              return answeringNodes.add(node);
+            });
   }
 
   private static Sample parseMetrics(TargetCluster.Node node, String text) {
