@@ -64,7 +64,7 @@ export function init() {
  * @param {Record<string, (ctx: Context<State>, args: any, isDiskSpaceLow: boolean) => any>} functions
  */
 export function defineMethods(functions) {
-  /** @type {typeof functions} */
+  /** @type {Record<string, (ctx: Context<State>, args: any) => any>} */
   const methods = {};
   for (const [name, runMethod] of Object.entries(functions)) {
     methods[name] = (ctx, [restoreId, args, isDiskSpaceLow = false]) => {
