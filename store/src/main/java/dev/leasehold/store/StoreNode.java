@@ -147,7 +147,8 @@ public final class StoreNode implements AutoCloseable {
               () -> new ClusterRouter(loop, network, List.of(config.getAddress())),
               meterRegistry,
               Runtime.getRuntime().maxMemory() / config.shardCount(),
-              coordinator.getDiskSpace()::isLow);
+              coordinator.getDiskSpace()::isLow,
+              coordinator.getDiskSpace()::getFreeBytes);
       hosts.add(new GroupHost(groupId, loop, view -> factory.createStateMachine(context, view)));
     }
     servers.forEach(server -> hosts.forEach(server::addGroup));

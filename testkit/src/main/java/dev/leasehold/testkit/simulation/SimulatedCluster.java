@@ -82,6 +82,9 @@ public final class SimulatedCluster {
   /** Whether the store nodes report that their disks are nearly full. */
   boolean isDiskSpaceLow;
 
+  /** The free space that each store node reports. */
+  long freeDiskBytes = Long.MAX_VALUE;
+
   /**
    * The cluster's size and limits.
    *
@@ -439,7 +442,8 @@ public final class SimulatedCluster {
               routerFactory,
               process.meters,
               options.shardHeapBytes().applyAsLong(random),
-              () -> isDiskSpaceLow);
+              () -> isDiskSpaceLow,
+              () -> freeDiskBytes);
       GroupHost host =
           new GroupHost(shardId, context.loop(), view -> createShard(process.name, context, view));
       shards.get(shardId).startReplica(process.name, host);

@@ -3,9 +3,11 @@ package dev.leasehold.testkit.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.shard.state.MessageTable;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import java.time.Duration;
@@ -134,6 +136,37 @@ class BacklogTest {
     isDown.set(false);
     cluster.waitUntilIdle();
     assertThat(sumCounts(List.of(SINK))).isEqualTo(sentCount);
+  }
+
+  @Test
+  void noChainBeginsWhileTheBacklogExceedsItsShareOfTheFreeDiskSpace() {
+    startCluster(1);
+    cluster.sendRequest(0, new ShardRequest.ReserveIds(List.of(SINK), true));
+    startRoots(ROOTS, "tick", "['box/sink']");
+    startRoots(List.of("box/other"), "tick", "['box/healthy']");
+    runLoad("tick", 6);
+    long initialCount = sumCounts(List.of("box/healthy"));
+
+    cluster.freeDiskBytes = 16 << 10;
+    runLoad("tick", 1);
+    assertThat(cluster.waitFor(cluster.submitCall("box/new-root", "start", "{}")))
+        .as("call on a full disk")
+        .isInstanceOfSatisfying(
+            ObjectReply.Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.OVERLOADED));
+    long sentCount = countSentMessages();
+    runLoad("tick", 3);
+    assertThat(countSentMessages()).as("messages sent on a full disk").isEqualTo(sentCount);
+
+    // The messages that were sent still run, and the roots resume without more free space.
+    cluster.sendRequest(0, new ShardRequest.ReserveIds(List.of(SINK), false));
+    runLoad("tick", 4);
+    assertThat(sumCounts(List.of("box/healthy"))).isGreaterThan(initialCount + 20);
+  }
+
+  private long countSentMessages() {
+    return ((ShardResponse.Status) cluster.sendRequest(0, new ShardRequest.GetStatus()))
+        .sentMessageCount();
   }
 
   private void startCluster(int shardCount) {

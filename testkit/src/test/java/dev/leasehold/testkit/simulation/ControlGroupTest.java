@@ -282,7 +282,8 @@ class ControlGroupTest {
                                   routers,
                                   new SimpleMeterRegistry(),
                                   1L << 31,
-                                  () -> false),
+                                  () -> false,
+                                  () -> Long.MAX_VALUE),
                               view));
           group.startReplica(name, host);
           server.addGroup(host);

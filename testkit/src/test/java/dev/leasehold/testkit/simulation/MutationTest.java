@@ -361,6 +361,13 @@ class MutationTest {
   static Stream<Arguments> listScenarioDefects() {
     return Stream.of(
         Arguments.of(
+            BacklogTest.class,
+            "noChainBeginsWhileTheBacklogExceedsItsShareOfTheFreeDiskSpace",
+            "call on a full disk",
+            "Backpressure",
+            "freeDiskBytes.getAsLong()",
+            "Long.MAX_VALUE"),
+        Arguments.of(
             FailoverTest.class,
             "ignoresPreloadedLogThatALateBatchHasOutdated",
             "was not preloaded",

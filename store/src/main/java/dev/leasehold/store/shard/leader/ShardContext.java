@@ -5,6 +5,7 @@ import dev.leasehold.transport.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -14,6 +15,7 @@ import java.util.function.Supplier;
  * @param heapBytes this replica's share of the heap
  * @param routerFactory creates an unstarted router on {@code loop}; each leader term uses one for
  *     its channels
+ * @param freeDiskBytes returns the latest measurement of the node's data disk
  */
 public record ShardContext(
     int shardId,
@@ -23,4 +25,5 @@ public record ShardContext(
     Supplier<ClusterRouter> routerFactory,
     MeterRegistry meterRegistry,
     long heapBytes,
-    BooleanSupplier isDiskSpaceLow) {}
+    BooleanSupplier isDiskSpaceLow,
+    LongSupplier freeDiskBytes) {}

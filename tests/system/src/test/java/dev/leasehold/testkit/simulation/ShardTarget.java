@@ -90,7 +90,8 @@ public final class ShardTarget implements FuzzTarget {
             () -> new ClusterRouter(replica.loop, (_, _, _) -> {}, List.of("unreachable:1")),
             new CompositeMeterRegistry(),
             20_000,
-            () -> false);
+            () -> false,
+            () -> Long.MAX_VALUE);
     try (GroupHost host = new GroupHost(0, replica.loop, view -> new Shard(context, view))) {
       replica.host = host;
       host.restoreState(new MemoryStorage());
