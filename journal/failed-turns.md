@@ -16,7 +16,7 @@ Only the last one was built. The others failed on these examples, on paper.
 | Also restore the locals that the `await` saved | The flag can be in a local object or an undo list |
 | Replay, and reject the operation that resumed the turn | `try { await deliver() } catch { refund }` in a helper refunds a delivery that succeeded. A `catch` that swallows the error reaches the mint again |
 | Replay, and throw at the first write | `isBurned = true; burn(5)` sets the flag first |
-| **Replay, repeat the turn with its real input, and unwind from the last promise job or cleanup exit before the first change** | See the limits below |
+| **Replay, repeat the turn with its real input, and unwind from the last promise job or cleanup exit before the first change** | See below |
 
 While a turn unwinds, a `catch` runs only if it ran the first time, and its end throws again. Cancellation is the same unwinding
 with no such `catch`. After the reply, it covers only the branch of jobs that led to the rejection. A turn whose only
@@ -58,7 +58,7 @@ recovers is known only after the response.
 | Cancel the handler | `catch (e) { await log(); refund(); throw e }` loses its refund |
 | Reply with the failure at once | A handler that recovers continues after its caller has got 409 |
 | Undo for every error that a `catch` receives | A retry loop that counts an attempt, throws and sleeps never counts |
-| **Undo for a refusal, and for any error in a `finally`; unwind only up to that cleanup** | See the limits below |
+| **Undo for a refusal, and for any error in a `finally`; unwind only up to that cleanup** | See below |
 
 The rerun finds the cleanup by the number of cleanups on its path. Unwinding past it would skip an outer `catch` that the first run
 had not reached yet. The fuzzer's reference follows the rule for `finally`; its programs do not refuse.
@@ -67,11 +67,17 @@ A `try` can also begin in the failing turn: `await lock(); try { mint(); refuse(
 `await lock()` would skip `unlock`, so the rerun throws at the start of the block. Only a block whose cleanup contains an `await` is
 numbered and computes a change stamp; that cost was not measured. A handler's first step runs again without a reload.
 
-## Limits
+## What an awaiting cleanup saves
 
-Changes before such a block stay, because its cleanup may compensate for them. So do those before an error other than a refusal
-whose `catch` awaits and rethrows, and those before a promise callback of the same turn. A syntactic test for a `catch` that
-always rethrows was not built.
+Three cases kept a mint although the caller got an error.
+
+| Case | Decision |
+|---|---|
+| An error other than a refusal, whose `catch` awaits and rethrows | Fixed for a block that ends with `throw` and has no `return`, `break` or `continue`. Any other `catch` can recover, and a caught error undoes nothing, with or without an `await` |
+| `mint(); try { refuse() } finally { await x }` | This is the rule that waiting saves the turn. The mint is outside the failed block, like the payment in `pay(); try { refuse() } catch (e) { await x; refund(); throw e }`, where undoing it would create gold |
+| A promise callback that the same turn has registered | The same rule, but by decision: no block marks where the failed code began, so there is no point from which to run again |
+
+## A flag that is undone
 
 `await deliver(); isDelivered = true; state.count++; refuse()` undoes the flag, so `finally { if (!isDelivered) refund() }` refunds
 a real delivery. With `await reserve(); isDelivered = true; state.swords++; refuse()` the runtime sees the same steps, and the refund is
@@ -83,15 +89,32 @@ required, because the delivery was the undone write.
 | Throw at the first write | The same, and `isBurned = true; burn(5)` mints on each refusal |
 | Save the whole turn if the two runs' cleanups differ | The caller gets 409 and a mint stays |
 | Run no cleanup if they differ, and write a dead letter | Every correct refund under a flag would need an operator |
+| Compare unwinding from the `await` with unwinding from the first change | They agree, and refund, if the flag follows the change or is in the state |
+| **Compare the changes of the two runs' cleanups, withhold what only the second makes, and write a dead letter** | The second program's refund waits for an operator |
 
-Each moves the wrong result to another program, so the rule stays.
+No rule is right for both programs, so the chosen one does not refund on its own, and is never silent. It applies only after an
+operation other than a sleep has succeeded. It filters single changes, because dropping the block would leave `isBusy` set in
+`finally { isBusy = false; if (!isDelivered) refund() }`.
+
+- Other data for the same target is saved and reported. Withholding it would lose an unconditional refund whose message contains
+  a random ID or an undone value. So `send(bank, "settle", { isDelivered })` can still cause a refund, with a dead letter.
+- For `finally { await unlock(); if (!isDelivered) refund() }`, the first run continues with `undefined` as each response. That
+  run is undone anyway. Later turns are filtered only if the two runs' local variables differ, since real responses can select other branches.
+- Invented responses cannot show whether a `catch` recovers, so that case is only reported.
+- Moving added keys into their nodes at a cleanup's entry would have simplified recording. It changes the order of the delta, which an
+  untraced replay must repeat.
+
+Recording also runs in a successful turn whose cleanup follows a change. Its cost was not measured.
 
 ## Values from mutable modules
 
 Replay compared only changes and effects, so a local variable from a counter in a listed module could change without notice.
 Logging what crosses the module's boundary was rejected: values also cross through property reads, callbacks and arguments, and
-class instances cannot be logged. Each suspending step now logs a hash of what is reachable from its pending promises. It skips
-instances of listed packages' classes, whose serial numbers and caches would fail correct programs. Its cost was not measured.
+class instances cannot be logged. Each suspending step now logs a hash of what is reachable from its pending promises. Its cost was not measured.
+
+At first it skipped proxies, weak collections and instances of listed packages' classes, whose serial numbers fail correct programs.
+A serial number cannot be told from a result, so all are hashed now, and such a replay fails. GraalJS keeps weak entries in their keys,
+in an order that depends on identity hashes and the garbage collector, so each reachable key is looked up in each reachable collection.
 
 The first version hashed only the nearest 10,000 values and no `ArrayBuffer`, so the end of a long array could still differ unnoticed.
 The bound is now 1,000,000, and a turn that exceeds it fails.

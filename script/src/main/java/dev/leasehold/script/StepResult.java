@@ -24,6 +24,9 @@ public record StepResult(
     boolean finished,
     boolean limitExceeded,
     @Nullable Failure unhandledFailure) {
+  /** The reason of an {@link #unhandledFailure} that lists a cleanup's uncertain changes. */
+  public static final String AMBIGUOUS_CLEANUP_REASON = "ambiguous_cleanup";
+
   /** Returns the result of a handler that could not start. */
   public static StepResult createFailed(Failure failure) {
     return new StepResult(0, null, null, failure, true, false, null);

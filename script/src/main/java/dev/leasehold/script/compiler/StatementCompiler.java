@@ -14,8 +14,11 @@ import com.oracle.js.parser.ir.ForNode;
 import com.oracle.js.parser.ir.FunctionNode;
 import com.oracle.js.parser.ir.IdentNode;
 import com.oracle.js.parser.ir.IfNode;
+import com.oracle.js.parser.ir.JumpStatement;
 import com.oracle.js.parser.ir.LabelNode;
+import com.oracle.js.parser.ir.LexicalContext;
 import com.oracle.js.parser.ir.LoopNode;
+import com.oracle.js.parser.ir.Node;
 import com.oracle.js.parser.ir.ReturnNode;
 import com.oracle.js.parser.ir.Statement;
 import com.oracle.js.parser.ir.SwitchNode;
@@ -23,6 +26,7 @@ import com.oracle.js.parser.ir.ThrowNode;
 import com.oracle.js.parser.ir.TryNode;
 import com.oracle.js.parser.ir.VarNode;
 import com.oracle.js.parser.ir.WhileNode;
+import com.oracle.js.parser.ir.visitor.NodeVisitor;
 import dev.leasehold.script.compiler.ControlFlow.Target;
 import dev.leasehold.script.compiler.runtime.CompiledCode;
 import dev.leasehold.script.compiler.runtime.Iteration;
@@ -318,7 +322,7 @@ final class StatementCompiler {
       AtomicBoolean hasAwait = new AtomicBoolean();
       flow.withFinalizer(
           () -> {
-            emitTryStart(cleanup, hasAwait);
+            emitTryStart(cleanup, hasAwait, false);
             compileTryCatch(node);
           },
           completion -> hasAwait.set(compileCleanup(node.getFinallyBody(), cleanup, completion)));
@@ -341,13 +345,31 @@ final class StatementCompiler {
     return emitter.awaitCount > earlierAwaitCount;
   }
 
-  private void emitTryStart(Operand cleanup, AtomicBoolean hasAwaitingCleanup) {
+  private void emitTryStart(
+      Operand cleanup, AtomicBoolean hasAwaitingCleanup, boolean alwaysThrows) {
     emitter.invoke(
         CompiledCode.class,
         "beginTry",
         Operand.CODE,
         cleanup,
-        emitter.addField(Object.class, _ -> hasAwaitingCleanup.get()));
+        emitter.addField(Object.class, _ -> hasAwaitingCleanup.get()),
+        emitter.addField(Object.class, _ -> alwaysThrows));
+  }
+
+  /** Returns whether {@code block} ends with {@code throw} and has no other jump. */
+  private static boolean alwaysThrows(Block block) {
+    AtomicBoolean hasJump = new AtomicBoolean();
+    block.accept(
+        new NodeVisitor<LexicalContext>(new LexicalContext()) {
+          @Override
+          protected boolean enterDefault(Node node) {
+            if (node instanceof ReturnNode || node instanceof JumpStatement) {
+              hasJump.set(true);
+            }
+            return !(node instanceof FunctionNode);
+          }
+        });
+    return block.getLastStatement() instanceof ThrowNode && !hasJump.get();
   }
 
   private void compileTryCatch(TryNode node) {
@@ -355,6 +377,8 @@ final class StatementCompiler {
       compileBlock(node.getBody());
       return;
     }
+    Block block = node.getCatchBlocks().getFirst();
+    CatchNode clause = (CatchNode) block.getLastStatement();
     // The fields are initialized after the blocks are compiled, when these values are known.
     AtomicBoolean canSuspend = new AtomicBoolean();
     AtomicBoolean hasAwaitingCatch = new AtomicBoolean();
@@ -371,7 +395,7 @@ final class StatementCompiler {
     emitter.catchExceptions(
         () -> {
           if (isAsync) {
-            emitTryStart(cleanup, hasAwaitingCatch);
+            emitTryStart(cleanup, hasAwaitingCatch, alwaysThrows(clause.getBody()));
           }
           compileBlock(node.getBody());
           code.goto_(end);
@@ -383,8 +407,6 @@ final class StatementCompiler {
       emitter.invoke(CompiledCode.class, "selectCaughtValue", Operand.CODE, cleanup, thrown);
       code.astore(thrown.slot());
     }
-    Block block = node.getCatchBlocks().getFirst();
-    CatchNode clause = (CatchNode) block.getLastStatement();
     Expression parameter =
         clause.getDestructuringPattern() != null
             ? clause.getDestructuringPattern()

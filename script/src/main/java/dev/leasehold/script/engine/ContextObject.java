@@ -1,6 +1,7 @@
 package dev.leasehold.script.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.object.ObjectEvent;
@@ -146,7 +147,9 @@ final class ContextObject {
     step.hostAccess.addEffect(
         1, 0, Long.hashCode(delayMillis), host -> host.sleep(step.handler.id, index, delayMillis));
     step.hostAccess.countTimer(0);
-    return addOperation(step, null);
+    Object promise = addOperation(step, null);
+    requireNonNull(step.continuation.findOperation(index)).isSleep = true;
+    return promise;
   }
 
   private static long requireDelay(Object value, long maxMillis) {

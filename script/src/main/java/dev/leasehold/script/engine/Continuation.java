@@ -24,6 +24,9 @@ final class Continuation {
 
   int outstandingCount;
 
+  /** Whether an operation other than a sleep has succeeded. No failed step can undo that. */
+  boolean hasSuccessfulCall;
+
   /**
    * What the script's function returned, usually a promise. Null once that has become the reply.
    */
@@ -55,6 +58,11 @@ final class Continuation {
 
     /** What the latest plan or commit threw. */
     @Nullable Object thrownValue;
+
+    boolean isSleep;
+
+    /** Not null if the step that this operation resumes needs a {@link CleanupFilter}. */
+    CleanupFilter.@Nullable Allowance allowance;
 
     Operation(Object promise, @Nullable Object plan) {
       this.promise = promise;
@@ -98,7 +106,8 @@ final class Continuation {
    * never settle.
    */
   void discardOperations(int firstIndex) {
-    outstandingCount -= operations.size() - firstIndex;
-    operations.subList(firstIndex, operations.size()).clear();
+    while (operations.size() > firstIndex) {
+      outstandingCount -= operations.removeLast() == null ? 0 : 1;
+    }
   }
 }

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.graal.CleanupTracker;
+import dev.leasehold.script.graal.Promises;
 import dev.leasehold.script.graal.StepTrace;
 import dev.leasehold.script.graal.TryTracker;
 import dev.leasehold.script.graal.Values;
+import dev.leasehold.script.replay.FirstRun;
 import dev.leasehold.script.replay.StepInput;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +27,9 @@ final class FailedSteps {
 
   /** Each such block takes a rerun of its own. */
   private static final int MAX_INTERLEAVED_TRIES = 64;
+
+  /** A cleanup may poll until it gets a real response. */
+  private static final int MAX_SKIPPED_OPERATIONS = 1000;
 
   private FailedSteps() {}
 
@@ -51,7 +56,8 @@ final class FailedSteps {
               step,
               lateRejections.isEmpty() ? changes.subList(0, 1) : failedChanges,
               requireNonNull(step.failure),
-              null);
+              null,
+              /* isFailureCertain= */ true);
     }
     step.undo();
   }
@@ -64,7 +70,7 @@ final class FailedSteps {
     Failures failures = step.release.failures;
     for (CleanupTracker.SuspendedError error : step.release.realm.cleanups.listSuspendedErrors()) {
       Object value = error.value();
-      if (!error.isCaught() || failures.isRefusal(value)) {
+      if (!error.canRecover() || failures.isRefusal(value)) {
         String text = failures.encodeThrownValue(step.release, value);
         step.rerun =
             createRerun(
@@ -72,14 +78,15 @@ final class FailedSteps {
                 error.segmentIds(),
                 failures.toFailure(step, value, value),
                 new StepInput.ContinuedError(
-                    error.cleanupDepth(), text.length() > MAX_CAUGHT_VALUES_LENGTH ? "" : text));
+                    error.cleanupDepth(), text.length() > MAX_CAUGHT_VALUES_LENGTH ? "" : text),
+                !error.canRecover());
         step.undo();
         return;
       }
     }
     List<TryTracker.FailedTry> failedTries =
         step.release.realm.cleanups.tries.listSuspendedTries().stream()
-            .filter(failed -> !failed.isCaught() || failures.isRefusal(failed.error()))
+            .filter(failed -> !failed.canRecover() || failures.isRefusal(failed.error()))
             .toList();
     if (!failedTries.isEmpty()) {
       step.rerun = skipTries(step, failedTries);
@@ -118,21 +125,24 @@ final class FailedSteps {
             previous.segmentIds(),
             previous.caughtValues(),
             previous.continuedError(),
-            skipped)
+            skipped,
+            previous.firstRun())
         : new StepInput.Rerun(
             step.input,
             skipped.firstEntry().getValue().failure(),
             List.of(),
             Map.of(),
             null,
-            skipped);
+            skipped,
+            null);
   }
 
   private static StepInput.Rerun createRerun(
       Step step,
       List<Long> segmentIds,
       Failure failure,
-      StepInput.@Nullable ContinuedError continuedError) {
+      StepInput.@Nullable ContinuedError continuedError,
+      boolean isFailureCertain) {
     StepInput input = step.input;
     List<Long> allSegmentIds = new ArrayList<>(segmentIds);
     // A rerun can take another path, because it sees another time and other random numbers.
@@ -148,6 +158,58 @@ final class FailedSteps {
       caughtValues.put(caught.getKey(), totalLength > MAX_CAUGHT_VALUES_LENGTH ? "" : text);
     }
     return new StepInput.Rerun(
-        input, failure, allSegmentIds, caughtValues, continuedError, Map.of());
+        input,
+        failure,
+        allSegmentIds,
+        caughtValues,
+        continuedError,
+        Map.of(),
+        summarizeRun(step, isFailureCertain));
+  }
+
+  /**
+   * Must precede the undoing of {@code step}. Returns null if no call has succeeded, which a
+   * cleanup could compensate for by mistake.
+   *
+   * @param isFailureCertain false if a cleanup that is waiting could recover
+   */
+  static @Nullable FirstRun summarizeRun(Step step, boolean isFailureCertain) {
+    if (StepInput.findFirstRun(step.input) != null || !step.continuation.hasSuccessfulCall) {
+      return StepInput.findFirstRun(step.input);
+    }
+    int checksum = step.hashWaitingLocals();
+    boolean isComplete = isFailureCertain && finishCleanups(step);
+    return new FirstRun(
+        step.hostAccess.getTimeMillis(),
+        checksum,
+        isComplete ? step.getRecorder().listChanges() : null);
+  }
+
+  /**
+   * Continues the waiting cleanups of a step that will be undone, with {@code undefined} as each
+   * response. Returns whether they have ended, and could not have recovered with other responses.
+   */
+  private static boolean finishCleanups(Step step) {
+    CleanupTracker cleanups = step.release.realm.cleanups;
+    Continuation continuation = step.continuation;
+    CleanupRecorder recorder = step.getRecorder();
+    // The operations of the failed code are undone, so their callbacks must not run.
+    int firstIndex =
+        recorder.operationIndexes.values().stream()
+            .findFirst()
+            .orElse(continuation.operations.size());
+    long catchCount = cleanups.countRecoveringCatches();
+    recorder.recordAllCode();
+    step.hostAccess.suppressOutput();
+    for (int index = firstIndex; index < continuation.operations.size(); index++) {
+      if (index - firstIndex == MAX_SKIPPED_OPERATIONS) {
+        return false;
+      } else if (continuation.findOperation(index) != null) {
+        step.skipOperation(index);
+        step.release.promises.runJobs();
+      }
+    }
+    return cleanups.countRecoveringCatches() == catchCount
+        && (continuation.returnedValue == null || Promises.isRejected(continuation.returnedValue));
   }
 }

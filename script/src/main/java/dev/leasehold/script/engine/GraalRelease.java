@@ -26,6 +26,7 @@ import dev.leasehold.script.graal.ViewFactory;
 import dev.leasehold.script.limits.HeapUsage;
 import dev.leasehold.script.limits.Watchdog;
 import dev.leasehold.script.replay.Observation;
+import dev.leasehold.script.state.InvalidValueException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -239,7 +240,16 @@ final class GraalRelease implements LoadedRelease {
   Observation.Checksum computeChecksum(Continuation continuation) {
     return new Observation.Checksum(
         2 * LocalsChecksum.VERSION + (mode == Mode.COMPILED ? 1 : 0),
-        localsChecksum.computeChecksum(continuation.listRoots()));
+        localsChecksum.computeChecksum(continuation.listRoots(), /* includesErrors= */ true));
+  }
+
+  /** Returns a hash that is equal for an error and its copy, or 1 if there are too many values. */
+  int hashValues(List<Object> values) {
+    try {
+      return localsChecksum.computeChecksum(values, /* includesErrors= */ false);
+    } catch (InvalidValueException _) {
+      return 1;
+    }
   }
 
   boolean isDeterministic() {

@@ -42,6 +42,9 @@ final class HostAccess {
   private boolean hasChecksumMismatch;
   private @Nullable Long timeMillis;
 
+  /** Not null while it records. */
+  @Nullable CleanupRecorder recorder;
+
   HostAccess(ScriptHost host) {
     this.host = host;
     this.observations = List.of();
@@ -70,6 +73,10 @@ final class HostAccess {
       timeMillis = observeNumber(ScriptHost::getWallTimeMillis);
     }
     return timeMillis;
+  }
+
+  void setTimeMillis(long millis) {
+    timeMillis = millis;
   }
 
   long observeNumber(ToLongFunction<ScriptHost> getter) {
@@ -142,7 +149,14 @@ final class HostAccess {
     return balanceChanges == null ? 0 : balanceChanges.getOrDefault(currency, 0L);
   }
 
-  void changeBalance(String currency, long difference) {
+  void changeBalance(String currency, long requestedDifference) {
+    long difference =
+        recorder == null
+            ? requestedDifference
+            : recorder.recordBalanceChange(currency, requestedDifference);
+    if (difference == 0 && requestedDifference != 0) {
+      return;
+    }
     addEffect(
         1,
         0,
@@ -176,7 +190,18 @@ final class HostAccess {
     if (effects.isEmpty()) {
       effects = new ArrayList<>(4);
     }
+    if (recorder != null) {
+      recorder.recordEffect(effects.size());
+    }
     effects.add(effect);
+  }
+
+  EffectDescription describeEffect(int index) {
+    return EffectDescription.describeEffect(effects.get(index));
+  }
+
+  void discardEffect(int index) {
+    effects.set(index, _ -> {});
   }
 
   /** Counts a timer whose name, method and arguments have {@code byteCount} bytes. */

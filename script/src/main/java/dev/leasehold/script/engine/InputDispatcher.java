@@ -34,6 +34,7 @@ final class InputDispatcher {
       case StepInput.Start _ -> continuation.returnedValue = startHandler(step);
       case StepInput.Resolve(int index, byte[] json) -> {
         Continuation.Operation operation = continuation.completeOperation(index);
+        continuation.hasSuccessfulCall |= !operation.isSleep;
         Object value = release.json.parse(json);
         if (operation.plan != null) {
           Values.setProperty(value, RESULT, operation.commitResult);
@@ -54,7 +55,7 @@ final class InputDispatcher {
         planUnwinding(step, rerun);
         dispatchInput(step, rerun.input());
       }
-      case StepInput.Cancel(Failure cause) -> unwindHandler(step, cause);
+      case StepInput.Cancel(Failure cause, _) -> unwindHandler(step, cause);
     }
   }
 

@@ -289,7 +289,12 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
       result = finishHandler(handler, stopReason);
     } else {
       Step step =
-          runStep(handler, stopReason == null ? input : new StepInput.Cancel(stopReason), host);
+          runStep(
+              handler,
+              stopReason == null || input instanceof StepInput.Cancel
+                  ? input
+                  : new StepInput.Cancel(stopReason, null),
+              host);
       if (deferReplacement(step)) {
         return createDeferredResult(handler, step.limitExceeded);
       }
@@ -305,7 +310,7 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
           null,
           result.finished(),
           result.limitExceeded(),
-          result.failure());
+          CleanupFilter.mergeReport(result.unhandledFailure(), result.failure()));
     }
     return result;
   }
@@ -377,7 +382,9 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   public @Nullable StepResult unwindHandler(long handlerId, Failure failure, ScriptHost host) {
     restoreHandlers(host);
     Handler handler = findAnyHandler(handlerId);
-    return handler == null ? null : runOrDeferInput(handler, new StepInput.Cancel(failure), host);
+    return handler == null
+        ? null
+        : runOrDeferInput(handler, new StepInput.Cancel(failure, null), host);
   }
 
   private @Nullable Handler findWaitingHandler(

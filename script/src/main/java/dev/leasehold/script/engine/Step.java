@@ -14,13 +14,14 @@ import dev.leasehold.script.graal.StateImporter;
 import dev.leasehold.script.graal.StepTrace;
 import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.limits.HeapUsage;
+import dev.leasehold.script.replay.FirstRun;
 import dev.leasehold.script.replay.StepInput;
 import dev.leasehold.script.state.InvalidValueException;
 import dev.leasehold.script.state.StateTree;
 import dev.leasehold.script.state.Transaction;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * {@link #run}, then {@link #commit} unless the step was undone.
  */
 @SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
-final class Step implements LongSupplier {
+final class Step implements StepTrace.Observer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Step.class);
   private static final int MAX_RESULT_BYTES = 16 << 20;
 
@@ -79,6 +80,12 @@ final class Step implements LongSupplier {
   /** What must replace this undone step after a replay, or null. See {@link FailedSteps}. */
   StepInput.@Nullable Rerun rerun;
 
+  /** A {@link CleanupFilter} if the step repeats or continues the cleanups of an undone one. */
+  private @Nullable CleanupRecorder recorder;
+
+  /** Not null if each {@code finally} had ended when the step's state proved invalid. */
+  private @Nullable List<FirstRun.Change> abortedCleanupChanges;
+
   Step(
       LoggedInstance instance,
       StateTree tree,
@@ -124,6 +131,7 @@ final class Step implements LongSupplier {
       continuation.views.beginStep(transaction, readOnlyScope);
       release.sharedData.setPatternIndexes(continuation.patternIndexes);
       release.realm.cleanups.beginStep(continuation.cleanups, createTrace(), this);
+      recorder = CleanupFilter.createIfNeeded(this, transaction);
       runWatched();
     } catch (Execution.StoppedError error) {
       limitExceeded = true;
@@ -148,6 +156,11 @@ final class Step implements LongSupplier {
     } catch (StackOverflowError _) {
       abort("RangeError: Maximum call stack size exceeded");
     } catch (InvalidValueException error) {
+      if (hadOpenFinally
+          && continuation.hasSuccessfulCall
+          && !continuation.cleanups.hasOpenFinally()) {
+        abortedCleanupChanges = getRecorder().listChanges();
+      }
       abort(error.getMessage());
       aborted = !isExchangeCallback();
     } catch (RuntimeException error) {
@@ -174,10 +187,53 @@ final class Step implements LongSupplier {
     return isNeeded ? new StepTrace(this) : null;
   }
 
-  /** Returns the change stamp; see {@link StepTrace}. A lambda would be allocated in each step. */
   @Override
-  public long getAsLong() {
+  public long getChangeStamp() {
     return continuation.views.computeChangeStamp() + hostAccess.getEffectCount();
+  }
+
+  @Override
+  public void onSegment(boolean isLateCleanup) {
+    if (recorder != null || (isLateCleanup && continuation.hasSuccessfulCall)) {
+      getRecorder().setRecording(isLateCleanup);
+    }
+  }
+
+  /** Returns null after the input is dispatched, and for an input that settles no promise. */
+  Continuation.@Nullable Operation findResumingOperation() {
+    StepInput original = StepInput.getOriginal(input);
+    if (original instanceof StepInput.Resolve resolve) {
+      return continuation.findOperation(resolve.operationIndex());
+    }
+    return original instanceof StepInput.Reject reject
+        ? continuation.findOperation(reject.operationIndex())
+        : null;
+  }
+
+  CleanupRecorder getRecorder() {
+    if (recorder == null) {
+      recorder = new CleanupRecorder(this, transaction);
+    }
+    return recorder;
+  }
+
+  /** Resolves an operation of this step to {@code undefined}. Its effect must not be applied. */
+  void skipOperation(int index) {
+    release.promises.fulfill(continuation.completeOperation(index).promise, Values.UNDEFINED);
+  }
+
+  List<Continuation.Operation> listNewOperations() {
+    return continuation.operations.stream()
+        .skip(firstOperationIndex)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Returns 0 unless the handler waits for its reply or for an operation of this step. */
+  int hashWaitingLocals() {
+    return continuation.returnedValue == null && listNewOperations().isEmpty()
+        ? 0
+        : release.hashValues(continuation.listRoots());
   }
 
   /** Returns the input that must run after a replay in place of this step, or null. */
@@ -185,9 +241,14 @@ final class Step implements LongSupplier {
     if (rerun != null) {
       return rerun;
     }
-    return aborted && undone && hadOpenFinally && !(input instanceof StepInput.Cancel)
-        ? new StepInput.Cancel(requireNonNull(failure))
-        : null;
+    if (!aborted || !undone || !hadOpenFinally || input instanceof StepInput.Cancel) {
+      return null;
+    }
+    FirstRun firstRun = StepInput.findFirstRun(input);
+    if (firstRun == null && continuation.hasSuccessfulCall) {
+      firstRun = new FirstRun(hostAccess.getTimeMillis(), 0, abortedCleanupChanges);
+    }
+    return new StepInput.Cancel(requireNonNull(failure), firstRun);
   }
 
   void commit() {
@@ -238,6 +299,9 @@ final class Step implements LongSupplier {
     try {
       InputDispatcher.dispatchInput(this, input);
       release.promises.runJobs();
+      if (recorder instanceof CleanupFilter filter) {
+        filter.filterEffects();
+      }
       Execution.checkStopped(release.realm);
       if (release.realm.cleanups.hasUnwound()) {
         completeUnwinding();
@@ -372,7 +436,13 @@ final class Step implements LongSupplier {
   }
 
   private void prepareChanges() {
+    if (recorder != null) {
+      recorder.stopRecording();
+    }
     continuation.views.flush();
+    if (recorder instanceof CleanupFilter filter) {
+      unhandledFailure = CleanupFilter.mergeReport(filter.finishStep(), unhandledFailure);
+    }
     // No script code runs from here on, and the size limits bound the remaining work.
     release.endWatch();
     if (!isHandlerFinished()) {

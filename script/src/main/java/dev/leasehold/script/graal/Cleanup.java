@@ -32,6 +32,9 @@ public final class Cleanup {
 
   long tryChangeStamp;
 
+  /** Whether it is a block that awaits, ends with {@code throw} and has no other jump. */
+  boolean alwaysThrows;
+
   /** Whether its entry began a segment, which its exit must end. */
   boolean ownsSegment;
 
@@ -50,6 +53,10 @@ public final class Cleanup {
 
   boolean isSuspended() {
     return result == null || Promises.isPending(result);
+  }
+
+  boolean canRecover() {
+    return !isFinally() && !alwaysThrows;
   }
 
   boolean isFinally() {

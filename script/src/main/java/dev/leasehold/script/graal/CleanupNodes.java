@@ -7,9 +7,16 @@ import com.oracle.truffle.api.nodes.ControlFlowException;
 import com.oracle.truffle.api.nodes.NodeUtil;
 import com.oracle.truffle.js.nodes.JavaScriptNode;
 import com.oracle.truffle.js.nodes.control.AbstractAwaitNode;
+import com.oracle.truffle.js.nodes.control.AbstractBlockNode;
+import com.oracle.truffle.js.nodes.control.BreakNode;
+import com.oracle.truffle.js.nodes.control.ContinueNode;
 import com.oracle.truffle.js.nodes.control.ResumableNode;
+import com.oracle.truffle.js.nodes.control.ReturnNode;
+import com.oracle.truffle.js.nodes.control.ThrowNode;
 import com.oracle.truffle.js.nodes.control.YieldException;
+import com.oracle.truffle.js.nodes.function.BlockScopeNode;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +41,22 @@ final class CleanupNodes {
     return !NodeUtil.findAllNodeInstances(block, AbstractAwaitNode.class).isEmpty();
   }
 
+  /** See {@link Cleanup#alwaysThrows}. */
+  static boolean alwaysThrows(JavaScriptNode block) {
+    return endsWithThrow(block)
+        && Stream.of(ReturnNode.class, BreakNode.class, ContinueNode.class)
+            .allMatch(type -> NodeUtil.findAllNodeInstances(block, type).isEmpty());
+  }
+
+  private static boolean endsWithThrow(JavaScriptNode node) {
+    return switch (node) {
+      case AbstractBlockNode block ->
+          endsWithThrow(block.getStatements()[block.getStatements().length - 1]);
+      case BlockScopeNode scope -> endsWithThrow(scope.getBlock());
+      default -> node instanceof ThrowNode;
+    };
+  }
+
   void discardNextCleanup() {
     nextException = null;
     nextCleanup = null;
@@ -51,8 +74,14 @@ final class CleanupNodes {
     private final boolean hasFinally;
 
     private final boolean hasAwaitingCleanup;
+    private final boolean cleanupAlwaysThrows;
 
-    ProtectedBlock(JavaScriptNode body, boolean hasFinally, boolean hasAwaitingCleanup) {
+    ProtectedBlock(
+        JavaScriptNode body,
+        boolean hasFinally,
+        boolean hasAwaitingCleanup,
+        boolean cleanupAlwaysThrows) {
+      this.cleanupAlwaysThrows = cleanupAlwaysThrows;
       this.hasAwaitingCleanup = hasAwaitingCleanup;
       this.body = body;
       this.hasFinally = hasFinally;
@@ -82,7 +111,7 @@ final class CleanupNodes {
       Throwable exception = null;
       try {
         if (isStart && hasAwaitingCleanup) {
-          tracker.tries.beginTry(cleanup);
+          tracker.tries.beginTry(cleanup, cleanupAlwaysThrows);
         }
         return body.execute(frame);
       } catch (YieldException suspension) {
@@ -111,7 +140,10 @@ final class CleanupNodes {
     @Override
     protected JavaScriptNode copyUninitialized(Set<Class<? extends Tag>> materializedTags) {
       return new ProtectedBlock(
-          cloneUninitialized(body, materializedTags), hasFinally, hasAwaitingCleanup);
+          cloneUninitialized(body, materializedTags),
+          hasFinally,
+          hasAwaitingCleanup,
+          cleanupAlwaysThrows);
     }
   }
 

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +48,7 @@ public final class CleanupTracker {
    * @param cleanupDepth see {@link Unwinding#endDepth}
    */
   public record SuspendedError(
-      Object value, boolean isCaught, List<Long> segmentIds, int cleanupDepth) {}
+      Object value, boolean canRecover, List<Long> segmentIds, int cleanupDepth) {}
 
   private record ErrorEntry(Cleanup cleanup, Object error, StepTrace.Segment segment) {}
 
@@ -83,7 +82,7 @@ public final class CleanupTracker {
   public void beginStep(
       Cleanup.Counts handlerCounts,
       @Nullable StepTrace stepTrace,
-      @Nullable LongSupplier changeStamps) {
+      StepTrace.@Nullable Observer changeStamps) {
     tries.changeStamps = changeStamps;
     stepNumber++;
     counts = handlerCounts;
@@ -137,11 +136,16 @@ public final class CleanupTracker {
             entry ->
                 new SuspendedError(
                     entry.error,
-                    !entry.cleanup.isFinally(),
+                    entry.cleanup.canRecover(),
                     requireNonNull(trace).listChangesBefore(entry.segment),
                     entry.segment.cleanupDepth))
         .filter(error -> !error.segmentIds.isEmpty())
         .toList();
+  }
+
+  /** Counts the entered cleanups of earlier steps after which the handler could continue. */
+  public long countRecoveringCatches() {
+    return enteredCatches.stream().filter(Cleanup::canRecover).count();
   }
 
   public boolean hasRunCleanup() {
@@ -281,6 +285,9 @@ public final class CleanupTracker {
       segment.isUnwinding = true;
       hasUnwound = true;
     }
+    requireNonNull(trace)
+        .observer
+        .onSegment(isCleanup && (hasUnwound || trace.hasOrdinaryChange()));
   }
 
   private @Nullable Object findUnwindingError() {

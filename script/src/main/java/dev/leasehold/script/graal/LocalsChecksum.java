@@ -5,6 +5,8 @@ import com.oracle.truffle.api.frame.MaterializedFrame;
 import com.oracle.truffle.api.object.Property;
 import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.runtime.BigInt;
+import com.oracle.truffle.js.runtime.JSErrorType;
+import com.oracle.truffle.js.runtime.Symbol;
 import com.oracle.truffle.js.runtime.builtins.JSArrayBufferObject;
 import com.oracle.truffle.js.runtime.builtins.JSDateObject;
 import com.oracle.truffle.js.runtime.builtins.JSError;
@@ -15,11 +17,12 @@ import com.oracle.truffle.js.runtime.builtins.JSPromiseObject;
 import com.oracle.truffle.js.runtime.builtins.JSProxyObject;
 import com.oracle.truffle.js.runtime.builtins.JSTypedArrayObject;
 import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
+import com.oracle.truffle.js.runtime.objects.JSNonProxyObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.Null;
 import com.oracle.truffle.js.runtime.objects.PropertyDescriptor;
 import com.oracle.truffle.js.runtime.util.SimpleArrayList;
-import dev.leasehold.protocol.release.ModulePaths;
+import dev.leasehold.script.state.Constant;
 import dev.leasehold.script.state.InvalidValueException;
 import dev.leasehold.script.state.Node;
 import java.lang.invoke.VarHandle;
@@ -47,7 +50,7 @@ public final class LocalsChecksum {
    * Checksums of different versions are not compared. Increase it with a change to this class, to
    * the compiler's local variables or to the version of GraalJS.
    */
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   /** Bounds the time of one checksum, which the turn's CPU limit does not cover. */
   private static final int MAX_VALUE_COUNT = 1_000_000;
@@ -92,14 +95,17 @@ public final class LocalsChecksum {
    *
    * @throws InvalidValueException if too many values are reachable from {@code roots}
    */
-  public int computeChecksum(List<Object> roots) {
+  public int computeChecksum(List<Object> roots, boolean includesErrors) {
     Set<Object> visited = References.createIdentitySet();
     ArrayDeque<Object> queue = new ArrayDeque<>();
     queue.add(roots.toArray());
+    WeakEntries.Search weakEntries = realm.weakEntries.new Search();
     int checksum = 0;
     int valueCount = 0;
     while (!queue.isEmpty()) {
-      List<@Nullable Object> values = listValues(queue.remove());
+      Object container = queue.remove();
+      List<@Nullable Object> values = listValues(container);
+      weakEntries.addEntries(container, values);
       valueCount += values.size();
       if (valueCount > MAX_VALUE_COUNT) {
         throw new InvalidValueException(
@@ -109,7 +115,10 @@ public final class LocalsChecksum {
       }
       for (Object value : values) {
         checksum = 31 * checksum + hashValue(value);
-        if (value != null && isLocalContainer(value) && visited.add(value)) {
+        if (value != null
+            && (includesErrors || !isError(value))
+            && isLocalContainer(value)
+            && visited.add(value)) {
           queue.add(value);
         }
       }
@@ -117,10 +126,21 @@ public final class LocalsChecksum {
     return checksum;
   }
 
+  private boolean isError(Object value) {
+    Object current = value;
+    while (current instanceof JSNonProxyObject object
+        && current != realm.jsRealm.getErrorPrototype(JSErrorType.Error)) {
+      current = object.getPrototypeOf();
+    }
+    return current instanceof JSNonProxyObject;
+  }
+
   private boolean isLocalContainer(Object value) {
     return References.isObjectOrScope(value)
         ? !realm.sharedValues.contains(value)
         : value instanceof Object[]
+            || value instanceof Node
+            || value instanceof Symbol
             || value instanceof SimpleArrayList
             || !HOLDER_FIELDS.get(value.getClass()).isEmpty();
   }
@@ -141,6 +161,8 @@ public final class LocalsChecksum {
       case Number number -> Double.hashCode(number.doubleValue());
       case TruffleString text -> text.hashCodeUncached(TruffleString.Encoding.UTF_16);
       case Boolean _, BigInt _, String _ -> value.hashCode();
+      case byte[] bytes -> Arrays.hashCode(bytes);
+      case Constant constant -> constant == Constant.NULL ? 1 : 2;
       default -> value == Null.instance ? 1 : value == Values.UNDEFINED ? 2 : 3;
     };
   }
@@ -157,6 +179,7 @@ public final class LocalsChecksum {
           values.add(frame.getTag(slot) == FrameSlotKind.Illegal.tag ? null : frame.getValue(slot));
         }
       }
+      case Node node -> addNodeValues(node, values);
       case JSObject object -> addObjectValues(object, values);
       default -> {}
     }
@@ -168,9 +191,11 @@ public final class LocalsChecksum {
     if (view != null) {
       addNodeValues(view.node, values);
       return;
-    } else if (object instanceof JSProxyObject
-        || object instanceof JSModuleNamespaceObject
-        || isInstanceOfMutablePackage(object)) {
+    } else if (object instanceof JSProxyObject proxy) {
+      values.add(proxy.getProxyTarget());
+      values.add(proxy.getProxyHandler());
+      return;
+    } else if (object instanceof JSModuleNamespaceObject) {
       return;
     } else if (object instanceof JSTypedArrayObject array) {
       values.add(hashBytes(array.getArrayBuffer(), array.getByteOffset(), array.getByteLength()));
@@ -203,7 +228,11 @@ public final class LocalsChecksum {
         break;
       } else if (!(object instanceof JSErrorObject && JSError.STACK_NAME.equals(key))) {
         values.add(key);
-        values.add(object.getOwnProperty(key).getValue());
+        PropertyDescriptor property = object.getOwnProperty(key);
+        values.add(
+            property.hasValue()
+                ? property.getValue()
+                : new Object[] {property.getGet(), property.getSet()});
       }
     }
   }
@@ -226,20 +255,5 @@ public final class LocalsChecksum {
             return value;
           });
     }
-  }
-
-  /** Such an object can hold caches and serial numbers that affect no result. */
-  private boolean isInstanceOfMutablePackage(JSObject object) {
-    PropertyDescriptor constructor =
-        object.getPrototypeOf() instanceof JSObject prototype
-                && !(prototype instanceof JSProxyObject)
-                && prototype.isExtensible()
-            ? prototype.getOwnProperty(JSObject.CONSTRUCTOR)
-            : null;
-    String path =
-        constructor == null || !constructor.hasValue()
-            ? null
-            : References.findDefiningPath(constructor.getValue());
-    return path != null && path.startsWith(ModulePaths.PACKAGE_DIRECTORY);
   }
 }

@@ -105,6 +105,8 @@ public final class Realm implements AutoCloseable {
   /** The objects and scopes that {@link SharedData} has found. They live as long as the realm. */
   final Set<Object> sharedValues = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  final WeakEntries weakEntries = new WeakEntries();
+
   /** The shape that each shared object had before {@link SharedData} froze it. */
   final IdentityHashMap<JSObject, Shape> unfrozenShapes = new IdentityHashMap<>();
 

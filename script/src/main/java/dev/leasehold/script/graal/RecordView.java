@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A small state object. Its shape has one constant property per key, which forwards to the node's
@@ -141,6 +142,24 @@ public final class RecordView extends NodeView {
       hash = 31 * hash + System.identityHashCode(JSDynamicObject.getOrNull(this, key));
     }
     return hash;
+  }
+
+  /** Adds what {@link #flush} would move into the node. A deleted key has the value null. */
+  void addKeyChanges(Map<WriteRecorder.Location, @Nullable Object> changes) {
+    node.visitEntries(
+        (key, _, value) -> {
+          if (!getShape().hasProperty(Strings.constant(key))) {
+            changes.put(new WriteRecorder.Location(node, key), null);
+          }
+          return value;
+        });
+    for (Property property : getShape().getPropertyList()) {
+      if (property.getKey() instanceof TruffleString key && !JSProperty.isProxy(property)) {
+        changes.put(
+            new WriteRecorder.Location(node, Strings.toJavaString(key)),
+            JSDynamicObject.getOrNull(this, key));
+      }
+    }
   }
 
   @Override

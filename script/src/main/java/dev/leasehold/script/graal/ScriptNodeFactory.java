@@ -62,7 +62,11 @@ class ScriptNodeFactory extends NodeFactory {
     return super.createTryCatch(
         context,
         realm.cleanups.nodes
-        .new ProtectedBlock(tryBlock, false, CleanupNodes.containsAwait(catchBlock)),
+        .new ProtectedBlock(
+            tryBlock,
+            false,
+            CleanupNodes.containsAwait(catchBlock),
+            CleanupNodes.alwaysThrows(catchBlock)),
         createExprBlock(new StopCheck(), realm.cleanups.nodes.new CleanupBlock(catchBlock, false)),
         writeErrorVariable,
         blockScope,
@@ -78,7 +82,7 @@ class ScriptNodeFactory extends NodeFactory {
     }
     CleanupNodes nodes = realm.cleanups.nodes;
     return super.createTryFinally(
-        nodes.new ProtectedBlock(tryBlock, true, CleanupNodes.containsAwait(finallyBlock)),
+        nodes.new ProtectedBlock(tryBlock, true, CleanupNodes.containsAwait(finallyBlock), false),
         createExprBlock(new StopCheck(), nodes.new CleanupBlock(finallyBlock, true)));
   }
 

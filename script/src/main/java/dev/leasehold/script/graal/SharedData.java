@@ -172,6 +172,7 @@ public final class SharedData {
 
   private void enqueueValue(@Nullable Object value, Origin origin) {
     if (value != null && References.isObjectOrScope(value) && realm.sharedValues.add(value)) {
+      realm.weakEntries.addSharedValue(value);
       queue.add(new Visit(value, origin));
     }
   }

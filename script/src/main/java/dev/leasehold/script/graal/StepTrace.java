@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,18 +35,37 @@ public final class StepTrace {
     }
   }
 
-  private final LongSupplier changeStamps;
+  /** The step that is traced. */
+  public interface Observer {
+    /** Returns 0 at first, and another value after each state change or effect. */
+    long getChangeStamp();
+
+    /** {@code isLateCleanup} if the segment is in a cleanup that follows a change or unwinds. */
+    default void onSegment(boolean isLateCleanup) {}
+  }
+
+  final Observer observer;
   private long changeStamp;
   Segment current = new Segment(null);
   private final ArrayDeque<Segment> queuedJobs = new ArrayDeque<>(2);
   private final List<Segment> changedSegments = new ArrayList<>(0);
+
+  /** This many of {@link #changedSegments}, from the first, are known to be cleanups. */
+  private int cleanupChangeCount;
+
   private @Nullable IdentityHashMap<Object, Segment> segmentsByRejection;
 
-  /**
-   * {@code changeStamps} returns 0 at first, and another value after each state change or effect.
-   */
-  public StepTrace(LongSupplier changeStamps) {
-    this.changeStamps = changeStamps;
+  public StepTrace(Observer observer) {
+    this.observer = observer;
+  }
+
+  /** Returns whether an ended segment outside cleanups has made a change. */
+  boolean hasOrdinaryChange() {
+    while (cleanupChangeCount < changedSegments.size()
+        && changedSegments.get(cleanupChangeCount).isCleanup) {
+      cleanupChangeCount++;
+    }
+    return cleanupChangeCount < changedSegments.size();
   }
 
   /** {@code queuedJobCount} excludes the job that begins. */
@@ -66,7 +84,7 @@ public final class StepTrace {
       queuedJobs.add(new Segment(current));
     }
     // The root only settles a promise.
-    long stamp = current.parent == null ? changeStamp : changeStamps.getAsLong();
+    long stamp = current.parent == null ? changeStamp : observer.getChangeStamp();
     if (stamp != changeStamp) {
       changeStamp = stamp;
       changedSegments.add(current);

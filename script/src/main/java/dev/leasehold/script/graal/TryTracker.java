@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class TryTracker {
   /** {@code containsOthers} if another numbered block began before this one threw. */
   public record FailedTry(int number, Object error, boolean containsOthers, Cleanup cleanup) {
-    public boolean isCaught() {
-      return !cleanup.isFinally();
+    public boolean canRecover() {
+      return cleanup.canRecover();
     }
   }
 
@@ -26,8 +25,8 @@ public final class TryTracker {
   private Map<Integer, Object> errorsByNumber = Map.of();
   private int tryCount;
 
-  /** As for a {@link StepTrace}; null outside a step. */
-  @Nullable LongSupplier changeStamps;
+  /** Null outside a step. */
+  StepTrace.@Nullable Observer changeStamps;
 
   void endStep() {
     changeStamps = null;
@@ -43,21 +42,22 @@ public final class TryTracker {
   }
 
   /** Called inside the block, before its first statement. */
-  public void beginTry(Cleanup cleanup) {
+  public void beginTry(Cleanup cleanup, boolean alwaysThrows) {
+    cleanup.alwaysThrows = alwaysThrows;
     if (changeStamps != null) {
       Object error = errorsByNumber.get(++tryCount);
       if (error != null) {
         throw Values.createThrow(error);
       }
       cleanup.tryNumber = tryCount;
-      cleanup.tryChangeStamp = changeStamps.getAsLong();
+      cleanup.tryChangeStamp = changeStamps.getChangeStamp();
     }
   }
 
   /** Requires that the block has begun in this step. */
   void recordError(Cleanup cleanup, Object error) {
     if (cleanup.tryNumber != 0
-        && cleanup.tryChangeStamp != requireNonNull(changeStamps).getAsLong()) {
+        && cleanup.tryChangeStamp != requireNonNull(changeStamps).getChangeStamp()) {
       failedTries.add(
           new FailedTry(cleanup.tryNumber, error, tryCount > cleanup.tryNumber, cleanup));
     }

@@ -13,6 +13,8 @@ import dev.leasehold.script.state.Node;
 import dev.leasehold.script.state.SortedMapNode;
 import dev.leasehold.script.state.Transaction;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +71,7 @@ public final class ViewTable {
    * Returns 0 until the step writes, and then a value that differs if it may have written again.
    */
   public long computeChangeStamp() {
-    if (scannedViewCount > MAX_SCANNED_VIEW_COUNT + 16L * viewCount) {
+    if (isScanLimitExceeded()) {
       return ++writeCount;
     }
     scannedViewCount += viewCount;
@@ -82,6 +84,24 @@ public final class ViewTable {
       }
     }
     return stamp;
+  }
+
+  /** Lists the changes that have not reached the nodes yet. */
+  Map<WriteRecorder.Location, @Nullable Object> listKeyChanges() {
+    applyPendingWrite();
+    scannedViewCount += viewCount;
+    Map<WriteRecorder.Location, @Nullable Object> changes = new LinkedHashMap<>();
+    for (int index = 0; index < viewCount; index++) {
+      if (views[index] instanceof RecordView view && view.hasKeyChanges()) {
+        view.addKeyChanges(changes);
+      }
+    }
+    return changes;
+  }
+
+  /** Returns whether further scans of all views would make the step's cost quadratic. */
+  public boolean isScanLimitExceeded() {
+    return scannedViewCount > MAX_SCANNED_VIEW_COUNT + 16L * viewCount;
   }
 
   public int size() {

@@ -167,6 +167,7 @@ public final class LogEntryCodec {
     } else if (input instanceof StepInput.Cancel cancel) {
       output.writeByte(CANCEL);
       FAILURE_CODEC.write(output, cancel.failure());
+      writeFirstRun(output, cancel.firstRun());
     } else if (input instanceof StepInput.Plan plan) {
       writeHeader(output, PLAN, plan.operationIndex());
     } else {
@@ -199,6 +200,41 @@ public final class LogEntryCodec {
       output.writeString(entry.getValue().value());
       FAILURE_CODEC.write(output, entry.getValue().failure());
     }
+    writeFirstRun(output, rerun.firstRun());
+  }
+
+  private static void writeFirstRun(ByteWriter output, @Nullable FirstRun firstRun) {
+    output.writeBoolean(firstRun != null);
+    if (firstRun == null) {
+      return;
+    }
+    output.writeLong(firstRun.timeMillis());
+    output.writeInt(firstRun.localsChecksum());
+    List<FirstRun.Change> changes = firstRun.changes();
+    output.writeBoolean(changes != null);
+    if (changes != null) {
+      output.writeInt(changes.size());
+      for (FirstRun.Change change : changes) {
+        output.writeInt(change.target());
+        output.writeInt(change.value());
+        output.writeDouble(change.increment());
+      }
+    }
+  }
+
+  private static @Nullable FirstRun readFirstRun(ByteReader input) {
+    if (!input.readBoolean()) {
+      return null;
+    }
+    return new FirstRun(
+        input.readLong(),
+        input.readInt(),
+        input.readBoolean()
+            ? Stream.generate(
+                    () -> new FirstRun.Change(input.readInt(), input.readInt(), input.readDouble()))
+                .limit(input.readLength())
+                .toList()
+            : null);
   }
 
   private static StepInput readRerun(ByteReader input, int type) {
@@ -216,7 +252,8 @@ public final class LogEntryCodec {
       skippedTries.put(
           input.readInt(), new StepInput.SkippedTry(input.readString(), FAILURE_CODEC.read(input)));
     }
-    return new StepInput.Rerun(original, failure, segmentIds, caughtValues, error, skippedTries);
+    return new StepInput.Rerun(
+        original, failure, segmentIds, caughtValues, error, skippedTries, readFirstRun(input));
   }
 
   private static StepInput readInput(ByteReader input) {
@@ -232,7 +269,7 @@ public final class LogEntryCodec {
       case RESOLVE -> new StepInput.Resolve(input.readInt(), input.readBytes());
       case REJECT -> new StepInput.Reject(input.readInt(), FAILURE_CODEC.read(input));
       case PLAN -> new StepInput.Plan(input.readInt());
-      case CANCEL -> new StepInput.Cancel(FAILURE_CODEC.read(input));
+      case CANCEL -> new StepInput.Cancel(FAILURE_CODEC.read(input), readFirstRun(input));
       case COMMIT -> new StepInput.Commit(input.readInt());
       default -> throw new DecodingException("Unknown step input type " + type);
     };

@@ -9,6 +9,13 @@ import org.jspecify.annotations.Nullable;
 public sealed interface StepInput {
   StepInput START = new Start();
 
+  static @Nullable FirstRun findFirstRun(StepInput input) {
+    if (input instanceof Rerun rerun) {
+      return rerun.firstRun();
+    }
+    return input instanceof Cancel cancel ? cancel.firstRun() : null;
+  }
+
   record Start() implements StepInput {}
 
   record Resolve(int operationIndex, byte[] result) implements StepInput {}
@@ -27,6 +34,7 @@ public sealed interface StepInput {
    * @param continuedError null if the step ends with {@code failure}
    * @param skippedTries by number; see {@code TryTracker}. If there is one, {@code segmentIds} may
    *     be empty
+   * @param firstRun null unless a call of the handler has succeeded
    */
   record Rerun(
       StepInput input,
@@ -34,7 +42,8 @@ public sealed interface StepInput {
       List<Long> segmentIds,
       Map<Integer, String> caughtValues,
       @Nullable ContinuedError continuedError,
-      Map<Integer, SkippedTry> skippedTries)
+      Map<Integer, SkippedTry> skippedTries,
+      @Nullable FirstRun firstRun)
       implements StepInput {}
 
   /**
@@ -52,6 +61,9 @@ public sealed interface StepInput {
     return input instanceof Rerun rerun ? rerun.input() : input;
   }
 
-  /** Runs each open {@code finally}, and ends the handler with {@code failure}. */
-  record Cancel(Failure failure) implements StepInput {}
+  /**
+   * Runs each open {@code finally}, and ends the handler with {@code failure}. {@code firstRun} is
+   * as in a {@link Rerun} if this replaces a step, and otherwise null.
+   */
+  record Cancel(Failure failure, @Nullable FirstRun firstRun) implements StepInput {}
 }

@@ -2,6 +2,7 @@ package dev.leasehold.script.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What one transaction did to one node: enough to undo it, and to encode its final effect. */
@@ -17,6 +18,11 @@ abstract class Change {
   abstract Node getNode();
 
   abstract void undo();
+
+  /** Visits the written keys, or null if the node has no keys. */
+  void forEachKey(Consumer<@Nullable String> visitor) {
+    visitor.accept(null);
+  }
 
   /**
    * Converts the written values in place, writes the operations, and records each removed and added

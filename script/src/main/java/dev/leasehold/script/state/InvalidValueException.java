@@ -28,7 +28,7 @@ public final class InvalidValueException extends RuntimeException {
     return prependPath(formatEntry(key, index));
   }
 
-  static String formatEntry(@Nullable String key, int index) {
+  public static String formatEntry(@Nullable String key, int index) {
     if (key == null) {
       return "[" + index + "]";
     }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.leasehold.protocol.codec.DecodingException;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,7 +90,7 @@ public final class ObjectNode extends Node {
 
   /** Replaces the value in a slot that is not deleted. */
   public void setSlot(Transaction transaction, int slot, Object value) {
-    saveSlot(transaction, slot);
+    saveSlot(transaction, slot, value);
     storeValue(slot, value);
   }
 
@@ -113,6 +114,7 @@ public final class ObjectNode extends Node {
       setSlot(transaction, slot, value);
       return;
     }
+    transaction.reportWrite(this, key, value);
     transaction.beginChange(this);
     prepareKeyChange();
     slot = keys.getSlotCount();
@@ -126,14 +128,27 @@ public final class ObjectNode extends Node {
   public void delete(Transaction transaction, String key) {
     int slot = keys.findSlot(key);
     if (slot >= 0 && values[slot] != null) {
-      saveSlot(transaction, slot);
+      saveSlot(transaction, slot, null);
       prepareKeyChange();
       values[slot] = null;
       keys.deletedCount++;
     }
   }
 
-  private void saveSlot(Transaction transaction, int slot) {
+  /** Like {@link #put}, but a key that {@code transaction} has deleted keeps its position. */
+  public void restoreEntry(Transaction transaction, String key, Object value) {
+    int slot = keys.findSlot(key);
+    if (slot >= 0 && values[slot] == null) {
+      values[slot] = value;
+      keys.deletedCount--;
+    }
+    put(transaction, key, value);
+  }
+
+  private void saveSlot(Transaction transaction, int slot, @Nullable Object value) {
+    if (transaction.listener != null) {
+      transaction.reportWrite(this, keys.getKey(slot), value);
+    }
     if (transaction.beginChange(this) instanceof ObjectChange change) {
       change.saveSlot(slot);
     }
@@ -251,6 +266,16 @@ public final class ObjectNode extends Node {
     @Override
     Node getNode() {
       return ObjectNode.this;
+    }
+
+    @Override
+    void forEachKey(Consumer<@Nullable String> visitor) {
+      for (SavedSlot saved = savedSlots; saved != null; saved = saved.next) {
+        visitor.accept(keys.getKey(saved.slot));
+      }
+      for (int slot = originalSlotCount; slot < keys.getSlotCount(); slot++) {
+        visitor.accept(keys.getKey(slot));
+      }
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,7 @@ public final class SortedMapNode extends Node {
    */
   public boolean put(Transaction transaction, String key, @Nullable Object value) {
     Transaction.reserveStack();
+    transaction.reportWrite(this, key, value);
     Object original = entries.get(key);
     if (transaction.beginChange(this) instanceof MapChange change
         && !change.originals.containsKey(key)) {
@@ -134,6 +136,11 @@ public final class SortedMapNode extends Node {
     @Override
     Node getNode() {
       return SortedMapNode.this;
+    }
+
+    @Override
+    void forEachKey(Consumer<@Nullable String> visitor) {
+      originals.keySet().forEach(visitor);
     }
 
     @Override

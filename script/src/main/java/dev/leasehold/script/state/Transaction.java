@@ -3,6 +3,7 @@ package dev.leasehold.script.state;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ public final class Transaction {
   private List<Change> changes = NO_CHANGED_NODES;
   private final Linker linker = new Linker();
   private int insertedCount;
+  public @Nullable WriteListener listener;
 
   public Transaction(StateTree tree) {
     this.tree = tree;
@@ -43,6 +45,28 @@ public final class Transaction {
 
   private static int descendStack(int frameCount) {
     return frameCount == 0 ? 0 : descendStack(frameCount - 1) + 1;
+  }
+
+  void reportWrite(Node node, @Nullable String key, @Nullable Object value) {
+    if (listener != null) {
+      listener.onWrite(node, key, value);
+    }
+  }
+
+  /** Visits the written entries of saved nodes. The key is null for an array or byte array. */
+  public void forEachWrittenKey(BiConsumer<Node, @Nullable String> visitor) {
+    for (Change change : changes) {
+      change.forEachKey(key -> visitor.accept(change.getNode(), key));
+    }
+  }
+
+  /** Restores one saved node. Requires that the transaction is not prepared. */
+  public void undoChange(Node node) {
+    Change change = beginChange(node);
+    if (change != null) {
+      change.undo();
+      changes.set(node.changeIndex, node.createChange());
+    }
   }
 
   /** Must precede each modification of {@code node}. Returns null if the node is not saved. */

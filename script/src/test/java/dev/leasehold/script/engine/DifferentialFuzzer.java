@@ -147,16 +147,23 @@ public final class DifferentialFuzzer implements AutoCloseable {
     totals.failedMethodCount.addAndGet(
         Collections.frequency(List.of(expected.split(" ")), "failed"));
     for (Map.Entry<String, TestObject> variant : variants.entrySet()) {
-      List<StepResult> replies =
-          METHODS.stream()
-              .flatMap(name -> Stream.of(name + seed, "showState"))
-              .map(method -> variant.getValue().run(HandlerKind.METHOD, method, "{}"))
-              .toList();
+      List<StepResult> replies = new ArrayList<>();
+      int unfilteredCount = 0;
+      for (String method :
+          METHODS.stream().flatMap(name -> Stream.of(name + seed, "showState")).toList()) {
+        // The reference lacks CleanupFilter.
+        if (variant.getValue().listAmbiguousCleanups().stream()
+            .noneMatch(report -> report.contains("withheld "))) {
+          unfilteredCount++;
+        }
+        replies.add(variant.getValue().run(HandlerKind.METHOD, method, "{}"));
+      }
       String actual =
           replies.stream().map(DifferentialFuzzer::formatReply).collect(Collectors.joining(" "));
       int index = Arrays.mismatch(expected.toCharArray(), actual.toCharArray());
       int comparableLength =
           replies.stream()
+              .limit(unfilteredCount)
               .takeWhile(reply -> !concernsRemovedContainer(reply))
               .mapToInt(reply -> formatReply(reply).length() + 1)
               .sum();

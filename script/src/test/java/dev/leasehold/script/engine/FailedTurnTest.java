@@ -62,6 +62,7 @@ class FailedTurnTest {
           mintInParallelTries       | 0  | 1
           awaitLocalValueInFinally  | 0  | 'callback','finally'
           failOneBranch             | 0  | 'finally','sibling'
+          refundAfterSleep          | 5  | ""
           """)
   void savesOnlyCleanup(String method, long expectedBalance, String expectedEntries) {
     Failure failure = object.run(HandlerKind.METHOD, method, "{}").failure();
@@ -69,6 +70,72 @@ class FailedTurnTest {
     assertThat(object.getState()).isEqualTo("{'entries':[" + expectedEntries + "]}");
     assertThat(object.host.balance).isEqualTo(expectedBalance);
     assertThat(object.host.logLines).isEmpty();
+    assertThat(object.listAmbiguousCleanups())
+        .hasSize(method.equals("catchAfterAwaitingFinally") ? 1 : 0);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "refundDelivery, withheld mint gold 5",
+    "refundByCall, withheld create voucher/1",
+    "refundAfterAwait, withheld send [bank/1] refund {\"gold\":5}",
+    "refundAfterInvalidState, withheld state.account.items.length += 1 [\"sword\"]",
+    "refundBeforeRefusal, withheld state.account.gold += 5",
+    "refundUnderStateFlag, withheld state.account.debt = undefined"
+  })
+  void withholdsRefundOfSuccessfulCall(String method, String expectedReport) {
+    object.call("openAccount");
+    String expectedState = object.getState().replace("'entries':[]", "'entries':['finally']");
+    object.callExpectingFailure(method);
+    object.reload();
+    assertThat(object.getState()).isEqualTo(expectedState);
+    assertThat(object.host.balance).isZero();
+    assertThat(object.host.effects).isEmpty();
+    assertThat(object.listAmbiguousCleanups()).singleElement().asString().contains(expectedReport);
+  }
+
+  @Test
+  void limitsRefundToAmountOfFirstRun() {
+    object.call("openAccount");
+    object.callExpectingFailure("refundRemainder");
+    assertThat(object.getState()).contains("'gold':12");
+    assertThat(object.host.balance).isEqualTo(2);
+    assertThat(object.listAmbiguousCleanups())
+        .singleElement()
+        .asString()
+        .contains("mint gold 3", "gold += 3");
+  }
+
+  @Test
+  void savesRefundThatBothRunsMake() {
+    object.call("openAccount");
+    object.callExpectingFailure("refundUnconditionally");
+    assertThat(object.getState()).contains("'gold':15,'items':['sword']", "'voucher'", "'time'");
+    assertThat(object.host.balance).isEqualTo(5);
+    assertThat(object.host.effects).hasSize(1);
+    assertThat(object.listAmbiguousCleanups()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "sendFlag, saved with other arguments: send [bank/1] settle",
+    "refundAfterRecovery, earlier local variables",
+    "awaitForever, not compared: state.entries"
+  })
+  void reportsDifferenceThatCannotBeWithheld(String method, String expectedReport) {
+    object.run(HandlerKind.METHOD, method, "{}");
+    assertThat(object.listAmbiguousCleanups()).singleElement().asString().contains(expectedReport);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void undoesMintBeforeOrdinaryErrorWhenAwaitingCatchRethrows(boolean isFirstTurn) {
+    StepResult result =
+        object.run(
+            HandlerKind.METHOD, "mintBeforeRethrowingCatch", "{'isFirstTurn':" + isFirstTurn + "}");
+    assertThat(result.failure().message()).contains("sword");
+    assertThat(object.getState()).isEqualTo("{'entries':['sword']}");
+    assertThat(object.host.balance).isZero();
   }
 
   @ParameterizedTest

@@ -30,6 +30,7 @@ final class TestObject {
   final TestHost host = new TestHost();
   final List<byte[]> sections = new ArrayList<>();
   ScriptInstance instance = ScriptInstance.createEmpty(OBJECT_ID);
+  final List<Failure> unhandledFailures = new ArrayList<>();
   int lastDeltaBytes;
   private final ReloadMode mode;
   private LoadedRelease release;
@@ -138,6 +139,13 @@ final class TestObject {
     return finishStep(instance.reject(operation.handlerId(), operation.index(), failure, host));
   }
 
+  List<String> listAmbiguousCleanups() {
+    return unhandledFailures.stream()
+        .filter(failure -> StepResult.AMBIGUOUS_CLEANUP_REASON.equals(failure.reason()))
+        .map(Failure::message)
+        .toList();
+  }
+
   /** Returns the state as JSON, with single quotes. */
   String getState() {
     return new String(instance.getStateJson(), UTF_8).replace('"', '\'');
@@ -154,6 +162,9 @@ final class TestObject {
   }
 
   <T> T saveStep(T result) {
+    if (result instanceof StepResult step && step.unhandledFailure() != null) {
+      unhandledFailures.add(step.unhandledFailure());
+    }
     lastDeltaBytes = 0;
     if (instance.hasDelta()) {
       ByteWriter delta = new ByteWriter();

@@ -1,4 +1,4 @@
-import { defineObject, refuse } from "leasehold";
+import { defineObject, refuse, SortedMap } from "leasehold";
 
 class SoldOutError extends Error {
   price = 3;
@@ -18,6 +18,30 @@ async function runWithFinally(ctx, action) {
   } finally {
     record(ctx, "finally");
   }
+}
+
+/** Delivers, makes a change and fails. */
+async function deliverAndFail(ctx, cleanUp, fail = () => refuse("no")) {
+  let isDelivered = false;
+  try {
+    await wait(ctx);
+    isDelivered = true;
+    mint(ctx, 1);
+    fail();
+  } finally {
+    await cleanUp(isDelivered);
+    record(ctx, "finally");
+  }
+}
+function refund(ctx) {
+  const { account } = ctx.state;
+  mint(ctx);
+  account.gold += 5;
+  account.voucher = { gold: 5 };
+  delete account.debt;
+  account.items.push("sword");
+  account.orders.set("sword", 1);
+  ctx.send("bank/1", "refund", { gold: 5 });
 }
 
 export default defineObject({
@@ -193,6 +217,99 @@ export default defineObject({
       runWithFinally(ctx, () =>
         Promise.all([wait(ctx).then(() => mintAndRefuse(ctx)), wait(ctx).then(() => record(ctx, "sibling"))]),
       ),
+
+    openAccount: (ctx) => void (ctx.state.account = { gold: 10, debt: 1, items: [], orders: new SortedMap() }),
+    refundDelivery: (ctx) => deliverAndFail(ctx, (isDelivered) => isDelivered || refund(ctx)),
+    refundByCall: (ctx) => deliverAndFail(ctx, (isDelivered) => isDelivered || ctx.create("voucher/1")),
+    refundAfterAwait: (ctx) =>
+      deliverAndFail(ctx, async (isDelivered) => {
+        await wait(ctx);
+        if (!isDelivered) refund(ctx);
+        await wait(ctx);
+      }),
+    refundAfterInvalidState: (ctx) =>
+      deliverAndFail(
+        ctx,
+        (isDelivered) => isDelivered || refund(ctx),
+        () => (ctx.state.account.gold = NaN),
+      ),
+    async refundBeforeRefusal(ctx) {
+      let isDelivered = false;
+      try {
+        await wait(ctx);
+        ctx.state.account.gold += 5;
+        isDelivered = true;
+      } finally {
+        if (!isDelivered) refund(ctx);
+        record(ctx, "finally");
+      }
+      refuse("no");
+    },
+    async refundUnderStateFlag(ctx) {
+      try {
+        await wait(ctx);
+        ctx.state.isDelivered = true;
+        refuse("no");
+      } catch (error) {
+        if (!ctx.state.isDelivered) refund(ctx);
+        record(ctx, "finally");
+        throw error;
+      }
+    },
+    refundRemainder: (ctx) =>
+      deliverAndFail(ctx, (isDelivered) => {
+        mint(ctx, isDelivered ? 2 : 5);
+        ctx.state.account.gold += isDelivered ? 2 : 5;
+      }),
+    sendFlag: (ctx) => deliverAndFail(ctx, (isDelivered) => ctx.send("bank/1", "settle", { isDelivered })),
+    refundUnconditionally: (ctx) =>
+      deliverAndFail(
+        ctx,
+        () => {
+          refund(ctx);
+          ctx.state.time = Date.now();
+        },
+        () => {
+          ctx.state.account.gold += 100;
+          delete ctx.state.account.debt;
+          ctx.state.account.items = ["shield"];
+          refuse("no");
+        },
+      ),
+    async refundAfterSleep(ctx) {
+      let isDelivered = false;
+      try {
+        await ctx.sleep(1);
+        record(ctx, "sword");
+        isDelivered = true;
+        refuse("no");
+      } finally {
+        if (!isDelivered) mint(ctx);
+      }
+    },
+    async refundAfterRecovery(ctx) {
+      let isDelivered = false;
+      try {
+        await wait(ctx);
+        isDelivered = true;
+        mintAndRefuse(ctx);
+      } catch {
+        await wait(ctx);
+      }
+      if (!isDelivered) mint(ctx);
+    },
+    async mintBeforeRethrowingCatch(ctx, { isFirstTurn }) {
+      try {
+        if (!isFirstTurn) await wait(ctx);
+        mint(ctx);
+        throw new SoldOutError("sword");
+      } catch (error) {
+        const { message } = error;
+        await wait(ctx);
+        record(ctx, message);
+        throw error;
+      }
+    },
 
     leaveInvalidState: (ctx) => runWithFinally(ctx, () => wait(ctx).then(() => record(ctx, NaN))),
     awaitForever: (ctx) => runWithFinally(ctx, () => wait(ctx).then(() => new Promise(() => {}))),

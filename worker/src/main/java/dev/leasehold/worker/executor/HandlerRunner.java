@@ -513,11 +513,13 @@ final class HandlerRunner {
           handler.method(),
           "null".getBytes(UTF_8),
           handler.chain().callId(),
-          new Failure(
-              ErrorCode.SCRIPT_ERROR,
-              "Unhandled after the handler had returned: " + failure.message(),
-              UNHANDLED_REASON,
-              failure.details()),
+          StepResult.AMBIGUOUS_CLEANUP_REASON.equals(failure.reason())
+              ? failure
+              : new Failure(
+                  ErrorCode.SCRIPT_ERROR,
+                  "Unhandled after the handler had returned: " + failure.message(),
+                  UNHANDLED_REASON,
+                  failure.details()),
           /* isHook= */ false);
     }
   }

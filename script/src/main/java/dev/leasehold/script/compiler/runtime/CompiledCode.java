@@ -55,9 +55,9 @@ public abstract class CompiledCode extends FunctionCode {
     return realm.cleanups.createCleanup(true);
   }
 
-  public final void beginTry(Cleanup cleanup, Object hasAwaitingCleanup) {
+  public final void beginTry(Cleanup cleanup, Object hasAwaitingCleanup, Object alwaysThrows) {
     if ((Boolean) hasAwaitingCleanup) {
-      realm.cleanups.tries.beginTry(cleanup);
+      realm.cleanups.tries.beginTry(cleanup, (Boolean) alwaysThrows);
     }
   }
 
