@@ -70,6 +70,7 @@ class ScriptedServerTest {
     "outcome_unknown, unavailable, outcome_unknown",
     "outcome_unknown, unauthenticated, outcome_unknown",
     "'', call_id_expired, outcome_unknown",
+    "outcome_unknown, not_found, outcome_unknown",
     "outcome_unknown, refused, refused",
     "overloaded, call_id_expired, call_id_expired"
   })
