@@ -96,15 +96,33 @@ No rule is right for both programs, so the chosen one does not refund on its own
 operation other than a sleep has succeeded. It filters single changes, because dropping the block would leave `isBusy` set in
 `finally { isBusy = false; if (!isDelivered) refund() }`.
 
-- Other data for the same target is saved and reported. Withholding it would lose an unconditional refund whose message contains
-  a random ID or an undone value. So `send(bank, "settle", { isDelivered })` can still cause a refund, with a dead letter.
 - For `finally { await unlock(); if (!isDelivered) refund() }`, the first run continues with `undefined` as each response. That
   run is undone anyway. Later turns are filtered only if the two runs' local variables differ, since real responses can select other branches.
-- Invented responses cannot show whether a `catch` recovers, so that case is only reported.
 - Moving added keys into their nodes at a cleanup's entry would have simplified recording. It changes the order of the delta, which an
   untraced replay must repeat.
 
-Recording also runs in a successful turn whose cleanup follows a change. Its cost was not measured.
+The first version had two more exceptions, which saved a change and only reported it. Each allowed a false refund, so a review removed them:
+
+| Exception | Its reason | Now | Price |
+|---|---|---|---|
+| Other data for the same target, as in `send(bank, "settle", { isDelivered })` | An unconditional message can contain a random ID or an undone value | Withheld | Such a message waits for an operator |
+| A `catch` that may recover after an `await` | Invented responses cannot show whether it recovers | The first run continues through the recovery, for up to 1,000 operations or 16 MiB of allocation | If the undone code had set an outer variable, a handler that depends on real responses fails |
+
+Undoing nothing before such a `catch` would be plain JavaScript, but `catch (e) { await log(); refuse("other") }` would again answer 409 and keep a mint.
+A turn that the runtime ends has no first run of its `finally`. Withholding everything there would leave `isBusy` set, so it is treated as a cancellation, with a report.
+
+The review also found four defects, which now have tests: retrying the dead letter ran the method again with `null` arguments; a withheld call in the `finally` after
+invalid state completed its operation twice; an array accepted any elements if there were fewer than in the first run; and a later turn could add
+the allowed amount again.
+
+Recording also runs in a successful turn whose cleanup follows a change. Thread CPU and allocation of a handler with one call, including the
+test's host, in three rounds of 100,000 on 2 shared cores. The times are too noisy to show a difference:
+
+| After the call | Before | With recording |
+|---|---|---|
+| A change | 0.98 to 1.07 µs; 3,012 bytes | 1.07 to 1.99 µs; 3,046 bytes |
+| A change in a `try` whose `catch` does not run | 1.07 to 1.53 µs; 3,564 bytes | 1.16 to 2.47 µs; 3,620 bytes |
+| A change, and another in `finally` | 1.86 to 3.37 µs; 3,941 bytes | 2.08 to 3.40 µs; 4,877 bytes |
 
 ## Values from mutable modules
 
@@ -124,3 +142,9 @@ The bound is now 1,000,000, and a turn that exceeds it fails.
 The Node.js reference runs a handler again from its start and unwinds the failed turn. 750 programs gave no difference, nor did
 500 from a grammar with four times as many cleanups, in which 311 of 1,000 methods fail. The programs have an effect after each
 `await` and `try`, so `FailedTurnTest` covers the other starting points of unwinding.
+
+The reference does not withhold changes. At first the fuzzer stopped comparing with it after a withheld change, which also hid any other difference
+in the rest of that program. Such a program now runs once more with `ctx.sleep` for each call, to which the filter does not apply, and must equal Node.js in full.
+
+None of 1,000 programs had a withheld change, so the grammar got a `finally` that tests a flag; then 141 of 1,500 had one. One program differed, through a
+defect of the reference, which replaced the error that continues after an awaiting `finally`.

@@ -49,6 +49,18 @@ export default defineObject({
         ctx.state.entries.push("finally");
       }
     },
+    async refuseAfterDelivery(ctx) {
+      let isDelivered = false;
+      try {
+        await ctx.call("actor/b", "append", { entry: "sword" });
+        isDelivered = true;
+        ctx.state.entries.push("undone");
+        refuse("requested");
+      } finally {
+        if (!isDelivered) ctx.balances.mint("gold", 5);
+        ctx.state.entries.push("finally");
+      }
+    },
     rejectAfterReply(ctx) {
       const sleep = ctx.sleep(10);
       sleep.then(() => ctx.state.entries.push("sibling"));

@@ -1,7 +1,5 @@
 package dev.leasehold.script.engine;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.StepResult;
@@ -18,10 +16,11 @@ import dev.leasehold.script.state.SortedMapNode;
 import dev.leasehold.script.state.Transaction;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,17 +30,28 @@ import org.jspecify.annotations.Nullable;
  */
 final class CleanupFilter extends CleanupRecorder {
   /** The changes of a first run that no step has repeated yet, by target. */
-  record Allowance(Map<Integer, List<Change>> changes) {
-    static Allowance create(List<Change> firstChanges) {
-      Allowance allowance = new Allowance(new HashMap<>());
-      firstChanges.forEach(change -> allowance.getChanges(change.target()).add(change));
-      return allowance;
+  static final class Allowance {
+    private final Map<Integer, List<Change>> changes = new HashMap<>();
+
+    /** Whether this step or an earlier one has exceeded it. */
+    private boolean isExceeded;
+
+    private Allowance(List<Change> firstChanges) {
+      firstChanges.forEach(change -> getChanges(change.target()).add(change));
+    }
+
+    private Allowance(Allowance original) {
+      this(original.changes.values().stream().flatMap(List::stream).toList());
+      isExceeded = original.isExceeded;
     }
 
     private List<Change> getChanges(int target) {
       return changes.computeIfAbsent(target, _ -> new ArrayList<>(1));
     }
   }
+
+  /** A cleanup may poll until it gets a real response. */
+  static final int MAX_SKIPPED_OPERATIONS = 1000;
 
   private static final int MAX_FINDING_COUNT = 32;
   private static final int MAX_FINDING_LENGTH = 1024;
@@ -51,11 +61,14 @@ final class CleanupFilter extends CleanupRecorder {
 
   private final Transaction transaction;
 
-  /** Null if the first run is incomplete. Nothing is withheld then. */
+  /** Null if the first run ended before its cleanups. Changes are only reported then. */
   private final @Nullable Allowance allowance;
 
   private final List<String> findings = new ArrayList<>();
-  private boolean hasExchange;
+  private int skippedOperationCount;
+
+  /** Whether the handler's local variables differ from those of the first run. */
+  private boolean hasOtherLocals = true;
 
   private CleanupFilter(Step step, Transaction transaction, @Nullable Allowance allowance) {
     super(step, transaction);
@@ -73,10 +86,9 @@ final class CleanupFilter extends CleanupRecorder {
     }
     if (allowance != null) {
       // An undone step must leave the allowance as replay will find it.
-      allowance =
-          Allowance.create(allowance.changes.values().stream().flatMap(List::stream).toList());
+      allowance = new Allowance(allowance);
     } else if (firstRun != null && firstRun.changes() != null) {
-      allowance = Allowance.create(firstRun.changes());
+      allowance = new Allowance(firstRun.changes());
     }
     if (firstRun != null) {
       step.hostAccess.setTimeMillis(firstRun.timeMillis());
@@ -99,44 +111,49 @@ final class CleanupFilter extends CleanupRecorder {
     long granted = Math.clamp(difference, Math.min(0, limit), Math.max(0, limit));
     allowed.add(new Change(name.hashCode(), 0, (double) (limit - granted)));
     if (granted != difference) {
-      addFinding("withheld " + name + " " + Math.abs(difference - granted));
+      addFinding(name + " " + Math.abs(difference - granted));
     }
     return granted;
   }
 
   /** Follows the step's jobs. A withheld operation resolves to {@code undefined} at once. */
   void filterEffects() {
+    if (step.input instanceof StepInput.Rerun rerun && rerun.firstRun() != null) {
+      // The result is logged, because compiled and interpreted code have different checksums.
+      int firstChecksum = rerun.firstRun().localsChecksum();
+      hasOtherLocals =
+          step.hostAccess.observeNumber(_ -> step.hashWaitingLocals() == firstChecksum ? 0 : 1)
+              == 1;
+    }
     while (allowance != null && !operationIndexes.isEmpty()) {
-      Map<Integer, EffectDescription> unmatched = new LinkedHashMap<>();
-      for (int effectIndex : operationIndexes.keySet()) {
-        EffectDescription effect = step.hostAccess.describeEffect(effectIndex);
-        int target = effect.target().hashCode();
-        if (allowance
-            .getChanges(target)
-            .remove(new Change(target, effect.arguments().hashCode(), 0))) {
-          hasExchange |= effect.isExchange();
-        } else if (!effect.isBalanceChange()) {
-          unmatched.put(effectIndex, effect);
-        }
+      for (var entry : operationIndexes.entrySet()) {
+        filterEffect(entry.getKey(), entry.getValue(), allowance);
       }
-      unmatched.forEach(this::filterUnmatchedEffect);
       operationIndexes.clear();
       step.release.promises.runJobs();
     }
   }
 
-  private void filterUnmatchedEffect(int effectIndex, EffectDescription effect) {
-    String text = effect.target() + " " + effect.arguments();
-    List<Change> allowed = requireNonNull(allowance).getChanges(effect.target().hashCode());
-    if (!allowed.isEmpty()) {
-      allowed.removeFirst();
-      addFinding("saved with other arguments: " + text);
+  private void filterEffect(int effectIndex, int operationIndex, Allowance limits) {
+    EffectDescription effect = step.hostAccess.describeEffect(effectIndex);
+    int target = effect.target().hashCode();
+    // The legs of an exchange are computed later, from the local variables.
+    if (effect.isBalanceChange()
+        || (limits.getChanges(target).remove(new Change(target, effect.arguments().hashCode(), 0))
+            && !(effect.isExchange() && hasOtherLocals))) {
       return;
     }
-    addFinding("withheld " + text);
+    addFinding(effect.target() + " " + effect.arguments());
     step.hostAccess.discardEffect(effectIndex);
-    if (effect.beginsOperation()) {
-      step.skipOperation(requireNonNull(operationIndexes.get(effectIndex)));
+    // A cancellation has already rejected the operation.
+    if (effect.beginsOperation() && step.continuation.findOperation(operationIndex) != null) {
+      if (++skippedOperationCount > MAX_SKIPPED_OPERATIONS) {
+        throw new InvalidValueException(
+            "The cleanups of a failed turn began over "
+                + MAX_SKIPPED_OPERATIONS
+                + " operations that were withheld");
+      }
+      step.skipOperation(operationIndex);
     }
   }
 
@@ -162,28 +179,33 @@ final class CleanupFilter extends CleanupRecorder {
         write.elements.isEmpty()
             && limits.getChanges(hashFinalLocation(location)).stream()
                 .anyMatch(change -> change.value() == hashValue(write.value));
-    int valueHash = hashWrite(location, write);
-    if (hasFinalValue
-        || allowed.stream()
-            .anyMatch(
-                change ->
-                    change.value() == valueHash
-                        && (key != null || change.increment() == write.increment))) {
+    if (hasFinalValue) {
       return;
     }
+    Set<Integer> valueHashes = allowed.stream().map(Change::value).collect(Collectors.toSet());
+    int valueHash = hashValue(write.value);
     double limit = allowed.stream().mapToDouble(Change::increment).filter(Double::isFinite).sum();
-    double excess =
-        write.increment - Math.clamp(write.increment, Math.min(0, limit), Math.max(0, limit));
+    double granted = Math.clamp(write.increment, Math.min(0, limit), Math.max(0, limit));
+    double excess = write.increment - granted;
     boolean isExcessive = Math.abs(excess) > INCREMENT_TOLERANCE;
-    if (allowed.isEmpty() || (isExcessive && key == null)) {
-      addWriteFinding("withheld ", location, write, write.increment);
+    boolean isAllowed =
+        key == null
+            ? !isExcessive
+                && write.elements.stream().map(this::hashValue).allMatch(valueHashes::contains)
+            : write.value instanceof Number || valueHashes.contains(valueHash);
+    if (allowed.isEmpty() || !isAllowed) {
+      addWriteFinding(location, write, write.increment);
       restoreValue(location, write.originalValue);
-    } else if (isExcessive && location.readValue() instanceof Number number) {
-      addWriteFinding("withheld ", location, write, excess);
-      restoreValue(location, Numbers.boxNumber(number.doubleValue() - excess));
-    } else if (key == null ? write.increment == limit : !(write.value instanceof Number)) {
-      addWriteFinding("saved with another value: ", location, write, write.increment);
+      return;
     }
+    if (isExcessive
+        && !valueHashes.contains(valueHash)
+        && location.readValue() instanceof Number number) {
+      addWriteFinding(location, write, excess);
+      restoreValue(location, Numbers.boxNumber(number.doubleValue() - excess));
+    }
+    // A later step must not add the same amount again.
+    allowed.add(new Change(allowed.getFirst().target(), allowed.getFirst().value(), -granted));
   }
 
   private void restoreValue(Location location, @Nullable Object value) {
@@ -204,52 +226,49 @@ final class CleanupFilter extends CleanupRecorder {
    * Returns the report of all differences, or null if there is none.
    */
   @Nullable Failure finishStep() {
-    FirstRun firstRun = StepInput.findFirstRun(step.input);
-    if (step.input instanceof StepInput.Cancel) {
-      if (allowance == null) {
-        reportUncomparedChanges();
+    if (allowance == null) {
+      reportUncomparedChanges();
+    } else {
+      filterWrites();
+      allowance.isExceeded |= !findings.isEmpty();
+      if (hasOtherLocals || allowance.isExceeded) {
+        step.listNewOperations().forEach(operation -> operation.allowance = allowance);
       }
-    } else if (firstRun == null || hasOtherLocals(firstRun)) {
-      if (allowance == null || hasExchange) {
-        addFinding("not compared: a cleanup continued with the earlier local variables");
-      }
-      step.listNewOperations().forEach(operation -> operation.allowance = allowance);
     }
-    filterWrites();
-    return createReport();
+    if (findings.isEmpty()) {
+      return null;
+    }
+    return createFailure(
+        step,
+        (allowance == null
+                ? "Check whether that call required these changes, which were saved: "
+                : "Check whether that call requires these changes, which were withheld: ")
+            + String.join("; ", findings)
+            + (findings.size() == MAX_FINDING_COUNT ? "; ..." : ""));
   }
 
-  /** The result is logged, because compiled and interpreted code have different checksums. */
-  private boolean hasOtherLocals(FirstRun firstRun) {
-    return step.hostAccess.observeNumber(
-            _ -> step.hashWaitingLocals() == firstRun.localsChecksum() ? 0 : 1)
-        == 1;
+  /** Follows {@link #finishStep}, and includes the handler's earlier steps. */
+  boolean hasWithheldChange() {
+    return allowance != null && allowance.isExceeded;
   }
 
   private void reportUncomparedChanges() {
-    state.writes.forEach(
-        (location, write) -> addWriteFinding("not compared: ", location, write, write.increment));
-    balanceChanges.forEach(
-        (name, sum) -> addFinding("not compared: " + name + " " + Math.abs(sum)));
+    state.writes.forEach((location, write) -> addWriteFinding(location, write, write.increment));
+    balanceChanges.forEach((name, sum) -> addFinding(name + " " + Math.abs(sum)));
     for (int effectIndex : operationIndexes.keySet()) {
       EffectDescription effect = step.hostAccess.describeEffect(effectIndex);
       if (!effect.isBalanceChange()) {
-        addFinding("not compared: " + effect.target() + " " + effect.arguments());
+        addFinding(effect.target() + " " + effect.arguments());
       }
     }
   }
 
-  private @Nullable Failure createReport() {
-    return findings.isEmpty()
-        ? null
-        : new Failure(
-            ErrorCode.SCRIPT_ERROR,
-            "A turn failed after a call had succeeded. Check whether its cleanups must compensate for that call: "
-                + String.join("; ", findings)
-                + (findings.size() == MAX_FINDING_COUNT ? "; ..." : "")
-                + step.describeLocation(),
-            StepResult.AMBIGUOUS_CLEANUP_REASON,
-            null);
+  static Failure createFailure(Step step, String consequence) {
+    return new Failure(
+        ErrorCode.SCRIPT_ERROR,
+        "A turn failed after a call had succeeded. " + consequence + step.describeLocation(),
+        StepResult.AMBIGUOUS_CLEANUP_REASON,
+        null);
   }
 
   /** Appends {@code other} to a result of {@link #finishStep}, or else returns {@code other}. */
@@ -266,13 +285,12 @@ final class CleanupFilter extends CleanupRecorder {
             other.details());
   }
 
-  private void addWriteFinding(String prefix, Location location, Write write, double increment) {
+  private void addWriteFinding(Location location, Write write, double increment) {
     // Finding a path takes linear time.
     if (findings.size() < MAX_FINDING_COUNT) {
       String key = location.key();
       addFinding(
-          prefix
-              + location.node().findPath().replaceFirst("^\\.", "")
+          location.node().findPath().replaceFirst("^\\.", "")
               + (key == null ? ".length" : InvalidValueException.formatEntry(key, 0))
               + (write.value instanceof Number
                   ? " += " + Numbers.boxNumber(increment)

@@ -3,7 +3,6 @@ package dev.leasehold.script.engine;
 import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.graal.WriteRecorder;
 import dev.leasehold.script.graal.WriteRecorder.Location;
-import dev.leasehold.script.graal.WriteRecorder.Write;
 import dev.leasehold.script.replay.FirstRun.Change;
 import dev.leasehold.script.state.Transaction;
 import java.util.ArrayList;
@@ -68,21 +67,22 @@ class CleanupRecorder {
     return difference;
   }
 
-  /** Returns null if there are too many. */
-  final @Nullable List<Change> listChanges() {
+  /** Returns an empty list, which allows no change, if there are too many. */
+  final List<Change> listChanges() {
     stopRecording();
     Map<Location, @Nullable Object> finalValues = state.listFinalValues();
-    if (state.writes.size() + finalValues.size() + operationIndexes.size() > MAX_CHANGE_COUNT) {
-      return null;
+    long writeCount =
+        state.writes.values().stream().mapToLong(write -> 1 + write.elements.size()).sum();
+    if (writeCount + finalValues.size() + operationIndexes.size() > MAX_CHANGE_COUNT) {
+      return List.of();
     }
     List<Change> changes = new ArrayList<>();
     state.writes.forEach(
-        (location, write) ->
-            changes.add(
-                new Change(
-                    hashLocation(location.node().getId(), location.key()),
-                    hashWrite(location, write),
-                    write.increment)));
+        (location, write) -> {
+          int target = hashLocation(location.node().getId(), location.key());
+          changes.add(new Change(target, hashValue(write.value), write.increment));
+          write.elements.forEach(element -> changes.add(new Change(target, hashValue(element), 0)));
+        });
     // A cleanup need not repeat what the failed code has done, such as deleting a key.
     finalValues.forEach(
         (location, value) -> {
@@ -108,12 +108,6 @@ class CleanupRecorder {
 
   static int hashFinalLocation(Location location) {
     return ~hashLocation(location.node().getId(), location.key());
-  }
-
-  final int hashWrite(Location location, Write write) {
-    return location.key() == null
-        ? step.release.hashValues(write.elements)
-        : hashValue(write.value);
   }
 
   final int hashValue(@Nullable Object value) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.graal.CleanupTracker;
-import dev.leasehold.script.graal.Promises;
 import dev.leasehold.script.graal.StepTrace;
 import dev.leasehold.script.graal.TryTracker;
 import dev.leasehold.script.graal.Values;
@@ -28,8 +27,8 @@ final class FailedSteps {
   /** Each such block takes a rerun of its own. */
   private static final int MAX_INTERLEAVED_TRIES = 64;
 
-  /** A cleanup may poll until it gets a real response. */
-  private static final int MAX_SKIPPED_OPERATIONS = 1000;
+  /** Keeps a handler that recovers in a loop far from the turn's limits. */
+  private static final long MAX_CONTINUATION_BYTES = 16 << 20;
 
   private FailedSteps() {}
 
@@ -56,15 +55,14 @@ final class FailedSteps {
               step,
               lateRejections.isEmpty() ? changes.subList(0, 1) : failedChanges,
               requireNonNull(step.failure),
-              null,
-              /* isFailureCertain= */ true);
+              null);
     }
     step.undo();
   }
 
   /**
    * A cleanup that awaits ends the step before its error has reached the caller. The changes that
-   * led to the error are undone, unless a {@code catch} has it and it is not a refusal.
+   * led to the error are undone, unless a {@code catch} can recover and it is not a refusal.
    */
   static void undoChangesBeforeSuspendedError(Step step) {
     Failures failures = step.release.failures;
@@ -78,8 +76,7 @@ final class FailedSteps {
                 error.segmentIds(),
                 failures.toFailure(step, value, value),
                 new StepInput.ContinuedError(
-                    error.cleanupDepth(), text.length() > MAX_CAUGHT_VALUES_LENGTH ? "" : text),
-                !error.canRecover());
+                    error.cleanupDepth(), text.length() > MAX_CAUGHT_VALUES_LENGTH ? "" : text));
         step.undo();
         return;
       }
@@ -141,8 +138,7 @@ final class FailedSteps {
       Step step,
       List<Long> segmentIds,
       Failure failure,
-      StepInput.@Nullable ContinuedError continuedError,
-      boolean isFailureCertain) {
+      StepInput.@Nullable ContinuedError continuedError) {
     StepInput input = step.input;
     List<Long> allSegmentIds = new ArrayList<>(segmentIds);
     // A rerun can take another path, because it sees another time and other random numbers.
@@ -158,39 +154,28 @@ final class FailedSteps {
       caughtValues.put(caught.getKey(), totalLength > MAX_CAUGHT_VALUES_LENGTH ? "" : text);
     }
     return new StepInput.Rerun(
-        input,
-        failure,
-        allSegmentIds,
-        caughtValues,
-        continuedError,
-        Map.of(),
-        summarizeRun(step, isFailureCertain));
+        input, failure, allSegmentIds, caughtValues, continuedError, Map.of(), summarizeRun(step));
   }
 
   /**
    * Must precede the undoing of {@code step}. Returns null if no call has succeeded, which a
    * cleanup could compensate for by mistake.
-   *
-   * @param isFailureCertain false if a cleanup that is waiting could recover
    */
-  static @Nullable FirstRun summarizeRun(Step step, boolean isFailureCertain) {
+  private static @Nullable FirstRun summarizeRun(Step step) {
     if (StepInput.findFirstRun(step.input) != null || !step.continuation.hasSuccessfulCall) {
       return StepInput.findFirstRun(step.input);
     }
     int checksum = step.hashWaitingLocals();
-    boolean isComplete = isFailureCertain && finishCleanups(step);
+    continueCleanups(step);
     return new FirstRun(
-        step.hostAccess.getTimeMillis(),
-        checksum,
-        isComplete ? step.getRecorder().listChanges() : null);
+        step.hostAccess.getTimeMillis(), checksum, step.getRecorder().listChanges());
   }
 
   /**
-   * Continues the waiting cleanups of a step that will be undone, with {@code undefined} as each
-   * response. Returns whether they have ended, and could not have recovered with other responses.
+   * Continues the waiting cleanups of a step that will be undone, and the code that follows them,
+   * with {@code undefined} as each response.
    */
-  private static boolean finishCleanups(Step step) {
-    CleanupTracker cleanups = step.release.realm.cleanups;
+  private static void continueCleanups(Step step) {
     Continuation continuation = step.continuation;
     CleanupRecorder recorder = step.getRecorder();
     // The operations of the failed code are undone, so their callbacks must not run.
@@ -198,18 +183,17 @@ final class FailedSteps {
         recorder.operationIndexes.values().stream()
             .findFirst()
             .orElse(continuation.operations.size());
-    long catchCount = cleanups.countRecoveringCatches();
+    long maxAllocatedBytes = step.getAllocatedBytes() + MAX_CONTINUATION_BYTES;
     recorder.recordAllCode();
     step.hostAccess.suppressOutput();
     for (int index = firstIndex; index < continuation.operations.size(); index++) {
-      if (index - firstIndex == MAX_SKIPPED_OPERATIONS) {
-        return false;
+      if (index - firstIndex == CleanupFilter.MAX_SKIPPED_OPERATIONS
+          || step.getAllocatedBytes() > maxAllocatedBytes) {
+        return;
       } else if (continuation.findOperation(index) != null) {
         step.skipOperation(index);
         step.release.promises.runJobs();
       }
     }
-    return cleanups.countRecoveringCatches() == catchCount
-        && (continuation.returnedValue == null || Promises.isRejected(continuation.returnedValue));
   }
 }

@@ -442,6 +442,11 @@ final class Step implements StepTrace.Observer {
     continuation.views.flush();
     if (recorder instanceof CleanupFilter filter) {
       unhandledFailure = CleanupFilter.mergeReport(filter.finishStep(), unhandledFailure);
+      if (result != null && filter.hasWithheldChange()) {
+        // The result could describe a change that was not saved.
+        result = null;
+        failure = CleanupFilter.createFailure(this, "The handler's changes are incomplete");
+      }
     }
     // No script code runs from here on, and the size limits bound the remaining work.
     release.endWatch();
@@ -495,7 +500,7 @@ final class Step implements StepTrace.Observer {
     }
   }
 
-  private long getAllocatedBytes() {
+  long getAllocatedBytes() {
     return release.getAllocatedBytes() - startAllocatedBytes;
   }
 

@@ -143,11 +143,6 @@ public final class CleanupTracker {
         .toList();
   }
 
-  /** Counts the entered cleanups of earlier steps after which the handler could continue. */
-  public long countRecoveringCatches() {
-    return enteredCatches.stream().filter(Cleanup::canRecover).count();
-  }
-
   public boolean hasRunCleanup() {
     return hasRunCleanup;
   }

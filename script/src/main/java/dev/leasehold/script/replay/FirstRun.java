@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What the cleanups of a failed step did before it was undone; see {@code CleanupFilter}.
  *
  * @param localsChecksum of the handler if a cleanup was still waiting, and otherwise 0
- * @param changes null if the cleanups did not run to their end
+ * @param changes null if the runtime ended the step before its cleanups had run
  */
 public record FirstRun(long timeMillis, int localsChecksum, @Nullable List<Change> changes) {
   /**

@@ -37,6 +37,9 @@ public final class DifferentialFuzzer implements AutoCloseable {
   /** The second method finds the state that the first has left. */
   private static final List<String> METHODS = List.of("first", "second");
 
+  /** The only operation of the programs and the prelude. */
+  private static final String CALL = "ctx.call(\"echo/1\", \"echo\")";
+
   private static final String PRELUDE = TestObject.readResource("fuzz-prelude.js");
 
   private final Process node;
@@ -47,6 +50,7 @@ public final class DifferentialFuzzer implements AutoCloseable {
     final Collection<String> differences = new ConcurrentLinkedQueue<>();
     final AtomicInteger programCount = new AtomicInteger();
     final AtomicInteger skippedCount = new AtomicInteger();
+    final AtomicInteger withheldCount = new AtomicInteger();
     final AtomicInteger failedMethodCount = new AtomicInteger();
     final AtomicInteger uncompiledMethodCount = new AtomicInteger();
   }
@@ -88,10 +92,11 @@ public final class DifferentialFuzzer implements AutoCloseable {
       thread.join();
     }
     System.out.printf(
-        "%s of %d programs ran, %s were compared with Node.js only in part, and %d differ. Of their methods, %s fail in Node.js too, and %s were not compiled.%n",
+        "%s of %d programs ran, %s were compared with Node.js only in part, %s had a change withheld, and %d differ. Of their methods, %s fail in Node.js too, and %s were not compiled.%n",
         totals.programCount,
         programCount,
         totals.skippedCount,
+        totals.withheldCount,
         totals.differences.size(),
         totals.failedMethodCount,
         totals.uncompiledMethodCount);
@@ -117,12 +122,7 @@ public final class DifferentialFuzzer implements AutoCloseable {
   private void checkBatch(int firstSeed, int endSeed) throws IOException {
     List<String> programs =
         IntStream.range(firstSeed, endSeed).mapToObj(DifferentialFuzzer::generateProgram).toList();
-    String source =
-        PRELUDE
-            + "const getTemplate = () => TEMPLATE;\n"
-            + "export default defineObject({ methods: { showState: (ctx) => show(ctx.state),\n"
-            + String.join("", programs)
-            + "} });";
+    String source = createModule(String.join("", programs));
     try (ScriptEngine compiler = new GraalEngine(null, true);
         ScriptEngine interpreter = new GraalEngine(null, false)) {
       LoadedRelease compiled = TestObject.compile(compiler, source);
@@ -137,26 +137,51 @@ public final class DifferentialFuzzer implements AutoCloseable {
         TestObject mixed = new TestObject(compiled, ReloadMode.FROM_DELTAS);
         mixed.host.releases.put(compiled.getRelease().number(), interpreted);
         variants.put("begun compiled and replayed in the interpreter", mixed);
-        compareVariants(seed, runInNode(programs.get(seed - firstSeed)), variants);
+        String program = programs.get(seed - firstSeed);
+        String expected = runInNode(program);
+        totals.programCount.incrementAndGet();
+        totals.failedMethodCount.addAndGet(
+            Collections.frequency(List.of(expected.split(" ")), "failed"));
+        compareVariants(seed, expected, variants);
+        if (hasWithheldChange(variants.get("compiled"))) {
+          // The reference lacks CleanupFilter, which does not apply to a handler that only sleeps.
+          totals.withheldCount.incrementAndGet();
+          String sleepingSource = createModule(program).replace(CALL, "ctx.sleep(1)");
+          TestObject sleeping =
+              new TestObject(TestObject.compile(compiler, sleepingSource), ReloadMode.FROM_DELTAS);
+          compareVariants(seed, expected, Map.of("with sleeps instead of calls", sleeping));
+          if (hasWithheldChange(sleeping)) {
+            totals.differences.add("seed " + seed + ": a change was withheld without a call");
+          }
+        }
       }
     }
   }
 
+  private static String createModule(String methods) {
+    return PRELUDE
+        + "const getTemplate = () => TEMPLATE;\n"
+        + "export default defineObject({ methods: { showState: (ctx) => show(ctx.state),\n"
+        + methods
+        + "} });";
+  }
+
+  private static boolean hasWithheldChange(TestObject object) {
+    return object.listAmbiguousCleanups().stream()
+        .anyMatch(report -> report.contains("withheld: "));
+  }
+
   private void compareVariants(int seed, String expected, Map<String, TestObject> variants) {
-    totals.programCount.incrementAndGet();
-    totals.failedMethodCount.addAndGet(
-        Collections.frequency(List.of(expected.split(" ")), "failed"));
+    boolean isFirstVariant = true;
     for (Map.Entry<String, TestObject> variant : variants.entrySet()) {
       List<StepResult> replies = new ArrayList<>();
       int unfilteredCount = 0;
       for (String method :
           METHODS.stream().flatMap(name -> Stream.of(name + seed, "showState")).toList()) {
-        // The reference lacks CleanupFilter.
-        if (variant.getValue().listAmbiguousCleanups().stream()
-            .noneMatch(report -> report.contains("withheld "))) {
+        replies.add(variant.getValue().run(HandlerKind.METHOD, method, "{}"));
+        if (!hasWithheldChange(variant.getValue())) {
           unfilteredCount++;
         }
-        replies.add(variant.getValue().run(HandlerKind.METHOD, method, "{}"));
       }
       String actual =
           replies.stream().map(DifferentialFuzzer::formatReply).collect(Collectors.joining(" "));
@@ -167,9 +192,11 @@ public final class DifferentialFuzzer implements AutoCloseable {
               .takeWhile(reply -> !concernsRemovedContainer(reply))
               .mapToInt(reply -> formatReply(reply).length() + 1)
               .sum();
-      if (index >= comparableLength && variant.getKey().equals("compiled")) {
+      if (index >= comparableLength && isFirstVariant) {
         // From this reply on, the other variants are compared with this one instead of Node.js.
-        totals.skippedCount.incrementAndGet();
+        if (!hasWithheldChange(variant.getValue())) {
+          totals.skippedCount.incrementAndGet();
+        }
         expected = actual;
       } else if (index >= 0) {
         String difference =
@@ -185,6 +212,7 @@ public final class DifferentialFuzzer implements AutoCloseable {
         totals.differences.add(difference);
         return;
       }
+      isFirstVariant = false;
     }
   }
 

@@ -19,6 +19,7 @@ class DifferentialTest {
     }
     assertThat(totals.differences).isEmpty();
     assertThat(totals.failedMethodCount).hasValueBetween(1, PROGRAM_COUNT);
+    assertThat(totals.withheldCount).hasValueBetween(1, PROGRAM_COUNT / 5);
     assertThat(totals.uncompiledMethodCount).hasValueLessThan(PROGRAM_COUNT / 2);
   }
 }

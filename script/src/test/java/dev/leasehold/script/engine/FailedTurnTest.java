@@ -70,18 +70,21 @@ class FailedTurnTest {
     assertThat(object.getState()).isEqualTo("{'entries':[" + expectedEntries + "]}");
     assertThat(object.host.balance).isEqualTo(expectedBalance);
     assertThat(object.host.logLines).isEmpty();
-    assertThat(object.listAmbiguousCleanups())
-        .hasSize(method.equals("catchAfterAwaitingFinally") ? 1 : 0);
+    assertThat(object.listAmbiguousCleanups()).isEmpty();
   }
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "refundDelivery, withheld mint gold 5",
-    "refundByCall, withheld create voucher/1",
-    "refundAfterAwait, withheld send [bank/1] refund {\"gold\":5}",
-    "refundAfterInvalidState, withheld state.account.items.length += 1 [\"sword\"]",
-    "refundBeforeRefusal, withheld state.account.gold += 5",
-    "refundUnderStateFlag, withheld state.account.debt = undefined"
+    "refundDelivery, mint gold 5",
+    "refundByCall, create voucher/1",
+    "refundByExchange, exchange",
+    "refundAfterAwait, send [bank/1] refund {\"gold\":5}",
+    "refundAfterInvalidState, state.account.items.length += 1 [\"sword\"]",
+    "refundBeforeRefusal, state.account.gold += 5",
+    "refundUnderStateFlag, state.account.debt = undefined",
+    "refundAfterRecovery, mint gold 5",
+    "sendFlag, send [bank/1] settle {\"isDelivered\":false}",
+    "storeFlag, state.account.status = \"refund\""
   })
   void withholdsRefundOfSuccessfulCall(String method, String expectedReport) {
     object.call("openAccount");
@@ -91,7 +94,45 @@ class FailedTurnTest {
     assertThat(object.getState()).isEqualTo(expectedState);
     assertThat(object.host.balance).isZero();
     assertThat(object.host.effects).isEmpty();
-    assertThat(object.listAmbiguousCleanups()).singleElement().asString().contains(expectedReport);
+    assertThat(object.listAmbiguousCleanups())
+        .singleElement()
+        .asString()
+        .contains("withheld: ", expectedReport);
+  }
+
+  @Test
+  void withholdsCallOfFinallyAfterInvalidState() {
+    object.call("openAccount");
+    assertThat(object.callExpectingFailure("callAfterInvalidState")).contains("NaN");
+    assertThat(object.host.effects).isEmpty();
+    assertThat(object.listAmbiguousCleanups()).singleElement().asString().contains("voucher/1");
+  }
+
+  @Test
+  void withholdsOtherElementOfSameArray() {
+    object.call("openAccount");
+    object.callExpectingFailure("refundInsteadOfReceipts");
+    assertThat(object.getState()).contains("'items':[]");
+  }
+
+  @Test
+  void withholdsRepeatedRefundInLaterTurn() {
+    object.call("openAccount");
+    object.callExpectingFailure("refundTwice");
+    assertThat(object.getState()).contains("'gold':15");
+  }
+
+  @Test
+  void endsCleanupThatPollsWithWithheldCalls() {
+    assertThat(object.callExpectingFailure("pollForRefund")).contains("withheld");
+    assertThat(object.host.effects).isEmpty();
+  }
+
+  @Test
+  void recoversInLoopWithoutReport() {
+    assertThat(object.call("retryAfterRefusal")).isEqualTo("2");
+    assertThat(object.host.balance).isEqualTo(5);
+    assertThat(object.listAmbiguousCleanups()).isEmpty();
   }
 
   @Test
@@ -116,15 +157,13 @@ class FailedTurnTest {
     assertThat(object.listAmbiguousCleanups()).isEmpty();
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "sendFlag, saved with other arguments: send [bank/1] settle",
-    "refundAfterRecovery, earlier local variables",
-    "awaitForever, not compared: state.entries"
-  })
-  void reportsDifferenceThatCannotBeWithheld(String method, String expectedReport) {
-    object.run(HandlerKind.METHOD, method, "{}");
-    assertThat(object.listAmbiguousCleanups()).singleElement().asString().contains(expectedReport);
+  @Test
+  void reportsFinallyOfTurnThatRuntimeEndsAfterSuccessfulCall() {
+    object.callExpectingFailure("awaitForever");
+    assertThat(object.listAmbiguousCleanups())
+        .singleElement()
+        .asString()
+        .contains("saved: state.entries");
   }
 
   @ParameterizedTest

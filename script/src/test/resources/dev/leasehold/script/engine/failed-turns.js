@@ -262,6 +262,40 @@ export default defineObject({
         ctx.state.account.gold += isDelivered ? 2 : 5;
       }),
     sendFlag: (ctx) => deliverAndFail(ctx, (isDelivered) => ctx.send("bank/1", "settle", { isDelivered })),
+    storeFlag: (ctx) =>
+      deliverAndFail(ctx, (isDelivered) => (ctx.state.account.status = isDelivered ? "paid" : "refund")),
+    refundByExchange: (ctx) =>
+      deliverAndFail(ctx, (isDelivered) =>
+        ctx.exchange(() => ({
+          transfers: [{ currency: "gold", amount: isDelivered ? 0 : 5, from: ctx.id, to: "player/1" }],
+        })),
+      ),
+    callAfterInvalidState: (ctx) =>
+      deliverAndFail(
+        ctx,
+        (isDelivered) => isDelivered || ctx.create("voucher/1"),
+        () => (ctx.state.account.gold = NaN),
+      ),
+    refundInsteadOfReceipts: (ctx) =>
+      deliverAndFail(ctx, (isDelivered) =>
+        ctx.state.account.items.push(...(isDelivered ? ["receipt", "copy"] : ["sword"])),
+      ),
+    refundTwice: (ctx) =>
+      deliverAndFail(ctx, async (isDelivered) => {
+        ctx.state.account.gold += 5;
+        await wait(ctx);
+        if (!isDelivered) ctx.state.account.gold += 5;
+      }),
+    async pollForRefund(ctx) {
+      let isDelivered = false;
+      try {
+        await wait(ctx);
+        isDelivered = true;
+        mintAndRefuse(ctx);
+      } finally {
+        while (!isDelivered && !(await ctx.create("voucher/1")));
+      }
+    },
     refundUnconditionally: (ctx) =>
       deliverAndFail(
         ctx,
@@ -297,6 +331,18 @@ export default defineObject({
         await wait(ctx);
       }
       if (!isDelivered) mint(ctx);
+      record(ctx, "finally");
+    },
+    async retryAfterRefusal(ctx) {
+      for (let attempt = 0; ; attempt++) {
+        try {
+          const response = await ctx.call("echo/1", "echo", { attempt });
+          mint(ctx);
+          return response?.attempt === 2 ? attempt : refuse("no");
+        } catch {
+          await ctx.sleep(1);
+        }
+      }
     },
     async mintBeforeRethrowingCatch(ctx, { isFirstTurn }) {
       try {

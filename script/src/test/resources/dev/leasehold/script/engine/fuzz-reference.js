@@ -21,12 +21,13 @@ function copyTree(value) {
  * @property {number} exitId The cleanup at whose end unwinding begins, or 0 for the start of the turn.
  * @property {boolean} isCancellation
  * @property {number} [endId] The `finally` that awaited, at whose entry unwinding ends.
+ * @property {unknown} [error] What reached that `finally`, and continues after it.
  */
 
 /**
  * Runs `method` from its start. Returns null after it has changed `unwindings`, whose keys are turn numbers.
  * @param {(ctx: object) => Promise<string>} method @param {object} savedState @param {Map<number, Unwinding>} unwindings
- * @param {Map<number, Set<number>>} skippedTries Likewise, for the `try` blocks that throw at their start.
+ * @param {Map<number, Map<number, unknown>>} skippedTries Likewise, for the errors that `try` blocks throw at their start.
  */
 async function runAttempt(method, savedState, unwindings, skippedTries) {
   const operations = [];
@@ -43,6 +44,8 @@ async function runAttempt(method, savedState, unwindings, skippedTries) {
   let suspended;
   /** Its ID instead, if its `try` has begun in this turn too. */
   let suspendedTryId = 0;
+  let suspendedTryError;
+  const getUnwindingError = () => planned?.error ?? new Error("unwinding");
 
   /** @param {boolean} isCatch */
   function createCleanup(isCatch) {
@@ -51,18 +54,19 @@ async function runAttempt(method, savedState, unwindings, skippedTries) {
     let entryTurn;
     return {
       begin() {
-        if (skippedTries.get(turn)?.has(id)) throw new Error("unwinding");
+        if (skippedTries.get(turn)?.has(id)) throw skippedTries.get(turn).get(id);
       },
-      recordError() {
-        if (setupTurn === turn && !skippedTries.get(turn)?.has(id) && (!planned || planned.endId))
-          suspendedTryId ||= id;
-        if (setupTurn !== turn && !planned) suspended = { ...observed, endId: id };
+      /** @param {unknown} error */
+      recordError(error) {
+        if (setupTurn === turn && !skippedTries.get(turn)?.has(id) && (!planned || planned.endId) && !suspendedTryId)
+          [suspendedTryId, suspendedTryError] = [id, error];
+        if (setupTurn !== turn && !planned) suspended = { ...observed, endId: id, error };
       },
       enter() {
         entryTurn = turn;
         if (planned?.endId === id) isUnwinding = false;
         if (!isCatch || setupTurn === turn) return;
-        if (isUnwinding && !planned.catchIds.includes(id)) throw new Error("unwinding");
+        if (isUnwinding && !planned.catchIds.includes(id)) throw getUnwindingError();
         observed.catchIds.push(id);
       },
       /** @param {boolean} isCompensation Whether this is a `finally`, or a `catch` that rethrows. */
@@ -71,7 +75,7 @@ async function runAttempt(method, savedState, unwindings, skippedTries) {
         if (suspended?.endId === id) suspended = undefined;
         if (isCompensation && entryTurn !== turn) observed.exitId = id;
         isUnwinding ||= planned?.exitId === id;
-        if (isUnwinding && setupTurn !== turn) throw new Error("unwinding");
+        if (isUnwinding && setupTurn !== turn) throw getUnwindingError();
       },
     };
   }
@@ -100,7 +104,7 @@ async function runAttempt(method, savedState, unwindings, skippedTries) {
       unwindings.set(turn, suspended);
       return null;
     } else if (suspendedTryId) {
-      skippedTries.set(turn, new Set(skippedTries.get(turn)).add(suspendedTryId));
+      skippedTries.set(turn, new Map(skippedTries.get(turn)).set(suspendedTryId, suspendedTryError));
       return null;
     }
     if (hasThrown || isInvalid) {
@@ -116,7 +120,7 @@ async function runAttempt(method, savedState, unwindings, skippedTries) {
     if (planned && !planned.endId) [result, hasReplied] = ["failed", true];
     isUnwinding = planned?.exitId === 0;
     const { resolve, reject } = operations.shift();
-    if (isUnwinding) reject(new Error("unwinding"));
+    if (isUnwinding) reject(getUnwindingError());
     else resolve();
   }
 }
@@ -137,7 +141,7 @@ async function serveRequests() {
     let state = {};
     const source = String(Buffer.from(line, "base64")).replaceAll(
       /finally \{ (c\w+)\?\.enter/g,
-      "catch (error) { $1.recordError(); throw error; } $&",
+      "catch (error) { $1.recordError(error); throw error; } $&",
     );
     for (const method of Object.values(eval(`({ ${source} })`))) {
       const outcome = await runHandler(method, state);

@@ -47,6 +47,21 @@ class CleanupTest extends ExecutorTestBase {
   }
 
   @Test
+  void withheldRefundLeavesDeadLetterThatCannotRepeatMethod() {
+    assertThat(awaitFailure(submitCall("actor/a", "refuseAfterDelivery", "{}")).reason())
+        .isEqualTo("requested");
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(inspect("actor/a").get("balances")).isEmpty();
+    assertThat(getEntries("actor/a")).containsExactly("finally");
+    assertThat(listDeadLetters())
+        .extracting(letter -> letter.failure().reason())
+        .containsExactly("ambiguous_cleanup");
+    var retry = new ObjectRequest.RetryDeadLetter(listDeadLetters().getFirst());
+    assertThat(awaitFailure(cluster.submitRequest("actor/a", CallMode.CREATE, retry)).reason())
+        .isEqualTo("not_retryable");
+  }
+
+  @Test
   void rejectionAfterReplyLeavesDeadLetterThatCannotRepeatMethod() {
     call("actor/a", "rejectAfterReply", "{}");
     cluster.runFor(Duration.ofSeconds(1));

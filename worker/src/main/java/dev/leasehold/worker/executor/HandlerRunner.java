@@ -25,7 +25,7 @@ final class HandlerRunner {
   static final byte[] NO_ARGUMENTS = {};
 
   /** The reason in the dead letter of a handler that has replied, and so must not be retried. */
-  static final String UNHANDLED_REASON = "unhandled_rejection";
+  private static final String UNHANDLED_REASON = "unhandled_rejection";
 
   static final Failure OPERATOR_CANCELLATION =
       Failure.createScriptError("An operator cancelled the handler");
@@ -501,6 +501,13 @@ final class HandlerRunner {
         && (failure != null || (result.finished() && agent.hasOpenWork()))) {
       turn.defer(() -> agent.abortExchanges(exchanges, result.handlerId()));
     }
+  }
+
+  /** Returns whether a dead letter with {@code failure} holds no message that could be retried. */
+  static boolean isReportOnly(Failure failure) {
+    return failure.code() == ErrorCode.SCRIPT_ERROR
+        && (UNHANDLED_REASON.equals(failure.reason())
+            || StepResult.AMBIGUOUS_CLEANUP_REASON.equals(failure.reason()));
   }
 
   private void reportUnhandledFailure(HandlerContext handler, Failure failure) {

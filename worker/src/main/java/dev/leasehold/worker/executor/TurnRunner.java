@@ -498,14 +498,13 @@ final class TurnRunner {
               invoke.subject(),
               null);
       case ObjectRequest.RetryDeadLetter(DeadLetterContent letter)
-          when letter.failure().code() == ErrorCode.SCRIPT_ERROR
-              && HandlerRunner.UNHANDLED_REASON.equals(letter.failure().reason()) ->
+          when HandlerRunner.isReportOnly(letter.failure()) ->
           turn.replyToRead(
               input.deliveryId(),
               RequestFailures.createRefusal(
                   "not_retryable",
                   letter.method()
-                      + " had already returned, so a retry would repeat its changes; discard the dead letter"));
+                      + " has already run, so a retry would repeat its changes; discard the dead letter"));
       case ObjectRequest.RetryDeadLetter(DeadLetterContent letter) ->
           invokeForClient(
               input,
