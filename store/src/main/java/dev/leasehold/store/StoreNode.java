@@ -19,7 +19,6 @@ import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.clocked.ClockedAcceptor;
 import dev.leasehold.transport.clocked.ClockedNetwork;
 import dev.leasehold.transport.clocked.FrameClock;
-import dev.leasehold.transport.control.StoreProber;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -81,7 +80,7 @@ public final class StoreNode implements AutoCloseable {
     resources = new NodeResources(config.shardCount(), errorHandler);
     List<String> addresses = List.copyOf(config.storeAddresses().values());
     servers =
-        Stream.concat(resources.getClientLoops().stream(), Stream.of(resources.getProbeLoop()))
+        Stream.concat(resources.getClientLoops().stream(), Stream.of(resources.getLeaseLoop()))
             .map(loop -> new StoreServer(loop, config.clusterId(), config.shardCount(), addresses))
             .toList();
     coordinator = new NodeCoordinator(config, directory, resources, network, servers, errorHandler);
@@ -193,13 +192,12 @@ public final class StoreNode implements AutoCloseable {
             loop, isClocked ? () -> new ClockedAcceptor(loop, frameClock, listeners) : listeners);
       }
       case NettyNetwork.LEASE_SERVICE_ID ->
-          new NettyNetwork.Service(resources.getProbeLoop(), servers.getLast()::createListener);
+          new NettyNetwork.Service(resources.getLeaseLoop(), servers.getLast()::createListener);
       case PeerMessage.SERVICE_ID ->
           new NettyNetwork.Service(resources.getPeerLoop(), coordinator::createPeerListener);
       case MaintenanceRequest.SERVICE_ID ->
           new NettyNetwork.Service(resources.getPeerLoop(), coordinator::createMaintenanceListener);
-      case StoreProber.SERVICE_ID ->
-          new NettyNetwork.Service(resources.getProbeLoop(), coordinator::createProbeListener);
+
       default -> null;
     };
   }

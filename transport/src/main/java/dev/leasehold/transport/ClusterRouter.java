@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class ClusterRouter implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterRouter.class);
   private static final long RECONNECT_DELAY_NANOS = 200_000_000L;
+  private static final int MAX_UNANSWERED_PING_COUNT = 3;
 
   private final EventLoop loop;
   private final Network network;
@@ -86,6 +87,16 @@ public final class ClusterRouter implements AutoCloseable {
   public @Nullable String getLeaderAddress(int groupId) {
     Route route = routes[groupId];
     return route == null ? null : route.store().address;
+  }
+
+  /** Shows every store node that {@code workerName} reaches it. See {@link LinkMessage.Ping}. */
+  public void pingStores(String workerName) {
+    Route control = routes[Frame.CONTROL_GROUP_ID];
+    var ping =
+        new LinkMessage.Ping(
+            workerName,
+            control != null && control.store().unansweredPingCount < MAX_UNANSWERED_PING_COUNT);
+    stores.values().forEach(store -> store.sendPing(ping));
   }
 
   /**
@@ -212,6 +223,9 @@ public final class ClusterRouter implements AutoCloseable {
     private @Nullable Connection connection;
     private boolean isAccepted;
 
+    /** Includes the pings that were withheld because an earlier one is unanswered. */
+    private int unansweredPingCount;
+
     StoreConnection(String address) {
       this.address = address;
     }
@@ -232,6 +246,7 @@ public final class ClusterRouter implements AutoCloseable {
         case LinkMessage.LeaderAnnouncement announcement ->
             setLeaderTerm(frame.groupId(), announcement.term());
         case LinkMessage.LeaderResignation _ -> setLeaderTerm(frame.groupId(), 0);
+        case LinkMessage.Pong _ -> unansweredPingCount = 0;
         default -> dispatchFrame(frame);
       }
     }
@@ -243,6 +258,12 @@ public final class ClusterRouter implements AutoCloseable {
         setLeaderTerm(groupId, 0);
       }
       loop.schedule(RECONNECT_DELAY_NANOS, () -> connectStore(address));
+    }
+
+    private void sendPing(LinkMessage.Ping ping) {
+      if (isAccepted && unansweredPingCount++ == 0) {
+        Link.create(requireNonNull(connection), 0, 0).send(ping);
+      }
     }
 
     private void setLeaderTerm(int groupId, long term) {

@@ -94,7 +94,7 @@ public final class WorkerNode implements AutoCloseable {
     this.scriptLog = scriptLog;
     metrics = new WorkerMetrics(meters);
     leaseRouter = new ClusterRouter(leaseLoop, leaseNetwork, config.storeAddresses());
-    leaseRenewer = new LeaseRenewer(leaseRouter);
+    leaseRenewer = new LeaseRenewer(config.name(), leaseRouter);
   }
 
   /**

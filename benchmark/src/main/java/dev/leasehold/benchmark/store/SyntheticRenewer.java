@@ -5,6 +5,7 @@ import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Link;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -57,10 +58,10 @@ final class SyntheticRenewer implements Link.Listener {
           if (link != null) {
             link.send(
                 new WorkerMessage.Renew(
-                    registrationId,
                     System.nanoTime(),
                     /* requestedNanos= */ 0,
-                    /* loadPermille= */ 0));
+                    List.of(
+                        new WorkerMessage.ExecutorLoad(registrationId, /* loadPermille= */ 0))));
           }
         });
     router.getLoop().schedule(leaseNanos / WorkerMessage.RENEWALS_PER_LEASE, this::renewLeases);

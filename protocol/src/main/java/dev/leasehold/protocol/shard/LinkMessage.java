@@ -34,4 +34,18 @@ public sealed interface LinkMessage extends Message {
 
   @Tag(6)
   record Response(long requestId, byte[] body) implements LinkMessage {}
+
+  /**
+   * Worker to any store node, beside its renewals: this worker reaches the node. The next one
+   * follows the {@link Pong}, so a connection that works in one direction counts as failed.
+   *
+   * @param reachesControlLeader false if the worker cannot fetch a new release
+   */
+  @Tag(7)
+  record Ping(String workerName, boolean reachesControlLeader) implements LinkMessage {
+    public static final long MAX_INTERVAL_NANOS = 250_000_000L;
+  }
+
+  @Tag(8)
+  record Pong() implements LinkMessage {}
 }

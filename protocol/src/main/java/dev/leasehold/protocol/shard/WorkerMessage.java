@@ -22,6 +22,14 @@ public sealed interface WorkerMessage extends Message {
   record Lease(String objectId, long epoch) {}
 
   /**
+   * One executor's part of a {@link Renew}.
+   *
+   * @param loadPermille the share of recent time in which the executor was busy, plus that of a hot
+   *     object
+   */
+  record ExecutorLoad(long registrationId, int loadPermille) {}
+
+  /**
    * Executor to leader: the first message on a link, and the next message after {@link Expired}.
    *
    * @param registrationId 0 requests a new registration, whose batch numbers start at 1
@@ -48,24 +56,27 @@ public sealed interface WorkerMessage extends Message {
   record Expired(long registrationId) implements WorkerMessage {}
 
   /**
-   * Lease loop to leader, on a link of its own, without {@link Attach}. Send the first one as soon
-   * as the registration is known.
+   * Lease loop to leader, for all executors of the worker, on a link of its own, without {@link
+   * Attach}. Send the first one as soon as a registration is known.
    *
    * @param sendTimeNanos returned in {@link Renewed}
    * @param requestedNanos the duration that the link's recent round trips require
-   * @param loadPermille the share of recent time in which the executor was busy, plus that of a hot
-   *     object
    */
   @Tag(13)
-  record Renew(long registrationId, long sendTimeNanos, long requestedNanos, int loadPermille)
-      implements WorkerMessage {}
+  record Renew(long sendTimeNanos, long requestedNanos, List<ExecutorLoad> executors)
+      implements WorkerMessage {
+    public Renew withExecutors(List<ExecutorLoad> subset) {
+      return new Renew(sendTimeNanos, requestedNanos, subset);
+    }
+  }
 
   /**
-   * Leader to lease loop: the lease is valid for {@code durationNanos} from the send time. {@code
-   * storeTimeMillis} is a wall-clock time that a majority of the replicas has reached, or 0.
+   * Leader to lease loop: these leases are valid for {@code durationNanos} from the send time.
+   * {@code storeTimeMillis} is a wall-clock time that a majority of the replicas has reached, or 0.
    */
   @Tag(14)
-  record Renewed(long registrationId, long sendTimeNanos, long durationNanos, long storeTimeMillis)
+  record Renewed(
+      List<Long> registrationIds, long sendTimeNanos, long durationNanos, long storeTimeMillis)
       implements WorkerMessage {}
 
   /**

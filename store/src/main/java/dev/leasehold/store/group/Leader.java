@@ -14,6 +14,9 @@ public interface Leader {
   void stop();
 
   interface LinkHandler {
+    /** The result of {@link #prepareMessage} that leaves nothing to the group's loop. */
+    Runnable NO_TASK = () -> {};
+
     void onMessage(Message message);
 
     /**

@@ -25,6 +25,7 @@ public final class StoreServer {
   private final EventLoop loop;
   private final Map<Integer, GroupHost> groups = new HashMap<>();
   private final Set<Connection> connections = new LinkedHashSet<>();
+  private final WorkerPings pings = new WorkerPings();
   private LinkMessage.Welcome welcome;
 
   public StoreServer(
@@ -57,6 +58,11 @@ public final class StoreServer {
         });
   }
 
+  /** Returns the latest ping of each worker that reaches this server. */
+  public List<LinkMessage.Ping> listRecentPings() {
+    return pings.listRecentPings(loop.getNanoTime());
+  }
+
   public Connection.Listener createListener() {
     return new ClientListener();
   }
@@ -84,7 +90,10 @@ public final class StoreServer {
       try {
         Frame frame = Frame.CODEC.decode(bytes);
         GroupHost group = groups.get(frame.groupId());
-        if (group != null) {
+        if (frame.message() instanceof LinkMessage.Ping ping) {
+          pings.addPing(ping, loop.getNanoTime());
+          Link.create(connection, 0, 0).send(new LinkMessage.Pong());
+        } else if (group != null) {
           group.receiveFrame(connection, loop, frame);
         }
       } catch (DecodingException error) {

@@ -2,6 +2,7 @@ package dev.leasehold.store.node;
 
 import com.alipay.sofa.jraft.error.RaftError;
 import com.google.protobuf.Message;
+import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.store.group.GroupHost;
 import dev.leasehold.store.group.StoreServer;
@@ -14,7 +15,6 @@ import dev.leasehold.store.replication.Replica;
 import dev.leasehold.store.replication.ReplicaContext;
 import dev.leasehold.store.storage.DiskSpace;
 import dev.leasehold.transport.Connection;
-import dev.leasehold.transport.control.StoreProber.Probe;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -50,7 +50,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private final MembershipWriter membershipWriter;
   private final ReplicaReconciler reconciler;
   private final Map<Integer, ReplicaSupervisor> supervisors = new TreeMap<>();
-  private final WorkerProbes workerProbes = new WorkerProbes();
+
   private Reachability reachability = Reachability.NONE;
   private List<StoreMember> placedMembers = List.of();
   private List<String> announcedAddresses = List.of();
@@ -108,10 +108,6 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   public void start() {
     loop.execute(this::runMaintenance);
     loop.execute(this::checkElections);
-  }
-
-  public Connection.Listener createProbeListener() {
-    return workerProbes.createListener();
   }
 
   public Connection.Listener createPeerListener() {
@@ -209,10 +205,11 @@ public final class NodeCoordinator implements PeerTransport.Handler {
             .map(ReplicaStatus::groupId)
             .distinct()
             .count();
-    List<Probe> probes = workerProbes.listRecentProbes();
+    List<LinkMessage.Ping> pings =
+        servers.stream().flatMap(server -> server.listRecentPings().stream()).toList();
     return new Reachability(
-        probes.size(),
-        (int) probes.stream().filter(Probe::reachesControlLeader).count(),
+        pings.size(),
+        (int) pings.stream().filter(LinkMessage.Ping::reachesControlLeader).count(),
         peers.size(),
         (int) leaderCount);
   }

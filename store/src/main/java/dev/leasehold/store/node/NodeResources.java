@@ -32,7 +32,7 @@ public final class NodeResources implements AutoCloseable {
 
   private final DatabaseOptions databaseOptions = new DatabaseOptions();
   private final NettyEventLoop peerLoop;
-  private final NettyEventLoop probeLoop;
+  private final NettyEventLoop leaseLoop;
   private final NettyEventLoop controlLoop;
   private final List<NettyEventLoop> clientLoops;
   private final List<NettyEventLoop> groupLoops = new ArrayList<>();
@@ -51,7 +51,7 @@ public final class NodeResources implements AutoCloseable {
           }
         };
     peerLoop = new NettyEventLoop("store-peers", fatalErrorHandler);
-    probeLoop = new NettyEventLoop("store-probes", fatalErrorHandler);
+    leaseLoop = new NettyEventLoop("store-leases", fatalErrorHandler);
     for (int index = 0; index < Math.clamp(processorCount / 2, 1, shardCount); index++) {
       groupLoops.add(new NettyEventLoop("store-group-" + index, errorHandler));
     }
@@ -124,11 +124,11 @@ public final class NodeResources implements AutoCloseable {
   }
 
   /**
-   * Returns the loop for workers' probes and lease renewals, so that a busy leader does not appear
+   * Returns the loop for workers' pings and lease renewals, so that a busy leader does not appear
    * unreachable.
    */
-  public NettyEventLoop getProbeLoop() {
-    return probeLoop;
+  public NettyEventLoop getLeaseLoop() {
+    return leaseLoop;
   }
 
   public List<NettyEventLoop> getClientLoops() {
@@ -150,7 +150,7 @@ public final class NodeResources implements AutoCloseable {
   public void close() {
     clientLoops.forEach(NettyEventLoop::close);
     peerLoop.close();
-    probeLoop.close();
+    leaseLoop.close();
     controlLoop.close();
     groupLoops.forEach(NettyEventLoop::close);
     readExecutor.close();

@@ -69,6 +69,7 @@ public final class SimulatedCluster {
   final List<SimulatedGroup> shards = new ArrayList<>();
   final List<String> storeNames;
   final Map<String, SimulatedWorker> workers = new TreeMap<>();
+  final Map<String, StoreServer> servers = new TreeMap<>();
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
   private final List<ReplicaComparison> comparisons = new ArrayList<>();
   private final SimulatedWorld world;
@@ -429,6 +430,7 @@ public final class SimulatedCluster {
 
   private void startStore(SimulatedProcess process, Supplier<ClusterRouter> routerFactory) {
     StoreServer server = new StoreServer(process, "simulation", shards.size(), storeNames);
+    servers.put(process.name, server);
     FrameClock clock = new FrameClock(process::getNanoTime);
     for (int shardId = 0; shardId < shards.size(); shardId++) {
       ShardContext context =

@@ -38,7 +38,7 @@ final class SimulatedWorker {
       Consumer<ScriptLogEntry> scriptLog) {
     this.process = process;
     executorThread = new SimulatedThread(process);
-    renewer = new LeaseRenewer(leaseRouter);
+    renewer = new LeaseRenewer(process.name, leaseRouter);
     executor =
         new ObjectExecutor(
             new ExecutorContext(

@@ -9,10 +9,10 @@ import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.control.ControlClient;
-import dev.leasehold.transport.control.StoreProber;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import dev.leasehold.transport.netty.NodeCredentials;
+import dev.leasehold.worker.lease.LeaseRenewer;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -71,7 +71,13 @@ class StorePartitionTest {
     control =
         new ControlClient(new ClusterRouter(loop, workerNetwork, List.copyOf(addresses.values())));
     control.start();
-    new StoreProber(WORKER, control.getRouter(), workerNetwork).start();
+    new LeaseRenewer(
+            WORKER,
+            new ClusterRouter(
+                loop,
+                workerNetwork.selectService(NettyNetwork.LEASE_SERVICE_ID),
+                List.copyOf(addresses.values())))
+        .start();
     healAndWaitForBalance();
   }
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /**
  * Plants one defect per promise in the production code, and expects that promise's checker to
@@ -236,6 +237,26 @@ class MutationTest {
         "fewest ticks of an object",
         WORKER_SCHEDULER,
         Map.of("> MAX_CREDIT_WAIT_NANOS", "> Long.MAX_VALUE"));
+  }
+
+  @Test
+  void detectsRenewalOnTheSequencer() throws Exception {
+    assertTestFails(
+        RenewalTest.class,
+        "renewalQueuesNoSequencerTask",
+        "renewals on the sequencer",
+        SHARD + "leader/LeaseMonitor.java",
+        Map.of("unanswered = answerRenewal(link, renewal);", "unanswered = renewal;"));
+  }
+
+  @Test
+  void detectsPingThatAwaitsNoPong() throws Exception {
+    assertTestFails(
+        RenewalTest.class,
+        "storeThatAWorkerDoesNotHearStopsCountingIt",
+        "stores during the partition",
+        CLOCKED + "../ClusterRouter.java",
+        Map.of("unansweredPingCount++ == 0", "true"));
   }
 
   @Test
@@ -508,7 +529,7 @@ class MutationTest {
   }
 
   private static void invokeMethod(Object target, String name) throws Exception {
-    Method method = target.getClass().getDeclaredMethod(name);
+    Method method = ReflectionSupport.findMethod(target.getClass(), name).orElseThrow();
     method.setAccessible(true);
     method.invoke(target);
   }

@@ -1,5 +1,6 @@
 package dev.leasehold.worker.lease;
 
+import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.transport.ClusterRouter;
@@ -12,9 +13,10 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Renews the leases of all executors of a process. It has a loop and connections of its own, so
- * neither a long turn nor a large batch delays a renewal. Its loop and the executors' loops must
- * share one monotonic clock.
+ * Renews the leases of all executors of a process, with one message per shard, and shows every
+ * store node that the worker reaches it. It has a loop and connections of its own, so neither a
+ * long turn nor a large batch delays a renewal. Its loop and the executors' loops must share one
+ * monotonic clock.
  */
 public final class LeaseRenewer implements AutoCloseable {
   /** Allows for a difference in clock rate between this worker and the shard leader. */
@@ -26,6 +28,7 @@ public final class LeaseRenewer implements AutoCloseable {
    */
   private static final int MAX_UNANSWERED_RENEWALS = 2;
 
+  private final String workerName;
   private final ClusterRouter router;
   private final EventLoop loop;
   private final Map<Integer, Link> links = new HashMap<>();
@@ -36,12 +39,15 @@ public final class LeaseRenewer implements AutoCloseable {
   /** A maximum of recent round trips, which decays by a sixteenth with each renewal. */
   private long roundTripNanos;
 
+  private long pingNanos;
   private volatile boolean isClosed;
 
   /** Takes over {@code router}, which must not have been started. */
-  public LeaseRenewer(ClusterRouter router) {
+  public LeaseRenewer(String workerName, ClusterRouter router) {
+    this.workerName = workerName;
     this.router = router;
     this.loop = router.getLoop();
+    pingNanos = loop.getNanoTime();
   }
 
   public void start() {
@@ -58,7 +64,7 @@ public final class LeaseRenewer implements AutoCloseable {
     loop.execute(
         () -> {
           getLeases(lease.getShardId()).add(lease);
-          sendRenewal(lease);
+          sendRenewal(lease.getShardId(), List.of(lease));
         });
   }
 
@@ -82,59 +88,78 @@ public final class LeaseRenewer implements AutoCloseable {
   }
 
   private void renewLeases() {
-    if (!isClosed) {
-      leasesByShard.values().forEach(leases -> leases.forEach(this::sendRenewal));
-      loop.schedule(durationNanos / WorkerMessage.RENEWALS_PER_LEASE, this::renewLeases);
+    if (isClosed) {
+      return;
+    }
+    leasesByShard.forEach(this::sendRenewal);
+    long intervalNanos = durationNanos / WorkerMessage.RENEWALS_PER_LEASE;
+    // A ping shares the packet of a renewal, and so costs a leader none.
+    if (loop.getNanoTime() + intervalNanos - pingNanos > LinkMessage.Ping.MAX_INTERVAL_NANOS) {
+      pingNanos = loop.getNanoTime();
+      router.pingStores(workerName);
+    }
+    loop.schedule(intervalNanos, this::renewLeases);
+  }
+
+  private void sendRenewal(int shardId, List<RegistrationLease> leases) {
+    Link link = links.get(shardId);
+    if (link == null) {
+      return;
+    }
+    List<WorkerMessage.ExecutorLoad> executors = new ArrayList<>();
+    for (RegistrationLease lease : leases) {
+      if (lease.unansweredRenewalCount < MAX_UNANSWERED_RENEWALS) {
+        lease.unansweredRenewalCount++;
+        executors.add(
+            new WorkerMessage.ExecutorLoad(lease.getRegistrationId(), lease.getLoadPermille()));
+      }
+    }
+    if (!executors.isEmpty()) {
+      link.send(
+          new WorkerMessage.Renew(
+              loop.getNanoTime(), WorkerMessage.RENEWALS_PER_LEASE * roundTripNanos, executors));
     }
   }
 
-  private void sendRenewal(RegistrationLease lease) {
-    Link link = links.get(lease.getShardId());
-    if (link != null && lease.unansweredRenewalCount < MAX_UNANSWERED_RENEWALS) {
-      lease.unansweredRenewalCount++;
-      link.send(
-          new WorkerMessage.Renew(
-              lease.getRegistrationId(),
-              loop.getNanoTime(),
-              WorkerMessage.RENEWALS_PER_LEASE * roundTripNanos,
-              lease.getLoadPermille()));
+  private void extendLeases(int shardId, WorkerMessage.Renewed renewed) {
+    clock.addSample(renewed.storeTimeMillis(), loop.getNanoTime());
+    durationNanos = renewed.durationNanos();
+    roundTripNanos =
+        Math.clamp(
+            loop.getNanoTime() - renewed.sendTimeNanos(),
+            roundTripNanos * 15 / 16,
+            WorkerMessage.MIN_LEASE_NANOS);
+    List<RegistrationLease> withheld = new ArrayList<>();
+    for (RegistrationLease lease : getLeases(shardId)) {
+      if (renewed.registrationIds().contains(lease.getRegistrationId())) {
+        // Counted from the send time, so a late reply cannot extend the lease.
+        lease.extendDeadline(
+            renewed.sendTimeNanos() + durationNanos - durationNanos / MARGIN_DIVISOR);
+        if (lease.unansweredRenewalCount == MAX_UNANSWERED_RENEWALS) {
+          withheld.add(lease);
+        }
+        lease.unansweredRenewalCount = 0;
+      }
     }
+    sendRenewal(shardId, withheld);
   }
 
   private final class LeaderListener implements Link.Listener {
     @Override
     public void onLinkOpened(int shardId, Link link) {
       links.put(shardId, link);
-      for (RegistrationLease lease : getLeases(shardId)) {
-        lease.unansweredRenewalCount = 0;
-        sendRenewal(lease);
-      }
+      getLeases(shardId).forEach(lease -> lease.unansweredRenewalCount = 0);
+      sendRenewal(shardId, getLeases(shardId));
     }
 
     @Override
     public void onMessage(int shardId, Message message) {
-      for (RegistrationLease lease : getLeases(shardId)) {
-        if (message instanceof WorkerMessage.Renewed renewed
-            && renewed.registrationId() == lease.getRegistrationId()) {
-          clock.addSample(renewed.storeTimeMillis(), loop.getNanoTime());
-          durationNanos = renewed.durationNanos();
-          roundTripNanos =
-              Math.clamp(
-                  loop.getNanoTime() - renewed.sendTimeNanos(),
-                  roundTripNanos * 15 / 16,
-                  WorkerMessage.MIN_LEASE_NANOS);
-          // Counted from the send time, so a late reply cannot extend the lease.
-          lease.extendDeadline(
-              renewed.sendTimeNanos() + durationNanos - durationNanos / MARGIN_DIVISOR);
-          boolean wasWithheld = lease.unansweredRenewalCount == MAX_UNANSWERED_RENEWALS;
-          lease.unansweredRenewalCount = 0;
-          if (wasWithheld) {
-            sendRenewal(lease);
-          }
-        } else if (message instanceof WorkerMessage.Expired expired
-            && expired.registrationId() == lease.getRegistrationId()) {
-          removeLease(lease);
-        }
+      if (message instanceof WorkerMessage.Renewed renewed) {
+        extendLeases(shardId, renewed);
+      } else if (message instanceof WorkerMessage.Expired(long registrationId)) {
+        getLeases(shardId).stream()
+            .filter(lease -> lease.getRegistrationId() == registrationId)
+            .forEach(LeaseRenewer.this::removeLease);
       }
     }
 

@@ -1,12 +1,14 @@
 package dev.leasehold.store.shard.leader;
 
 import dev.leasehold.protocol.shard.WorkerMessage;
+import dev.leasehold.store.group.Leader;
 import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.Registration;
 import dev.leasehold.store.shard.state.ShardState;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,8 +34,8 @@ final class LeaseMonitor {
   /** An interval between checks that is longer than this is a stall of the leader. */
   private static final long MAX_CHECK_INTERVAL_NANOS = 60_000_000L;
 
-  /** Above 500 registrations, leases grow so that renewals stay at 5,000 a second. */
-  private static final long LEASE_NANOS_PER_REGISTRATION = 800_000;
+  /** Above 500 workers, leases grow so that renewals stay at 5,000 a second. */
+  private static final long LEASE_NANOS_PER_WORKER = 800_000;
 
   /**
    * A registration that renews while its executor has no session would keep its objects from
@@ -92,62 +94,86 @@ final class LeaseMonitor {
 
   /** Answers {@code renewal} on any thread if possible, and returns the sequencer's part. */
   Runnable prepareRenewal(ClientLink link, WorkerMessage.Renew renewal) {
-    boolean isAnswered = tryAnswer(link, renewal);
-    return () -> completeRenewal(link, renewal, isAnswered);
+    WorkerMessage.Renew unanswered = answerRenewal(link, renewal);
+    return unanswered.executors().isEmpty()
+        ? Leader.LinkHandler.NO_TASK
+        : () -> completeRenewal(link, unanswered);
   }
 
   void removeTimer(Registration registration) {
     timers.remove(registration.id);
   }
 
-  private boolean tryAnswer(ClientLink link, WorkerMessage.Renew renewal) {
-    LeaseTimer timer = timers.get(renewal.registrationId());
+  /**
+   * Returns the part of {@code renewal} that needs the sequencer: unknown registrations, or all
+   * without a recent quorum.
+   */
+  private WorkerMessage.Renew answerRenewal(ClientLink link, WorkerMessage.Renew renewal) {
     Confirmation latest = confirmation;
-    if (timer == null || latest == null) {
-      return false;
+    if (latest == null) {
+      return renewal;
     }
     long now = term.loop.getNanoTime();
     long durationNanos =
         Math.min(Math.max(latest.leaseNanos(), renewal.requestedNanos()), latest.endNanos() - now);
     if (durationNanos < WorkerMessage.MIN_LEASE_NANOS / 2) {
-      return false;
+      return renewal;
     }
-    if (timer.tryRenew(now, durationNanos)) {
+    List<Long> renewedIds = new ArrayList<>();
+    List<WorkerMessage.ExecutorLoad> unknown = new ArrayList<>();
+    for (WorkerMessage.ExecutorLoad executor : renewal.executors()) {
+      LeaseTimer timer = timers.get(executor.registrationId());
+      if (timer == null) {
+        unknown.add(executor);
+        continue;
+      }
+      timer.link = link;
+      timer.loadPermille = executor.loadPermille();
+      if (timer.tryRenew(now, durationNanos)) {
+        renewedIds.add(executor.registrationId());
+      }
+    }
+    if (!renewedIds.isEmpty()) {
       link.sendUnordered(
           new WorkerMessage.Renewed(
-              renewal.registrationId(),
-              renewal.sendTimeNanos(),
-              durationNanos,
-              latest.storeTimeMillis()));
+              renewedIds, renewal.sendTimeNanos(), durationNanos, latest.storeTimeMillis()));
     }
-    return true;
+    return renewal.withExecutors(unknown);
   }
 
-  private void completeRenewal(ClientLink link, WorkerMessage.Renew renewal, boolean isAnswered) {
-    Registration registration = state.registrations.get(renewal.registrationId());
-    if (registration == null) {
-      // A higher ID comes from a later leader, of which this one does not know yet.
-      if (renewal.registrationId() <= state.getLastRegistrationId()) {
-        link.send(new WorkerMessage.Expired(renewal.registrationId()));
+  private void completeRenewal(ClientLink link, WorkerMessage.Renew renewal) {
+    Map<WorkerMessage.ExecutorLoad, LeaseTimer> registered = new LinkedHashMap<>();
+    for (WorkerMessage.ExecutorLoad executor : renewal.executors()) {
+      Registration registration = state.registrations.get(executor.registrationId());
+      if (registration != null) {
+        LeaseTimer timer = getTimer(registration);
+        timer.link = link;
+        registered.put(executor, timer);
+      } else if (executor.registrationId() <= state.getLastRegistrationId()) {
+        // A higher ID comes from a later leader, of which this one does not know yet.
+        link.send(new WorkerMessage.Expired(executor.registrationId()));
       }
+    }
+    if (link.isClosed()
+        || answerRenewal(link, renewal.withExecutors(List.copyOf(registered.keySet())))
+            .executors()
+            .isEmpty()) {
       return;
     }
-    LeaseTimer timer = getTimer(registration);
-    timer.link = link;
-    WorkerSession session = sessions.getSession(registration);
-    if (session != null) {
-      session.loadPermille = renewal.loadPermille();
-    }
-    if (!isAnswered && !link.isClosed() && !tryAnswer(link, renewal)) {
-      timer.unconfirmedCount++;
-      confirmLeadership(
-          () -> {
-            timer.unconfirmedCount--;
-            if (link.equals(timer.link)) {
-              completeRenewal(link, renewal, /* isAnswered= */ false);
-            }
-          });
-    }
+    registered.values().forEach(timer -> timer.unconfirmedCount++);
+    confirmLeadership(
+        () -> {
+          registered.values().forEach(timer -> timer.unconfirmedCount--);
+          registered.values().removeIf(timer -> !link.equals(timer.link));
+          completeRenewal(link, renewal.withExecutors(List.copyOf(registered.keySet())));
+        });
+  }
+
+  private long countWorkers() {
+    return state.registrations.values().stream()
+        .map(registration -> registration.workerName)
+        .distinct()
+        .count();
   }
 
   private LeaseTimer getTimer(Registration registration) {
@@ -167,8 +193,7 @@ final class LeaseMonitor {
                   new Confirmation(
                       startNanos + HANDOVER_NANOS,
                       Math.max(
-                          WorkerMessage.MIN_LEASE_NANOS,
-                          timers.size() * LEASE_NANOS_PER_REGISTRATION),
+                          WorkerMessage.MIN_LEASE_NANOS, countWorkers() * LEASE_NANOS_PER_WORKER),
                       log.getMajorityTimeMillis());
               callback.run();
             }));
@@ -215,6 +240,7 @@ final class LeaseMonitor {
       WorkerSession session = sessions.getSession(registration);
       timer.advanceTime(now, elapsedNanos, session != null && session.isAttached());
       if (session != null) {
+        session.loadPermille = timer.loadPermille;
         session.isResponsive = !timer.hasLapsed() && !timer.isSuspect();
       }
       if (timer.getDetachedNanos() > DETACHED_TIMEOUT_NANOS) {

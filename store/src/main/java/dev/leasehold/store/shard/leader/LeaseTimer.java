@@ -4,8 +4,8 @@ import dev.leasehold.protocol.shard.WorkerMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures the silence of one registration. Only {@link #tryRenew} is callable from other threads
- * than the sequencer.
+ * Measures the silence of one registration. Other threads than the sequencer use only {@link
+ * #tryRenew} and the volatile fields.
  *
  * <p>Time counts as silence only while the leader could have answered a renewal.
  */
@@ -20,7 +20,10 @@ final class LeaseTimer {
   private static final int TIMEOUT_DECAY_DIVISOR = 30;
 
   /** The link of the latest renewal in this term. */
-  @Nullable ClientLink link;
+  volatile @Nullable ClientLink link;
+
+  /** The executor's load in the latest renewal. */
+  volatile int loadPermille;
 
   /** Renewals that wait for a quorum. Their worker sends no further ones meanwhile. */
   int unconfirmedCount;
@@ -82,10 +85,11 @@ final class LeaseTimer {
       silenceNanos = Math.min(nowNanos - renewalNanos, elapsedNanos);
     } else if (unconfirmedCount == 0 && !isAwaitingSocketThread) {
       silenceNanos += elapsedNanos;
-      if (link != null && isLate()) {
+      ClientLink latestLink = link;
+      if (latestLink != null && isLate()) {
         // A renewal may be waiting in a socket whose thread is stalled.
         isAwaitingSocketThread = true;
-        link.executeAfterReads(() -> isAwaitingSocketThread = false);
+        latestLink.executeAfterReads(() -> isAwaitingSocketThread = false);
       }
     }
     timeoutNanos = Math.clamp(requiredTimeoutNanos, MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
