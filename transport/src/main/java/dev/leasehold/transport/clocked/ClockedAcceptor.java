@@ -70,10 +70,14 @@ public final class ClockedAcceptor extends FrameReader {
   @Override
   public void onOpened(Connection opened) {
     connection = opened;
+    clock.adjustWorkerCount(1);
   }
 
   @Override
   public void onClosed() {
+    if (connection != null) {
+      clock.adjustWorkerCount(-1);
+    }
     List.copyOf(streams.keySet()).forEach(this::removeStream);
   }
 
@@ -101,12 +105,13 @@ public final class ClockedAcceptor extends FrameReader {
     // A worker that has received nothing yet sends no time.
     if (header.timeMicros() != 0) {
       // The added constant keeps a difference between the clocks' rates from wrapping the result.
-      long roundTripNanos = 1000L * FrameHeader.addTime(-header.timeMicros(), nowNanos + 1_000_000);
+      long roundTripNanos =
+          1000L * FrameHeader.addTime(-header.timeMicros(), nowNanos + 1_000_000) - 1_000_000;
       minRoundTripNanos =
           Math.min(
               roundTripNanos,
               minRoundTripNanos + (nowNanos - receiveNanos) / MINIMUM_DRIFT_DIVISOR);
-      clock.countReceivedFrame(roundTripNanos - minRoundTripNanos);
+      clock.countReceivedFrame(roundTripNanos, minRoundTripNanos);
     }
     receiveNanos = nowNanos;
     if (++owedPermitCount >= MIN_OWED_COUNT) {

@@ -14,8 +14,9 @@ import java.util.function.LongSupplier;
  * <p>A frame costs packets, system calls and wake-ups whatever it holds. A longer period therefore
  * shortens the queues in the network and before the sequencer, but each hop of a call waits for
  * half of it. Keeping the period at a multiple of the queueing delay balances the two without a
- * model of the hardware, and stays small if a delay does not depend on the period. On a nearly idle
- * node it is 0. See journal/clocked-connection.md.
+ * model of the hardware, and stays small if a delay does not depend on the period. The sum is least
+ * at a multiple that grows with the square root of the number of workers. On a nearly idle node the
+ * period is 0. See journal/clocked-connection.md.
  */
 public final class FrameClock {
   private static final long UPDATE_INTERVAL_NANOS = 20_000_000;
@@ -26,33 +27,49 @@ public final class FrameClock {
   /** Above that rate, the period grows to at least this, which is less than a commit takes. */
   private static final long BUSY_PERIOD_NANOS = 2_000_000;
 
-  private static final long MAX_PERIOD_NANOS = 100_000_000;
+  private static final long MAX_PERIOD_NANOS = 250_000_000;
   private static final long MAX_SAMPLE_AGE_NANOS = 500_000_000;
   private static final long MIN_STEP_NANOS = 20_000;
-  private static final int PERIOD_PER_DELAY = 3;
+
+  /**
+   * Up to this many workers, the period equals the queueing delay. It is three times that at 200.
+   */
+  private static final double SMALL_FLEET_SIZE = 22;
+
   private static final int STEP_DIVISOR = 10;
 
   /** No permit is given while a sequencer is this far behind, which bounds its queue. */
   private static final long MAX_SEQUENCER_DELAY_NANOS = 100_000_000;
 
-  /** A sequencer's delay above this, at two updates in a row, is congestion. */
+  /**
+   * A sequencer's delay above this, at two updates in a row, begins congestion. Two without it end
+   * it.
+   */
   private static final long CONGESTION_DELAY_NANOS = 20_000_000;
+
+  /** So is this queueing delay in most round trips. */
+  private static final long CONGESTION_ROUND_TRIP_DELAY_NANOS = 33_000_000;
 
   private final LongSupplier nanoClock;
   private final List<DelayProbe> probes = new CopyOnWriteArrayList<>();
   private final LongAdder sentCount = new LongAdder();
   private final LongAdder receivedCount = new LongAdder();
+  private final LongAdder totalPeriodNanos = new LongAdder();
+  private final LongAdder totalRoundTripNanos = new LongAdder();
 
   /** The number of round trips with a high queueing delay, minus the number of the others. */
   private final LongAdder delayBalance = new LongAdder();
 
-  /** As {@link #delayBalance}, for delays that even the longest period leaves. */
+  /** As {@link #delayBalance}, for {@link #CONGESTION_ROUND_TRIP_DELAY_NANOS}. */
   private final LongAdder congestionBalance = new LongAdder();
 
-  private volatile int congestedUpdateCount;
+  private volatile boolean isCongested;
+  private boolean hadLongQueue;
   private volatile long periodNanos;
   private volatile boolean isPermitWithheld;
   private volatile long updateNanos;
+  private volatile double periodPerDelay = 1;
+  private int workerCount;
   private long previousSentCount;
 
   /** Measures how long a task waits for one sequencer. */
@@ -101,9 +118,15 @@ public final class FrameClock {
     probes.add(new DelayProbe(sequencer, isLeading));
   }
 
+  /** Records that a worker has connected (1) or disconnected (-1). */
+  synchronized void adjustWorkerCount(int difference) {
+    workerCount += difference;
+    periodPerDelay = Math.max(1, Math.sqrt(workerCount / SMALL_FLEET_SIZE));
+  }
+
   /** Returns whether workers should begin fewer ticks. */
   boolean isCongested() {
-    return congestedUpdateCount >= 2;
+    return isCongested;
   }
 
   public long getPeriodNanos() {
@@ -118,16 +141,29 @@ public final class FrameClock {
     return receivedCount.sum();
   }
 
-  /** {@code delayNanos} is the frame's round trip minus the least of its connection. */
-  void countReceivedFrame(long delayNanos) {
+  /** Returns the sum of the periods of the sent frames. */
+  public long getTotalPeriodNanos() {
+    return totalPeriodNanos.sum();
+  }
+
+  /** Returns the sum of the round trips of the received frames, without the time in the worker. */
+  public long getTotalRoundTripNanos() {
+    return totalRoundTripNanos.sum();
+  }
+
+  /** {@code minRoundTripNanos} is the least round trip of the frame's connection. */
+  void countReceivedFrame(long roundTripNanos, long minRoundTripNanos) {
     receivedCount.increment();
-    delayBalance.add(PERIOD_PER_DELAY * delayNanos > periodNanos ? 1 : -1);
-    congestionBalance.add(PERIOD_PER_DELAY * delayNanos > MAX_PERIOD_NANOS ? 1 : -1);
+    totalRoundTripNanos.add(roundTripNanos);
+    long delayNanos = roundTripNanos - minRoundTripNanos;
+    delayBalance.add(periodPerDelay * delayNanos > periodNanos ? 1 : -1);
+    congestionBalance.add(delayNanos > CONGESTION_ROUND_TRIP_DELAY_NANOS ? 1 : -1);
   }
 
   /** Returns whether the frame carries a permit. */
   boolean countSentFrame(long nowNanos) {
     sentCount.increment();
+    totalPeriodNanos.add(periodNanos);
     if (nowNanos - updateNanos >= UPDATE_INTERVAL_NANOS) {
       updatePeriod(nowNanos);
     }
@@ -149,11 +185,16 @@ public final class FrameClock {
     isPermitWithheld = sequencerDelayNanos > MAX_SEQUENCER_DELAY_NANOS;
     boolean hasLongQueue =
         congestionBalance.sumThenReset() > 0 || sequencerDelayNanos > CONGESTION_DELAY_NANOS;
-    congestedUpdateCount = hasLongQueue ? Math.min(2, congestedUpdateCount + 1) : 0;
+    if (hasLongQueue == hadLongQueue) {
+      isCongested = hasLongQueue;
+    }
+    hadLongQueue = hasLongQueue;
     boolean isDelayed = delayBalance.sumThenReset() > 0 || sequencerDelayNanos > periodNanos;
     boolean isBusy = frameCount * 1e9 > (double) IDLE_FRAMES_PER_SECOND * elapsedNanos;
     long period = periodNanos;
-    long stepNanos = MIN_STEP_NANOS + period / STEP_DIVISOR;
+    // A step takes effect a period later, so a long period would oscillate with steps in
+    // proportion.
+    long stepNanos = MIN_STEP_NANOS + Math.min(period, UPDATE_INTERVAL_NANOS) / STEP_DIVISOR;
     long stepCount =
         isBusy && (isDelayed || period < BUSY_PERIOD_NANOS)
             ? 1

@@ -27,6 +27,9 @@ final class SharedConnection extends FrameReader {
    */
   private static final long MAX_UNDELIVERED_BYTES = Connection.MAX_FRAME_BYTES * 3L / 2;
 
+  /** How long after half a period the frame still waits for a stream to end its task. */
+  private static final long COLLECTION_TIMEOUT_NANOS = 2_000_000;
+
   private final EventLoop socketLoop;
   private final Consumer<SharedConnection> closeCallback;
 
@@ -124,9 +127,9 @@ final class SharedConnection extends FrameReader {
     }
     long nowNanos = socketLoop.getNanoTime();
     long periodNanos = latestHeader == null ? 0 : 1000L * latestHeader.periodMicros();
-    // A busy stream ends its slice after the half period, and the frame waits for that too.
+
     if (awaitedCount++ == 0 || (nowNanos - deadlineNanos >= 0 && buffer.isEmpty())) {
-      deadlineNanos = nowNanos + periodNanos;
+      deadlineNanos = nowNanos + Math.min(periodNanos, periodNanos / 2 + COLLECTION_TIMEOUT_NANOS);
     }
     stream.isAwaited = true;
     stream.loop.execute(() -> stream.collectOutput(nowNanos + periodNanos / 2));
