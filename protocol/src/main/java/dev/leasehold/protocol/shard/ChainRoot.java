@@ -36,6 +36,11 @@ public record ChainRoot(String objectId, int methodHash) {
     return new ChainRoot(objectId.substring(0, objectId.indexOf('/') + 1), methodHash);
   }
 
+  /** Returns whether a client's command began the chain of {@code root}; null is a schedule. */
+  public static boolean isCommand(@Nullable ChainRoot root) {
+    return root != null && root.methodHash != SCHEDULE;
+  }
+
   public boolean isTypeRoot() {
     return objectId.endsWith("/");
   }

@@ -24,8 +24,7 @@ import org.junit.platform.commons.support.ReflectionSupport;
  * report it. Each rule of early delivery has a defect too, which its directed test must detect.
  */
 class MutationTest {
-  private static final String WORKER_SCHEDULER =
-      "worker/src/main/java/dev/leasehold/worker/executor/Scheduler.java";
+
   private static final String SHARD = "store/src/main/java/dev/leasehold/store/shard/";
   private static final String OBJECT = "object/src/main/java/dev/leasehold/object/";
   private static final String WORKER = "worker/src/main/java/dev/leasehold/worker/";
@@ -225,8 +224,8 @@ class MutationTest {
         TickThrottlingTest.class,
         "ticksKeepAMinimumRateAndThenCatchUp",
         "most ticks of an object",
-        WORKER_SCHEDULER,
-        Map.of("hasTickCredit.getAsBoolean()", "true"));
+        WORKER + "executor/TickQueues.java",
+        Map.of("shard.registration().lacksTickCredit()", "false"));
   }
 
   @Test
@@ -235,8 +234,40 @@ class MutationTest {
         TickThrottlingTest.class,
         "ticksKeepAMinimumRateAndThenCatchUp",
         "fewest ticks of an object",
-        WORKER_SCHEDULER,
+        WORKER + "executor/TickQueues.java",
         Map.of("> MAX_CREDIT_WAIT_NANOS", "> Long.MAX_VALUE"));
+  }
+
+  @Test
+  void detectsTickCreditThatShardsShare() throws Exception {
+    assertTestFails(
+        TickThrottlingTest.class,
+        "shardWithoutCreditStopsNoTickOfAnother",
+        "ticks of the other shard",
+        WORKER + "executor/TickQueues.java",
+        Map.of(
+            "shard.registration().lacksTickCredit()",
+            "shards.stream().anyMatch(any -> any.registration().lacksTickCredit())"));
+  }
+
+  @Test
+  void detectsResponseThatWaitsBehindTickMessages() throws Exception {
+    assertTestFails(
+        TimeShareTest.class,
+        "chainOfACommandOvertakesABacklogOfTickMessages",
+        "duration of 9 turns",
+        WORKER + "executor/Activation.java",
+        Map.of("mayHaveClientHandler = true;", ""));
+  }
+
+  @Test
+  void detectsTicksWithoutATimeShare() throws Exception {
+    assertTestFails(
+        TimeShareTest.class,
+        "ticksKeepTheirShareBesideABacklogOfCommands",
+        "ticks in 10 s",
+        WORKER + "executor/WeightedShare.java",
+        Map.of("firstCreditNanos >= 0", "true"));
   }
 
   @Test

@@ -3,12 +3,15 @@ package dev.leasehold.testkit.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -34,12 +37,7 @@ class TickThrottlingTest {
 
   private final SimulatedWorld world =
       new SimulatedWorld(List.of(Map.of("scripts/box.js", SCRIPT)));
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(
-          1,
-          world,
-          new SimulatedCluster.Options(
-              3, 1, 1, 500_000, ExecutorLimits.DEFAULT, _ -> 64 << 20, /* checksState= */ false));
+  private SimulatedCluster cluster = startCluster(1);
   private boolean isSequencerSlow;
 
   @AfterEach
@@ -75,6 +73,48 @@ class TickThrottlingTest {
     long expectedCount = (cluster.getTimeMicros() - startMicros) / 2_000_000;
     assertThat(readCounts())
         .allSatisfy(count -> assertThat(count).isBetween(expectedCount - 1, expectedCount + 1));
+  }
+
+  @Test
+  void shardWithoutCreditStopsNoTickOfAnother() {
+    cluster = startCluster(2);
+    callAll("start");
+    cluster
+        .shards
+        .get(1 - ObjectIds.getShardId("box/0", 2))
+        .addCommitDelay(800 * Scheduler.MILLISECOND);
+    cluster.runFor(Duration.ofSeconds(15));
+    List<Long> initialCounts = readCounts();
+    cluster.runFor(Duration.ofSeconds(10));
+    List<Long> counts = readCounts();
+
+    Map<Boolean, LongSummaryStatistics> ticksByHealth =
+        IntStream.range(0, OBJECT_COUNT)
+            .boxed()
+            .collect(
+                Collectors.partitioningBy(
+                    index ->
+                        ObjectIds.getShardId("box/" + index, 2) == ObjectIds.getShardId("box/0", 2),
+                    Collectors.summarizingLong(
+                        index -> counts.get(index) - initialCounts.get(index))));
+    assertThat(ticksByHealth.get(false).getAverage()).as("ticks of the slow shard").isLessThan(3);
+    assertThat(ticksByHealth.get(true).getMin())
+        .as("ticks of the other shard")
+        .isGreaterThanOrEqualTo(5);
+  }
+
+  private SimulatedCluster startCluster(int shardCount) {
+    return new SimulatedCluster(
+        1,
+        world,
+        new SimulatedCluster.Options(
+            3,
+            shardCount,
+            1,
+            500_000,
+            ExecutorLimits.DEFAULT,
+            _ -> 64 << 20,
+            /* checksState= */ false));
   }
 
   private void stallRepeatedly(SimulatedThread sequencer) {

@@ -69,6 +69,9 @@ final class Activation extends SchedulerEntry {
   private boolean isFreshImport;
   private boolean hasRecordedOpenWork;
 
+  /** Whether a command's chain has run here since the last record without open work. */
+  private boolean mayHaveClientHandler;
+
   // Kept current only during a quarantine, for the records of an object whose log is unusable.
   private int storedStatusFlags;
   private long storedWakeTimeMillis;
@@ -251,6 +254,7 @@ final class Activation extends SchedulerEntry {
     }
     hasRecordedOpenWork = getLog().hasOpenWork();
     isFreshImport &= !hasRecordedOpenWork;
+    mayHaveClientHandler &= hasRecordedOpenWork;
     return ++recordVersion;
   }
 
@@ -269,6 +273,15 @@ final class Activation extends SchedulerEntry {
   }
 
   /** Returns whether the latest record left a handler or an exchange open. */
+  void markClientHandler() {
+    mayHaveClientHandler = true;
+  }
+
+  /** Returns whether the mailbox holds a message or response that a client may be waiting for. */
+  boolean hasClientMessage() {
+    return mailbox.hasClientMessage() || (mayHaveClientHandler && mailbox.hasContinuation());
+  }
+
   boolean hasRecordedOpenWork() {
     return hasRecordedOpenWork;
   }

@@ -10,6 +10,19 @@ import org.jspecify.annotations.Nullable;
 sealed interface Input {
   long arrivalNanos();
 
+  /**
+   * Returns whether this message descends from a client's command, as far as it shows: a response
+   * names no root. An exchange step always counts, because it holds reservations.
+   */
+  default boolean isClientMessage() {
+    return switch (this) {
+      case FromObject(_, _, ChainRoot root, ObjectMessage message, _) ->
+          ChainRoot.isCommand(root) || message instanceof ObjectMessage.ExchangeMessage;
+      case FromQuery _ -> true;
+      case FromClient _ -> false;
+    };
+  }
+
   record FromObject(
       TurnInput.MessageId id,
       String sender,

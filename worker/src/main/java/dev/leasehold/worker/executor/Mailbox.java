@@ -22,6 +22,8 @@ final class Mailbox {
   private int requests = EMPTY;
   private int commands = EMPTY;
   private int overtakingCount;
+  private int clientMessageCount;
+  private int commandCount;
 
   /** Inputs that were taken from the other queues but may not run yet. */
   private @Nullable List<Input> held;
@@ -31,6 +33,7 @@ final class Mailbox {
   }
 
   void add(Input input) {
+    countInput(input, 1);
     if (input instanceof Input.FromClient) {
       commands = queues.addLast(commands, input);
       return;
@@ -60,6 +63,9 @@ final class Mailbox {
     } else if (commands != EMPTY) {
       commands = queues.removeFirst(commands);
     }
+    if (input != null) {
+      countInput(input, -1);
+    }
     return input;
   }
 
@@ -67,8 +73,17 @@ final class Mailbox {
     return continuations != EMPTY || requests != EMPTY || commands != EMPTY;
   }
 
-  boolean hasOnlyCommands() {
-    return commands != EMPTY && continuations == EMPTY && requests == EMPTY;
+  boolean hasContinuation() {
+    return continuations != EMPTY;
+  }
+
+  boolean hasCommand() {
+    return commandCount > 0;
+  }
+
+  /** See {@link Input#isClientMessage}. */
+  boolean hasClientMessage() {
+    return clientMessageCount > 0;
   }
 
   boolean hasHeldInput() {
@@ -115,8 +130,14 @@ final class Mailbox {
     if (held != null) {
       held.removeIf(filter);
     }
-    requests = queues.removeIf(requests, filter);
-    commands = queues.removeIf(commands, filter);
+    Predicate<Input> countingFilter =
+        input -> {
+          boolean isRemoved = filter.test(input);
+          countInput(input, isRemoved ? -1 : 0);
+          return isRemoved;
+        };
+    requests = queues.removeIf(requests, countingFilter);
+    commands = queues.removeIf(commands, countingFilter);
   }
 
   /** Removes all inputs and passes each to {@code onRemoved}. */
@@ -134,7 +155,16 @@ final class Mailbox {
             && !(query.message() instanceof ObjectMessage.Request));
   }
 
+  private void countInput(Input input, int difference) {
+    if (input instanceof Input.FromClient) {
+      commandCount += difference;
+    } else if (input.isClientMessage()) {
+      clientMessageCount += difference;
+    }
+  }
+
   private void addFirst(Input input) {
+    countInput(input, 1);
     if (isContinuation(input)) {
       continuations = queues.addFirst(continuations, input);
     } else {

@@ -99,8 +99,7 @@ public final class ObjectExecutor implements AutoCloseable {
   public void start() {
     loop.execute(
         () -> {
-          scheduler.start(
-              driver, () -> registrations.forEach(ShardRegistration::flush), this::hasTickCredit);
+          scheduler.start(driver, () -> registrations.forEach(ShardRegistration::flush));
           publishStatus(loop.getNanoTime(), 0);
           evictUnusedEntries();
         });
@@ -128,16 +127,6 @@ public final class ObjectExecutor implements AutoCloseable {
    */
   public boolean isReady() {
     return hasLoadedRelease && hasAllLeases();
-  }
-
-  private boolean hasTickCredit() {
-    List<ShardRegistration> current = registrations;
-    for (int index = 0; index < current.size(); index++) {
-      if (current.get(index).lacksTickCredit()) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private boolean areAllShardsReachable() {

@@ -2,18 +2,24 @@ package dev.leasehold.worker.executor;
 
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Pacer;
-import java.util.function.BooleanSupplier;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Shares the executor's thread among activations.
  *
- * <p>Activations wait in four round-robin queues. Those whose only inputs are clients' commands
- * yield to those with messages, so that work that has begun finishes first. Those that are loading,
- * or have a handler or exchange to resume, get as much time as those with inputs. Those with inputs
- * come before those with a due tick or timer, because a tick begins more work and can catch up
- * later. Once ticks have waited too long, ticks and inputs get equal time. See
- * journal/executor-scheduling.md.
+ * <p>Activations wait in round-robin queues, one of each {@link RunQueue.Kind}, which share time by
+ * weight:
+ *
+ * <ol>
+ *   <li>Loading and resuming get as much as all other work.
+ *   <li>Clients' commands, with the messages that descend from them, get three times as much as
+ *       ticks with theirs. A backlog of ticks therefore delays no command, and late ticks catch up
+ *       with the time that commands leave.
+ *   <li>On either side, messages get most of the time, so that work that has begun finishes first.
+ * </ol>
+ *
+ * <p>See journal/executor-scheduling.md.
  *
  * <p>Work runs in slices. Between them, the executor sends what has accumulated and the loop reads
  * its connections.
@@ -24,12 +30,8 @@ final class Scheduler {
   /** Ends a slice under a simulated clock, which stands still while turns run. */
   private static final int MAX_VISITS_PER_SLICE = 256;
 
-  private static final int VISITS_PER_COMMAND_VISIT = 8;
-  private static final int INPUT_TO_WAKE_TIME_RATIO = 6;
-  private static final long MAX_WAKE_DELAY_NANOS = 1_000_000_000L;
-
-  /** Without credit, an object still ticks this often, so it never counts as stopped. */
-  private static final long MAX_CREDIT_WAIT_NANOS = 8_000_000_000L;
+  private static final int CLIENT_TO_TICK_TIME_RATIO = 3;
+  private static final int MESSAGE_TO_ROOT_TIME_RATIO = 6;
 
   private static final long ALARM_INTERVAL_NANOS = 8_000_000;
   private static final int BURST_ALARM_COUNT = 16;
@@ -48,25 +50,24 @@ final class Scheduler {
   private final Pacer alarms;
 
   private final TimerWheel wheel = new TimerWheel();
-  private final RunQueue inputQueue = new RunQueue();
-  private final RunQueue commandQueue = new RunQueue();
-  private final RunQueue wakeQueue = new RunQueue();
-  private final RunQueue resumeQueue = new RunQueue();
+  private final RunQueue resumptions =
+      new RunQueue(RunQueue.Kind.RESUMPTIONS, this::runScheduledWork);
+  private final RunQueue commands = new RunQueue(RunQueue.Kind.COMMANDS, this::runInputs);
+  private final RunQueue clientMessages =
+      new RunQueue(RunQueue.Kind.CLIENT_MESSAGES, this::runInputs);
+  private final RunQueue tickMessages = new RunQueue(RunQueue.Kind.TICK_MESSAGES, this::runInputs);
+  private final TickQueues ticks;
+  private final Work clientWork =
+      new WeightedShare(clientMessages, MESSAGE_TO_ROOT_TIME_RATIO, commands);
+  private final Work allWork;
   private final Runnable slice = this::runSlice;
   private @Nullable Tasks tasks;
   private Runnable flushOutput = () -> {};
 
-  /**
-   * Whether ticks and timers may run. Overdue ones would otherwise flood a store that is behind.
-   */
-  private BooleanSupplier hasTickCredit = () -> true;
-
   private boolean isSliceRequested;
+  private boolean hasNewInputs;
   private long sliceEndNanos;
   private long alarmTimeMillis = TimerWheel.NEVER;
-  private int inputVisitCount;
-  private long wakeCreditNanos;
-  private long resumeCreditNanos;
 
   private long busySinceNanos;
   private long busyNanos;
@@ -74,11 +75,15 @@ final class Scheduler {
   Scheduler(EventLoop loop, TurnClock clock) {
     this.loop = loop;
     this.clock = clock;
+    ticks = new TickQueues(clock, () -> new RunQueue(RunQueue.Kind.TICKS, this::runScheduledWork));
+    Work tickWork = new WeightedShare(tickMessages, MESSAGE_TO_ROOT_TIME_RATIO, ticks);
+    allWork =
+        new WeightedShare(
+            new WeightedShare(clientWork, CLIENT_TO_TICK_TIME_RATIO, tickWork), 1, resumptions);
     alarms = new Pacer(ALARM_INTERVAL_NANOS, BURST_ALARM_COUNT, loop.getNanoTime());
   }
 
-  void start(Tasks tasks, Runnable flushOutput, BooleanSupplier hasTickCredit) {
-    this.hasTickCredit = hasTickCredit;
+  void start(Tasks tasks, Runnable flushOutput) {
     this.tasks = tasks;
     this.flushOutput = flushOutput;
   }
@@ -89,10 +94,7 @@ final class Scheduler {
 
   /** Begins to schedule {@code activation}, whose log is ready. Earlier requests had no effect. */
   void addActivation(Activation activation) {
-    activation.leaveInputQueue();
-    activation.leaveWakeQueue();
-    activation.leaveCommandQueue();
-    activation.leaveResumeQueue();
+    activation.allowQueueing();
     wakeNow(activation);
     if (activation.mailbox.hasRunnableInput()) {
       scheduleInputs(activation);
@@ -100,19 +102,20 @@ final class Scheduler {
   }
 
   void scheduleInputs(Activation activation) {
-    boolean hasOnlyCommands = activation.mailbox.hasOnlyCommands();
-    if (hasOnlyCommands ? activation.enterCommandQueue() : activation.enterInputQueue()) {
-      (hasOnlyCommands ? commandQueue : inputQueue).addLast(activation);
+
+    RunQueue queue =
+        activation.hasClientMessage()
+            ? clientMessages
+            : activation.mailbox.hasCommand() ? commands : tickMessages;
+    if (queue.addActivation(activation)) {
+      hasNewInputs = true;
       requestSlice();
     }
   }
 
   void wakeNow(Activation activation) {
     boolean beginsChain = activation.isLoaded() && !activation.hasRecordedOpenWork();
-    if (beginsChain
-        ? activation.enterWakeQueue(clock.getNanoTime())
-        : activation.enterResumeQueue()) {
-      (beginsChain ? wakeQueue : resumeQueue).addLast(activation);
+    if (beginsChain ? ticks.addActivation(activation) : resumptions.addActivation(activation)) {
       requestSlice();
     }
   }
@@ -134,8 +137,12 @@ final class Scheduler {
     }
   }
 
-  boolean hasPendingInputs() {
-    return !inputQueue.isEmpty() || !commandQueue.isEmpty();
+  /**
+   * Returns whether inputs await their first slice, or a client waits for the result of a later
+   * one.
+   */
+  boolean hasUrgentInputs() {
+    return hasNewInputs || clientWork.isPending();
   }
 
   boolean isSliceOver() {
@@ -148,20 +155,22 @@ final class Scheduler {
   }
 
   private void runSlice() {
-    Tasks current = tasks;
-    if (current == null) {
+    if (tasks == null) {
       return;
     }
     clock.refresh();
     sliceEndNanos = clock.getNanoTime() + SLICE_NANOS;
 
     wheel.advanceTo(clock.getUptimeMillis(), this::wakeNow);
-    for (int count = 0; count < MAX_VISITS_PER_SLICE && hasWork() && !isSliceOver(); count++) {
-      runRound(current);
+    for (int count = 0;
+        count < MAX_VISITS_PER_SLICE && allWork.isPending() && !isSliceOver();
+        count++) {
+      allWork.runNext();
     }
+    hasNewInputs = false;
     flushOutput.run();
     clock.refresh();
-    isSliceRequested = hasWork();
+    isSliceRequested = allWork.isPending();
     if (isSliceRequested) {
       // A timer, unlike a task, lets the loop run all that is waiting.
       loop.schedule(0, slice);
@@ -171,84 +180,15 @@ final class Scheduler {
     }
   }
 
-  private void runRound(Tasks current) {
-    if (!hasPendingInputs()) {
-      runWithoutInputs(current);
-      return;
-    }
-    Activation withInput = takeNextWithInput();
+  private long runInputs(Activation activation) {
     long startNanos = clock.getNanoTime();
-
-    current.runInputs(withInput);
-    long inputNanos = getCostNanos(startNanos);
-    runResumeShare(inputNanos, current);
-    runWakeShare(inputNanos, current);
+    Objects.requireNonNull(tasks).runInputs(activation);
+    return getCostNanos(startNanos);
   }
 
-  private Activation takeNextWithInput() {
-    if (!commandQueue.isEmpty()
-        && (inputQueue.isEmpty() || ++inputVisitCount % VISITS_PER_COMMAND_VISIT == 0)) {
-      Activation activation = commandQueue.removeFirst();
-      activation.leaveCommandQueue();
-      return activation;
-    }
-    Activation activation = inputQueue.removeFirst();
-    activation.leaveInputQueue();
-    return activation;
-  }
-
-  private void runWithoutInputs(Tasks current) {
-    if (!resumeQueue.isEmpty()) {
-      visitFirst(resumeQueue, current);
-    }
-    if (canWakeNext()) {
-      visitFirst(wakeQueue, current);
-    }
-  }
-
-  /** Shares time, not visits: one visit to a hot object lasts as long as dozens of ticks. */
-  private void runWakeShare(long inputNanos, Tasks current) {
-    if (!canWakeNext()) {
-      wakeCreditNanos = 0;
-      return;
-    }
-    wakeCreditNanos +=
-        getWakeDelayNanos() > MAX_WAKE_DELAY_NANOS
-            ? inputNanos
-            : inputNanos / INPUT_TO_WAKE_TIME_RATIO;
-    while (wakeCreditNanos > 0 && canWakeNext()) {
-      wakeCreditNanos -= visitFirst(wakeQueue, current);
-    }
-    wakeCreditNanos = Math.min(wakeCreditNanos, 0);
-  }
-
-  private boolean canWakeNext() {
-    return !wakeQueue.isEmpty()
-        && (hasTickCredit.getAsBoolean() || getWakeDelayNanos() > MAX_CREDIT_WAIT_NANOS);
-  }
-
-  private long getWakeDelayNanos() {
-    return clock.getNanoTime() - wakeQueue.getFirst().getWokenAtNanos();
-  }
-
-  private void runResumeShare(long inputNanos, Tasks current) {
-    resumeCreditNanos += inputNanos;
-    while (resumeCreditNanos > 0 && !resumeQueue.isEmpty()) {
-      resumeCreditNanos -= visitFirst(resumeQueue, current);
-    }
-    resumeCreditNanos = Math.min(resumeCreditNanos, 0);
-  }
-
-  /** Returns the cost of the visit, in nanoseconds. */
-  private long visitFirst(RunQueue queue, Tasks current) {
+  private long runScheduledWork(Activation activation) {
     long startNanos = clock.getNanoTime();
-    Activation activation = queue.removeFirst();
-    if (queue.equals(wakeQueue)) {
-      activation.leaveWakeQueue();
-    } else {
-      activation.leaveResumeQueue();
-    }
-    current.runScheduledWork(activation);
+    Objects.requireNonNull(tasks).runScheduledWork(activation);
     return getCostNanos(startNanos);
   }
 
@@ -256,12 +196,8 @@ final class Scheduler {
     return Math.max(clock.getNanoTime() - startNanos, SLICE_NANOS / MAX_VISITS_PER_SLICE);
   }
 
-  private boolean hasWork() {
-    return hasPendingInputs() || canWakeNext() || !resumeQueue.isEmpty();
-  }
-
   private void setAlarm() {
-    long timeMillis = wakeQueue.isEmpty() ? wheel.getNextTimeMillis() : clock.getUptimeMillis() + 1;
+    long timeMillis = ticks.isEmpty() ? wheel.getNextTimeMillis() : clock.getUptimeMillis() + 1;
     if (timeMillis < alarmTimeMillis) {
       alarmTimeMillis = timeMillis;
       loop.schedule(

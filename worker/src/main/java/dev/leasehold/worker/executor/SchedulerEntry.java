@@ -5,64 +5,41 @@ package dev.leasehold.worker.executor;
  * superclass and not a field of {@link Activation}, so that scheduling costs no further cache miss.
  */
 abstract sealed class SchedulerEntry permits Activation {
-  // All four begin as true, which keeps the entry out of the queues until its log is ready.
-  private boolean isInInputQueue = true;
-  private boolean isInCommandQueue = true;
-  private boolean isInWakeQueue = true;
+  /**
+   * A bit for each {@link RunQueue.Kind}. All are set until the log is ready, which keeps the entry
+   * out of the queues.
+   */
+  private byte queueBits = -1;
 
-  private boolean isInResumeQueue = true;
   private long wokenAtNanos;
   private long wakeUptimeMillis = TimerWheel.NEVER;
 
-  /** Returns false if the entry is in the input queue already. */
-  final boolean enterInputQueue() {
-    boolean isNew = !isInInputQueue;
-    isInInputQueue = true;
-    return isNew;
+  final void allowQueueing() {
+    queueBits = 0;
   }
 
-  final void leaveInputQueue() {
-    isInInputQueue = false;
+  /** Returns false if the entry is in such a queue already. */
+  final boolean enterQueue(RunQueue.Kind kind) {
+    byte previousBits = queueBits;
+    queueBits = (byte) (queueBits | getBit(kind));
+    return queueBits != previousBits;
   }
 
-  /** Returns false if the entry is in the command queue already. */
-  final boolean enterCommandQueue() {
-    boolean isNew = !isInCommandQueue;
-    isInCommandQueue = true;
-    return isNew;
-  }
-
-  final void leaveCommandQueue() {
-    isInCommandQueue = false;
-  }
-
-  /** Returns false if the entry is in the wake queue already. */
-  final boolean enterWakeQueue(long nowNanos) {
-    if (isInWakeQueue) {
-      return false;
-    }
-    isInWakeQueue = true;
-    wokenAtNanos = nowNanos;
-    return true;
-  }
-
-  final void leaveWakeQueue() {
-    isInWakeQueue = false;
-  }
-
-  /** Returns false if the entry is in the resume queue already. */
-  final boolean enterResumeQueue() {
-    boolean isNew = !isInResumeQueue;
-    isInResumeQueue = true;
-    return isNew;
-  }
-
-  final void leaveResumeQueue() {
-    isInResumeQueue = false;
+  final void leaveQueue(RunQueue.Kind kind) {
+    queueBits = (byte) (queueBits & ~getBit(kind));
   }
 
   final boolean isQueued() {
-    return isInInputQueue || isInCommandQueue || isInWakeQueue || isInResumeQueue;
+    return queueBits != 0;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The bits are never stored.
+  private static int getBit(RunQueue.Kind kind) {
+    return 1 << kind.ordinal();
+  }
+
+  final void setWokenAtNanos(long nowNanos) {
+    wokenAtNanos = nowNanos;
   }
 
   final long getWokenAtNanos() {

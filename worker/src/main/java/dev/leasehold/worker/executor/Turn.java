@@ -63,6 +63,9 @@ final class Turn {
    */
   void setRoot(@Nullable ChainRoot newRoot) {
     root = newRoot;
+    if (ChainRoot.isCommand(newRoot)) {
+      getActivation().markClientHandler();
+    }
   }
 
   @Nullable ChainRoot getRoot() {

@@ -1,0 +1,101 @@
+package dev.leasehold.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Commands and ticks share an executor that has too little time for both. */
+class TimeShareTest extends ScriptedClusterTestBase {
+  private static final String BOX_SCRIPT =
+      """
+      import { defineObject } from "leasehold";
+      export default defineObject({
+        tickIntervalMs: 2000,
+        init: () => ({ count: 0, targets: [] }),
+        tick(ctx) {
+          ctx.state.count++;
+          for (const target of ctx.state.targets) ctx.send(target, "touch");
+        },
+        methods: { start(ctx, { targets }) { ctx.state.targets = targets; } },
+        queries: { getCount: (ctx) => ctx.state.count },
+      });
+      """;
+  private static final String LEAF_SCRIPT =
+      """
+      import { defineObject } from "leasehold";
+      export default defineObject({
+        methods: {
+          touch() {},
+          async relay(ctx, { index }) {
+            if (index < 4) await ctx.call(`leaf/relay-${index}`, "relay", { index: index + 1 });
+          },
+        },
+      });
+      """;
+  private static final int BOX_COUNT = 100;
+  private static final int LEAF_COUNT = 1_000;
+
+  TimeShareTest() {
+    super(Map.of("scripts/box.js", BOX_SCRIPT, "scripts/leaf.js", LEAF_SCRIPT));
+  }
+
+  @Test
+  void chainOfACommandOvertakesABacklogOfTickMessages() {
+    IntStream.range(0, 4).forEach(index -> callMethod("leaf/relay-" + index, "touch", "{}"));
+    IntStream.range(0, LEAF_COUNT)
+        .mapToObj(index -> submitCall("leaf/" + index, "touch", "{}"))
+        .toList()
+        .forEach(cluster::waitFor);
+    int fanOut = 50;
+    for (int box = 0; box < BOX_COUNT; box++) {
+      String targets =
+          IntStream.range(box * fanOut, (box + 1) * fanOut)
+              .mapToObj(index -> "'leaf/" + index % LEAF_COUNT + "'")
+              .collect(Collectors.joining(","));
+      callMethod("box/" + box, "start", "{'targets':[" + targets + "]}");
+    }
+    callMethod("leaf/root", "relay", "{'index':0}");
+    getExecutorThread().setTurnCostNanos(Scheduler.MILLISECOND);
+
+    for (int count = 0; count < 10; count++) {
+      cluster.runFor(Duration.ofMillis(500));
+      long startMicros = cluster.getTimeMicros();
+      String result = callMethod("leaf/root", "relay", "{'index':0}");
+      assertThat(cluster.getTimeMicros() - startMicros)
+          .as("duration of 9 turns")
+          .isLessThan(200_000);
+      assertThat(result).isEqualTo("null");
+    }
+  }
+
+  @Test
+  void ticksKeepTheirShareBesideABacklogOfCommands() {
+    IntStream.range(0, BOX_COUNT)
+        .forEach(box -> callMethod("box/" + box, "start", "{'targets':[]}"));
+    long initialCount = countTicks(0);
+    getExecutorThread().setTurnCostNanos(Scheduler.MILLISECOND);
+    int[] answerCount = {0};
+    IntStream.range(0, 100).forEach(index -> repeatCall("leaf/" + index, () -> answerCount[0]++));
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(answerCount[0]).as("answered commands").isGreaterThan(1_000);
+    assertThat(countTicks(0) - initialCount).as("ticks in 10 s").isGreaterThanOrEqualTo(4);
+  }
+
+  private void repeatCall(String objectId, Runnable onAnswer) {
+    submitCall(objectId, "touch", "{}")
+        .thenRun(
+            () -> {
+              onAnswer.run();
+              cluster.scheduler.schedule(0, () -> repeatCall(objectId, onAnswer));
+            });
+  }
+
+  private long countTicks(int box) {
+    return Long.parseLong(callMethod("box/" + box, "getCount", "{}"));
+  }
+}
