@@ -1,7 +1,14 @@
 package dev.leasehold.store.group;
 
+import org.jspecify.annotations.Nullable;
+
 /** Collects the changes of one checkpoint. They take effect atomically, in call order. */
 public interface StorageWriter {
+  /**
+   * Returns the value in the previous checkpoint. This one must not have changed {@code key} yet.
+   */
+  byte @Nullable [] get(byte[] key);
+
   void put(byte[] key, byte[] value);
 
   void delete(byte[] key);

@@ -3,6 +3,7 @@ package dev.leasehold.store.storage;
 import dev.leasehold.store.group.StorageWriter;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -25,6 +26,15 @@ final class BatchWriter implements StorageWriter, AutoCloseable {
   BatchWriter(RocksDB database, DatabaseOptions sharedOptions) {
     this.database = database;
     this.sharedOptions = sharedOptions;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    try {
+      return database.get(key);
+    } catch (RocksDBException error) {
+      throw new UncheckedIOException(GroupDatabase.convertError(error));
+    }
   }
 
   @Override

@@ -52,6 +52,11 @@ final class MemoryStorage implements StorageView {
     checkpoint.writeTo(
         new StorageWriter() {
           @Override
+          public byte @Nullable [] get(byte[] key) {
+            return entries.get(key);
+          }
+
+          @Override
           public void put(byte[] key, byte[] value) {
             copy.put(key, value);
           }

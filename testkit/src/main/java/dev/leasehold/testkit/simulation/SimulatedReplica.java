@@ -61,7 +61,8 @@ final class SimulatedReplica {
           && !latestCheckpoint.continueCapture()) {
         latestCheckpoint = null;
       }
-      if (random.nextInt(meanCheckpointEntries) == 0) {
+      if (random.nextInt(meanCheckpointEntries) == 0
+          || (pendingWrites.isEmpty() && host.getUnsavedFraction() >= 1)) {
         startCheckpoint(StorageView::close);
       }
     }

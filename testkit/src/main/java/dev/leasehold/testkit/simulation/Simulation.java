@@ -183,7 +183,7 @@ public final class Simulation {
   private static long drawHeapBytes(RandomGenerator random, int shardCount) {
     return random.nextInt(3) == 0
         ? SimulatedCluster.LARGE_HEAP_BYTES
-        : (16_384L * shardCount) << random.nextInt(5);
+        : (5_120L * shardCount) << random.nextInt(5);
   }
 
   private Operation createOperation() {

@@ -49,6 +49,7 @@ class BacklogTest {
             ctx.setTimer("next", 20, "repeat");
           },
           produce,
+          produceMany(ctx, count) { while (count-- > 0) produce(ctx); },
           relay(ctx, message) {
             if (message.route.length > 0) {
               ctx.send(message.route[0], "relay", { ...message, route: message.route.slice(1) });
@@ -69,6 +70,7 @@ class BacklogTest {
   private final SimulatedWorld world =
       new SimulatedWorld(List.of(Map.of("scripts/box.js", SCRIPT)));
   private SimulatedCluster cluster;
+  private long heapBytes = HEAP_BYTES;
 
   @AfterEach
   void closeWorld() {
@@ -106,7 +108,7 @@ class BacklogTest {
 
     startRoots(ROOTS, "none", "[]");
     startRoots(List.of("box/other"), "none", "[]");
-    restartStores();
+    moveMessagesToStorage();
     cluster.sendRequest(sinkShardId, new ShardRequest.ReserveIds(List.of(SINK), false));
     cluster.waitUntilIdle();
     assertThat(sumCounts(List.of(SINK))).isEqualTo(sentCount);
@@ -164,6 +166,30 @@ class BacklogTest {
     assertThat(sumCounts(List.of("box/healthy"))).isGreaterThan(initialCount + 20);
   }
 
+  @Test
+  void newLeaderDeliversNoStoredMessageThatWasConsumedSinceTheCheckpoint() {
+    startCluster(1);
+    cluster.sendRequest(0, new ShardRequest.ReserveIds(List.of(SINK), true));
+    startRoots(ROOTS, "none", "['box/sink']");
+    ROOTS.forEach(root -> cluster.waitFor(cluster.submitCall(root, "produceMany", "270")));
+    moveMessagesToStorage();
+    cluster
+        .workers
+        .values()
+        .forEach(worker -> worker.executorThread.setTurnCostNanos(Scheduler.MILLISECOND));
+    cluster.sendRequest(0, new ShardRequest.ReserveIds(List.of(SINK), false));
+    for (int count = 0; count < 4; count++) {
+      cluster.runFor(Duration.ofMillis(400));
+      cluster.shards.getFirst().deposeLeader(1);
+    }
+    cluster.runFor(Duration.ofSeconds(5));
+
+    var status = (ShardResponse.Status) cluster.sendRequest(0, new ShardRequest.GetStatus());
+    assertThat(status.rejectedRecordCount()).as("rejected records").isZero();
+    cluster.waitUntilIdle();
+    assertThat(sumCounts(List.of(SINK))).isEqualTo(sumCounts(ROOTS)).isGreaterThan(2_000);
+  }
+
   private long countSentMessages() {
     return ((ShardResponse.Status) cluster.sendRequest(0, new ShardRequest.GetStatus()))
         .sentMessageCount();
@@ -180,8 +206,17 @@ class BacklogTest {
                 2,
                 500_000,
                 ExecutorLimits.DEFAULT,
-                _ -> HEAP_BYTES,
+                _ -> heapBytes,
                 /* checksState= */ true));
+  }
+
+  /** Restarts the stores with a heap that holds no message, and again after their checkpoints. */
+  private void moveMessagesToStorage() {
+    heapBytes = 1;
+    restartStores();
+    cluster.runFor(Duration.ofSeconds(6));
+    heapBytes = HEAP_BYTES;
+    restartStores();
   }
 
   private void restartStores() {

@@ -414,6 +414,13 @@ class MutationTest {
     return Stream.of(
         Arguments.of(
             BacklogTest.class,
+            "newLeaderDeliversNoStoredMessageThatWasConsumedSinceTheCheckpoint",
+            "rejected records",
+            "BacklogReader",
+            "!stored.isConsumed(entry.id())",
+            "true"),
+        Arguments.of(
+            BacklogTest.class,
             "noChainBeginsWhileTheBacklogExceedsItsShareOfTheFreeDiskSpace",
             "call on a full disk",
             "Backpressure",

@@ -1,69 +1,63 @@
 package dev.leasehold.store.shard.leader;
 
-import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.store.shard.state.MessageBatch;
-import dev.leasehold.store.shard.state.StoredMessages;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.function.ObjIntConsumer;
-import java.util.function.Predicate;
 
 /** An object's requests, or its continuations, that wait for room in its delivery window. */
 final class Backlog {
+  final int handle;
+  final int kind;
+
   /** Each follows all stored messages. One that is removed is skipped. */
   private final ArrayDeque<MessageBatch> recent = new ArrayDeque<>(2);
 
   /** The index of each message in its batch. */
   private final IntArrayFIFOQueue recentIndexes = new IntArrayFIFOQueue();
 
-  private boolean mayHaveStored;
+  // The range of positions of the stored messages. Only a result of the BacklogReader empties it.
+  long storedPosition;
+  long storedEndPosition;
 
-  /** Every stored message before this position has entered the window. */
-  private long storedPosition;
+  /** Whether the {@link BacklogReader} has a request for this backlog. */
+  boolean isReading;
+
+  /** The number of messages that the window took from the previous read. */
+  int takenCount;
+
+  Backlog(int handle, int kind) {
+    this.handle = handle;
+    this.kind = kind;
+  }
 
   void addMessage(MessageBatch batch, int index) {
     recent.addLast(batch);
     recentIndexes.enqueue(index);
   }
 
-  /** Records that the oldest message in memory, or another that precedes it, is in storage. */
-  void markStored() {
-    mayHaveStored = true;
+  /**
+   * Records that storage may have further messages from {@code position} to before {@code
+   * endPosition}.
+   */
+  void markStored(long position, long endPosition) {
+    storedPosition = mayHaveStored() ? storedPosition : position;
+    storedEndPosition = endPosition;
     dropRemoved();
   }
 
   boolean mayHaveStored() {
-    return mayHaveStored;
+    return storedPosition < storedEndPosition;
   }
 
   boolean isEmpty() {
     dropRemoved();
-    return !mayHaveStored && recent.isEmpty();
+    return !mayHaveStored() && recent.isEmpty();
   }
 
   /** Removes the next message of a backlog that is not empty and has none in storage. */
   void takeRecent(ObjIntConsumer<MessageBatch> window) {
     window.accept(recent.removeFirst(), recentIndexes.dequeueInt());
-  }
-
-  /**
-   * Offers stored messages to {@code window}, until it returns false for one, which then remains.
-   */
-  void takeStored(
-      StoredMessages stored,
-      String objectId,
-      boolean isRequest,
-      Predicate<TurnInput.MessageId> window) {
-    mayHaveStored = false;
-    stored.scanQueue(
-        objectId,
-        isRequest,
-        storedPosition,
-        (position, id) -> {
-          mayHaveStored = !window.test(id);
-          storedPosition = mayHaveStored ? position : position + 1;
-          return !mayHaveStored;
-        });
   }
 
   private void dropRemoved() {

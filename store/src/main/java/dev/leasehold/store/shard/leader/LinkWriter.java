@@ -7,6 +7,7 @@ import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.store.shard.state.MessageBatch;
 import dev.leasehold.transport.FrameSource;
 import dev.leasehold.transport.Link;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -30,6 +31,9 @@ final class LinkWriter implements FrameSource {
   private long mergedBytes;
 
   private boolean isFrameRequested;
+
+  /** No item may overtake a delivery that could not be read. The term ends with its replica. */
+  private boolean hasFailed;
 
   /** {@code takeItems} passes this writer the items that are waiting for it. */
   LinkWriter(Link link, Runnable takeItems) {
@@ -56,6 +60,9 @@ final class LinkWriter implements FrameSource {
   }
 
   void addItem(Object item, long number, int index) {
+    if (hasFailed) {
+      return;
+    }
     if (item instanceof MessageBatch batch) {
       deliveries.add(
           new Delivery.ObjectMessage(
@@ -70,11 +77,22 @@ final class LinkWriter implements FrameSource {
     } else if (ACKNOWLEDGEMENT.equals(item)) {
       committedBatchNumber = number;
     } else if (item instanceof DeliverySource source) {
-      deliveries.add(source.createDelivery(number));
-      countItem(index);
+      addDelivery(source, number, index);
     } else {
       sendMergedItems();
       link.send((Message) item);
+    }
+  }
+
+  private void addDelivery(DeliverySource source, long epoch, int byteCount) {
+    try {
+      Delivery delivery = source.createDelivery(epoch);
+      if (delivery != null) {
+        deliveries.add(delivery);
+        countItem(byteCount);
+      }
+    } catch (UncheckedIOException _) {
+      hasFailed = true;
     }
   }
 

@@ -10,6 +10,8 @@ import java.util.Arrays;
  * prefix of the list.
  */
 final class QueueTable implements ObjectTable.HandleUser {
+  static final int SHORT_QUEUE_SIZE = 16;
+
   /** A window holds at least this much: once of requests, and again of continuations. */
   private static final int MIN_WINDOW_BYTES = 1 << 20;
 
@@ -61,6 +63,16 @@ final class QueueTable implements ObjectTable.HandleUser {
 
   boolean hasInput(int handle) {
     return getSize(handle) > 0 || hasBacklog(handle);
+  }
+
+  /**
+   * Returns whether the object has a backlog, stored messages, or many inputs that no executor
+   * takes.
+   */
+  boolean isQueueLong(int handle) {
+    return hasBacklog(handle)
+        || getStoredCount(handle) > 0
+        || (getFirstUndelivered(handle) != InputPool.NONE && getSize(handle) > SHORT_QUEUE_SIZE);
   }
 
   boolean hasBacklog(int handle) {

@@ -27,13 +27,19 @@ public final class MessageBatch extends ObjectKeys {
 
   // The states begin with the number of committed messages, and then have two for each message.
   private static final int COMMITTED_COUNT = 0;
-  private static final int RANK = 1;
+  private static final int STATUS = 1;
   private static final int ATTACHMENT = 2;
   private static final int STATE_COUNT = 2;
 
-  // A rank above these is the message's position minus basePosition.
-  private static final int REMOVED = -1;
+  // Any other status is the negated number of the first checkpoint that lacks the message.
   private static final int UNCOMMITTED = 0;
+  private static final int COMMITTED = 1;
+
+  /** The headers of a batch and its arrays, and its entry in the index. */
+  private static final int BATCH_OVERHEAD_BYTES = 192;
+
+  /** A message's row in the leader's queues. */
+  private static final int INPUT_BYTES = 32;
 
   static final Comparator<MessageBatch> COMMIT_ORDER =
       Comparator.comparingLong(batch -> batch.basePosition);
@@ -51,6 +57,9 @@ public final class MessageBatch extends ObjectKeys {
   @Nullable MessageBatch nextInBucket;
 
   private long basePosition;
+
+  /** Each position minus {@link #basePosition}, or 0 where that is the message's index plus 1. */
+  private int @Nullable [] ranks;
 
   /**
    * What the sequencer changes. It allocates the array itself, because each write to a cache line
@@ -131,7 +140,10 @@ public final class MessageBatch extends ObjectKeys {
     this.fields = fields;
     isComplete = size == 0 || fields[(size - 1) * FIELD_COUNT + ID_INDEX] == size - 1;
     byteCount =
-        bytes.length + Integer.BYTES * (idRanges.length + fields.length + (1 + STATE_COUNT) * size);
+        BATCH_OVERHEAD_BYTES
+            + INPUT_BYTES * size
+            + bytes.length
+            + Integer.BYTES * (idRanges.length + fields.length + (1 + STATE_COUNT) * size);
   }
 
   /** Returns the memory that the batch takes until its last message is removed. */
@@ -165,18 +177,34 @@ public final class MessageBatch extends ObjectKeys {
     return getField(index, CONTENT_INDEX);
   }
 
+  /** Returns whether the batch has another message of the same send. */
+  boolean sharesContent(int index) {
+    return (index > 0 && getContentIndex(index - 1) == getContentIndex(index))
+        || (index + 1 < size && getContentIndex(index + 1) == getContentIndex(index));
+  }
+
   /** See {@link ChainRoot#isRequest}. */
   public boolean isRequest(int index) {
     return getField(index, IS_REQUEST) != 0;
   }
 
   public boolean isCommitted(int index) {
-    return getState(index, RANK) > UNCOMMITTED;
+    return getState(index, STATUS) == COMMITTED;
+  }
+
+  /**
+   * Returns whether the message was committed and not removed at the capture of checkpoint {@code
+   * generation}. The checkpoint's thread may call it, because a concurrent removal does not change
+   * the result.
+   */
+  boolean isInCheckpoint(int index, int generation) {
+    int status = getState(index, STATUS);
+    return status == COMMITTED || -status > generation;
   }
 
   /** Returns whether the message was consumed, moved to storage, or rejected with its record. */
   public boolean isRemoved(int index) {
-    return getState(index, RANK) == REMOVED;
+    return getState(index, STATUS) < 0;
   }
 
   /** Returns the leader's number for the message, or 0. It is not replicated. */
@@ -211,33 +239,39 @@ public final class MessageBatch extends ObjectKeys {
     return getStates()[COMMITTED_COUNT];
   }
 
-  /** Returns the rank of a committed message among all messages of the shard. */
-  long getPosition(int index) {
-    return basePosition + getState(index, RANK);
+  /** Returns the position that precedes those of the batch's messages. */
+  long getBasePosition() {
+    return basePosition;
   }
 
-  /** Returns each message's position, or 0 unless it is committed. */
-  long[] copyPositions() {
-    long[] positions = new long[size];
-    for (int index = 0; index < size; index++) {
-      positions[index] = isCommitted(index) ? getPosition(index) : 0;
-    }
-    return positions;
+  /** Returns the rank, among all messages of the shard, of one that is or was committed. */
+  public long getPosition(int index) {
+    return basePosition + (ranks == null || ranks[index] == 0 ? index + 1 : ranks[index]);
   }
 
   void markCommitted(int index, long position) {
-    if (getState(index, RANK) != UNCOMMITTED) {
+    if (getState(index, STATUS) != UNCOMMITTED) {
       throw new IllegalStateException(getId(index) + " is already committed or removed");
     }
     if (getStates()[COMMITTED_COUNT]++ == 0) {
       basePosition = position - 1;
     }
-    getStates()[index * STATE_COUNT + RANK] = Math.toIntExact(position - basePosition);
+    getStates()[index * STATE_COUNT + STATUS] = COMMITTED;
+    if (position != getPosition(index)) {
+      ranks = ranks == null ? new int[size] : ranks;
+      ranks[index] = Math.toIntExact(position - basePosition);
+    }
   }
 
+  /** Removes a message that was never committed. */
   void markRemoved(int index) {
+    markRemoved(index, 1);
+  }
+
+  /** {@code generation} is the number of the next checkpoint, from 1 on. */
+  void markRemoved(int index, int generation) {
     getStates()[COMMITTED_COUNT] -= isCommitted(index) ? 1 : 0;
-    getStates()[index * STATE_COUNT + RANK] = REMOVED;
+    getStates()[index * STATE_COUNT + STATUS] = -generation;
   }
 
   /** Loads the arrays, which another thread has written. The result has no meaning. */

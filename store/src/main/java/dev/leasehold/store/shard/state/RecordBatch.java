@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.state;
 
+import dev.leasehold.protocol.shard.TurnInput;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,12 @@ public final class RecordBatch extends ObjectKeys {
 
   /** The calls that the records consume or finish. */
   final StoredCallKey[] calls;
+
+  /** The {@link StoredMessages#getGeneration} before {@link #storedInputs} were read. */
+  int storedGeneration;
+
+  /** For each record, the row of its input if that was read ahead. */
+  MessageRow.@Nullable Summary @Nullable [] storedInputs;
 
   /** What the usual record lacks. */
   static final class SideEffects {
@@ -110,6 +117,11 @@ public final class RecordBatch extends ObjectKeys {
 
   int getInputIndex(int index) {
     return ints[index * INT_COUNT + INPUT_INDEX];
+  }
+
+  TurnInput.MessageId getInputId(int index) {
+    return new TurnInput.MessageId(
+        getInputSource(index), getInputNumber(index), getInputIndex(index));
   }
 
   long getWakeTimeMillis(int index) {

@@ -31,10 +31,10 @@ public final class StorageKeys {
   /** Object ID, version: the dead letter. */
   static final byte DEAD_LETTER = 'D';
 
-  /** One key: the part of {@link MessageTable} that is in memory. */
+  /** Nothing, or a page number: {@link RecentMessagePages}. */
   static final byte RECENT_MESSAGES = 'J';
 
-  /** Message ID: the target and position of one of {@link StoredMessages}. */
+  /** Message ID: the {@link MessageRow} of one of {@link StoredMessages}. */
   static final byte MESSAGE = 'I';
 
   /** Object ID, position with the top bit set for a request: the {@link #MESSAGE} key. */

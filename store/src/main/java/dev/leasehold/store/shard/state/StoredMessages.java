@@ -1,158 +1,281 @@
 package dev.leasehold.store.shard.state;
 
-import dev.leasehold.protocol.codec.Codec;
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.protocol.shard.TurnInput;
-import java.nio.ByteBuffer;
+import dev.leasehold.store.group.StorageView;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiPredicate;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
-/** The unconsumed messages that {@link MessageTable} has moved out of memory. */
+/**
+ * The unconsumed messages that {@link MessageTable} has evicted. Checkpoints write and delete their
+ * rows, and other threads read them. A row never changes, so the sequencer only checks that it was
+ * not consumed since it was read.
+ */
 public final class StoredMessages {
-  private final OverlayTable table;
-  private long count;
-  private long byteCount;
+  /** The heap that an element of {@link #consumed} takes. */
+  private static final int CONSUMED_ENTRY_BYTES = 160;
 
-  record Totals(long count, long byteCount) {}
+  private final SharedView storage;
+  private final Object2IntOpenHashMap<String> requestCounts = new Object2IntOpenHashMap<>();
+  private final Object2IntOpenHashMap<String> continuationCounts = new Object2IntOpenHashMap<>();
+
+  /**
+   * The rows to delete: of the latest complete checkpoint, of each incomplete one, and of the next.
+   */
+  private final List<Deletions> consumed =
+      new ArrayList<>(List.of(new Deletions(), new Deletions()));
+
+  private volatile Extent extent;
+  private long count;
+  private long endPosition;
+  private long savedBytes;
 
   /** A message that was read from storage. */
   public record Message(TurnInput.MessageId id, String target, byte[] content) {}
 
-  private record Row(
-      String target, boolean isRequest, long position, int contentIndex, int contentLength) {
-    static final Codec<Row> CODEC = Codec.of(Row.class);
-  }
+  /** An element of an object's queue of requests, or of continuations. */
+  public record QueueEntry(long position, TurnInput.MessageId id, int contentLength) {}
 
-  StoredMessages(OverlayTable table, Totals totals) {
-    this.table = table;
-    count = totals.count();
-    byteCount = totals.byteCount();
-  }
-
-  public long getByteCount() {
-    return byteCount;
-  }
-
-  Totals getTotals() {
-    return new Totals(count, byteCount);
-  }
-
-  void addMessage(MessageBatch batch, int index) {
-    TurnInput.MessageId id = batch.getId(index);
-    Row row =
-        new Row(
-            batch.getObjectId(index),
-            batch.isRequest(index),
-            batch.getPosition(index),
-            batch.getContentIndex(index),
-            batch.getContentLength(index));
-    byte[] key = encodeKey(StorageKeys.MESSAGE, id, id.index());
-    table.put(key, Row.CODEC.encode(row));
-    table.put(encodeQueueKey(row.target(), row.isRequest(), row.position()), key);
-    if (changeReferenceCount(id, row, 1) == 1) {
-      table.put(encodeKey(StorageKeys.CONTENT, id, row.contentIndex()), batch.copyContent(index));
-      byteCount += row.contentLength();
+  /**
+   * The batches that the latest complete checkpoint, numbered {@code generation}, may have rows of.
+   */
+  private record Extent(int generation, Long2LongOpenHashMap lastBatchNumbers) {
+    boolean mayContain(long sourceId, long batchNumber) {
+      return batchNumber <= lastBatchNumbers.getOrDefault(sourceId, Long.MIN_VALUE);
     }
   }
 
-  /** Returns false, and changes nothing, unless {@code id} is a message to {@code target}. */
-  boolean removeMessage(TurnInput.MessageId id, String target) {
-    byte[] key = encodeKey(StorageKeys.MESSAGE, id, id.index());
-    byte[] value = count == 0 ? StorageKeys.EMPTY : table.get(key);
-    Row row = value.length == 0 ? null : Row.CODEC.decode(value);
+  private static final class Deletions {
+    final Map<TurnInput.MessageId, MessageRow.Summary> rows =
+        new Object2ObjectLinkedOpenHashMap<>();
+    long storedBytes;
+  }
+
+  StoredMessages(SharedView storage, SpillWriter.Totals totals) {
+    this.storage = storage;
+    savedBytes = totals.byteCount();
+    Long2LongOpenHashMap lastBatchNumbers = new Long2LongOpenHashMap();
+    if (totals.count() > 0) {
+      storage
+          .getView()
+          .scan(
+              StorageKeys.getFirstKey(StorageKeys.QUEUE),
+              StorageKeys.getEndKey(StorageKeys.QUEUE),
+              (key, value) -> {
+                countMessage(
+                    StorageKeys.decodeNumberedKeyId(key),
+                    MessageRow.isRequestKey(key),
+                    MessageRow.decodePosition(key));
+                TurnInput.MessageId id = MessageRow.decodeKey(value);
+                lastBatchNumbers.mergeLong(id.sourceId(), id.batchNumber(), Math::max);
+                return true;
+              });
+    }
+    extent = new Extent(0, lastBatchNumbers);
+  }
+
+  SpillWriter createWriter() {
+    return new SpillWriter(
+        new SpillWriter.Totals(count, savedBytes), extent.lastBatchNumbers().clone());
+  }
+
+  long getCount() {
+    return count;
+  }
+
+  /** Returns the size in storage. Shared content counts until a checkpoint has deleted it. */
+  public long getByteCount() {
+    return count == 0
+        ? 0
+        : Math.max(0, savedBytes - sumPendingDeletions(deletions -> deletions.storedBytes));
+  }
+
+  /** Returns the memory that completed checkpoints would free. */
+  long getUnsavedBytes() {
+    return CONSUMED_ENTRY_BYTES * sumPendingDeletions(deletions -> deletions.rows.size());
+  }
+
+  /** Returns a position above those of all stored messages, and not above that of any in memory. */
+  public long getEndPosition() {
+    return endPosition;
+  }
+
+  /** Lists the objects that have stored requests, or stored continuations. */
+  public List<String> listTargets(boolean isRequest) {
+    return List.copyOf(getCounts(isRequest).keySet());
+  }
+
+  /** Returns the number of the latest complete checkpoint. Callable from any thread. */
+  public int getGeneration() {
+    return extent.generation();
+  }
+
+  /**
+   * Returns whether {@link #isConsumed} applies to what was read after {@link #getGeneration}
+   * returned {@code generation}.
+   */
+  public boolean canValidateReads(int generation) {
+    return generation >= getGeneration() - 1;
+  }
+
+  /**
+   * Returns whether a message whose row was read has been consumed. See {@link #canValidateReads}.
+   */
+  public boolean isConsumed(TurnInput.MessageId id) {
+    for (Deletions deletions : consumed) {
+      if (deletions.rows.containsKey(id)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Takes over a message whose row a complete checkpoint has written. */
+  void addMessage(MessageBatch batch, int index) {
+    countMessage(batch.getObjectId(index), batch.isRequest(index), batch.getPosition(index));
+  }
+
+  /** Makes the next checkpoint delete a row that an earlier one has written, or is writing. */
+  void deleteRow(TurnInput.MessageId id, MessageRow.Summary row) {
+    consumed.getLast().rows.put(id, row);
+    consumed.getLast().storedBytes += row.countOwnBytes();
+  }
+
+  /**
+   * Reads the rows of the stored messages that {@code records} consume. Callable from any thread.
+   */
+  void readInputsAhead(RecordBatch records) {
+    Extent current = extent;
+    records.storedGeneration = current.generation();
+    for (int index = 0; index < records.size && !current.lastBatchNumbers().isEmpty(); index++) {
+      if (records.consumesMessage(index)
+          && current.mayContain(records.getInputSource(index), records.getInputNumber(index))) {
+        SharedView.Value value = storage.readAhead(MessageRow.encodeKey(records.getInputId(index)));
+        if (records.storedInputs == null) {
+          records.storedInputs = new MessageRow.Summary[records.size];
+        }
+        records.storedInputs[index] =
+            value == null ? null : MessageRow.Summary.decodeRow(value.bytes());
+      }
+    }
+  }
+
+  /**
+   * Returns false, and changes nothing, unless {@code id}, the input of record {@code index}, is a
+   * message to {@code target}.
+   */
+  boolean removeMessage(TurnInput.MessageId id, String target, RecordBatch records, int index) {
+    if (count == 0 || !extent.mayContain(id.sourceId(), id.batchNumber()) || isConsumed(id)) {
+      return false;
+    }
+    MessageRow.Summary row =
+        records.storedInputs != null && canValidateReads(records.storedGeneration)
+            ? records.storedInputs[index]
+            : null;
+    if (row == null) {
+      // The record is invalid, or has waited for two checkpoints.
+      row = MessageRow.Summary.decodeRow(storage.getView().get(MessageRow.encodeKey(id)));
+    }
     if (row == null || !row.target().equals(target)) {
       return false;
     }
-    table.delete(key);
-    table.delete(encodeQueueKey(target, row.isRequest(), row.position()));
-    if (changeReferenceCount(id, row, -1) == 0) {
-      table.delete(encodeKey(StorageKeys.CONTENT, id, row.contentIndex()));
-      byteCount -= row.contentLength();
+    deleteRow(id, row);
+    count--;
+    if (getCounts(row.isRequest()).addTo(target, -1) == 1) {
+      getCounts(row.isRequest()).removeInt(target);
     }
     return true;
   }
 
-  public int readContentLength(TurnInput.MessageId id) {
-    return readRow(id).contentLength();
-  }
-
-  /** Reads a message that is stored. */
-  public Message readMessage(TurnInput.MessageId id) {
-    Row row = readRow(id);
-    byte[] content = table.get(encodeKey(StorageKeys.CONTENT, id, row.contentIndex()));
-    return new Message(id, row.target(), content);
+  /**
+   * Returns null if the message has been consumed and deleted. Callable from any thread.
+   *
+   * @throws UncheckedIOException if the replica has closed or failed
+   */
+  public @Nullable Message readMessage(TurnInput.MessageId id) {
+    byte[] value = readValue(MessageRow.encodeKey(id));
+    if (value == null) {
+      return null;
+    }
+    MessageRow row = MessageRow.CODEC.decode(value);
+    byte[] content =
+        row.content().length > 0
+            ? row.content()
+            : readValue(MessageRow.encodeKey(StorageKeys.CONTENT, id, row.contentIndex()));
+    return content == null ? null : new Message(id, row.target(), content);
   }
 
   /**
-   * Visits the positions and IDs of the requests or continuations of {@code target} in order, until
-   * {@code visitor} returns false.
+   * Visits the requests or continuations of {@code target} from {@code fromPosition} to before
+   * {@code toPosition}, until {@code visitor} returns false. Some may be consumed. Callable from
+   * any thread.
    */
-  public void scanQueue(
+  public static void scanQueue(
+      StorageView view,
       String target,
       boolean isRequest,
       long fromPosition,
-      BiPredicate<Long, TurnInput.MessageId> visitor) {
-    table.scan(
-        encodeQueueKey(target, isRequest, fromPosition),
-        encodeQueueKey(target, isRequest, Long.MAX_VALUE),
-        (key, value) -> {
-          ByteBuffer id = ByteBuffer.wrap(value).position(1);
-          return visitor.test(
-              StorageKeys.decodeNumberedKeyNumber(key) & Long.MAX_VALUE,
-              new TurnInput.MessageId(id.getLong(), id.getLong(), id.getInt()));
-        });
+      long toPosition,
+      Predicate<QueueEntry> visitor) {
+    view.scan(
+        MessageRow.encodeQueueKey(target, isRequest, fromPosition),
+        MessageRow.encodeQueueKey(target, isRequest, toPosition),
+        (key, value) ->
+            visitor.test(
+                new QueueEntry(
+                    MessageRow.decodePosition(key),
+                    MessageRow.decodeKey(value),
+                    MessageRow.CODEC.decode(requireNonNull(view.get(value))).contentLength())));
   }
 
-  /** Lists the objects that have stored messages, with one seek for each. */
-  public List<String> listTargets() {
-    List<String> targets = new ArrayList<>();
-    byte[] fromKey = StorageKeys.getFirstKey(StorageKeys.QUEUE);
-    while (count > 0) {
-      int previousSize = targets.size();
-      table.scan(
-          fromKey,
-          StorageKeys.getEndKey(StorageKeys.QUEUE),
-          (key, _) -> {
-            targets.add(StorageKeys.decodeNumberedKeyId(key));
-            return false;
-          });
-      if (targets.size() == previousSize) {
-        break;
-      }
-      fromKey = encodeQueueKey(targets.getLast(), true, Long.MAX_VALUE);
+  /** Returns the rows that the new checkpoint deletes. */
+  Map<TurnInput.MessageId, MessageRow.Summary> captureDeletions() {
+    Deletions captured = consumed.getLast();
+    consumed.add(new Deletions());
+    return captured.rows;
+  }
+
+  /** The shared view must already be that of the oldest incomplete checkpoint. */
+  void completeCheckpoint(long byteCount, Long2LongOpenHashMap lastBatchNumbers) {
+    consumed.removeFirst();
+    savedBytes = byteCount;
+    extent = new Extent(getGeneration() + 1, lastBatchNumbers);
+  }
+
+  private long sumPendingDeletions(ToLongFunction<Deletions> measure) {
+    long sum = 0;
+    for (int index = 1; index < consumed.size(); index++) {
+      sum += measure.applyAsLong(consumed.get(index));
     }
-    return targets;
+    return sum;
   }
 
-  private Row readRow(TurnInput.MessageId id) {
-    return Row.CODEC.decode(table.get(encodeKey(StorageKeys.MESSAGE, id, id.index())));
+  private byte @Nullable [] readValue(byte[] key) {
+    SharedView.Value value = storage.readAhead(key);
+    if (value == null) {
+      throw new UncheckedIOException(
+          new IOException("The replica's storage is closed or has failed"));
+    }
+    return value.bytes();
   }
 
-  private int changeReferenceCount(TurnInput.MessageId id, Row row, int difference) {
-    count += difference;
-    byteCount += (long) difference * MessageTable.MESSAGE_OVERHEAD_BYTES;
-    byte[] key = encodeKey(StorageKeys.REFERENCE_COUNT, id, row.contentIndex());
-    byte[] value = table.get(key);
-    int referenceCount = difference + (value.length == 0 ? 0 : ByteBuffer.wrap(value).getInt());
-    table.put(
-        key,
-        referenceCount == 0
-            ? StorageKeys.EMPTY
-            : ByteBuffer.allocate(Integer.BYTES).putInt(referenceCount).array());
-    return referenceCount;
+  private void countMessage(String target, boolean isRequest, long position) {
+    getCounts(isRequest).addTo(target, 1);
+    count++;
+    endPosition = Math.max(endPosition, position + 1);
   }
 
-  private static byte[] encodeQueueKey(String target, boolean isRequest, long position) {
-    return StorageKeys.encodeNumberedKey(
-        StorageKeys.QUEUE, target, isRequest ? position | Long.MIN_VALUE : position);
-  }
-
-  private static byte[] encodeKey(byte prefix, TurnInput.MessageId id, int index) {
-    return ByteBuffer.allocate(1 + 2 * Long.BYTES + Integer.BYTES)
-        .put(prefix)
-        .putLong(id.sourceId())
-        .putLong(id.batchNumber())
-        .putInt(index)
-        .array();
+  private Object2IntOpenHashMap<String> getCounts(boolean isRequest) {
+    return isRequest ? requestCounts : continuationCounts;
   }
 }

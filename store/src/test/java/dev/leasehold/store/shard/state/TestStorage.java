@@ -2,11 +2,13 @@ package dev.leasehold.store.shard.state;
 
 import dev.leasehold.store.group.Checkpoint;
 import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.group.StorageWriter;
 import dev.leasehold.store.storage.DatabaseOptions;
 import dev.leasehold.store.storage.GroupDatabase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 
 /** A database that tests write checkpoints to. */
 final class TestStorage implements AutoCloseable {
@@ -25,6 +27,10 @@ final class TestStorage implements AutoCloseable {
   void writeCheckpoint(Checkpoint checkpoint) throws IOException {
     checkpoint.finishCapture();
     database.writeChanges(checkpoint::writeTo);
+  }
+
+  void writeChanges(Consumer<StorageWriter> changes) {
+    database.writeChanges(changes);
   }
 
   @Override

@@ -1,0 +1,134 @@
+package dev.leasehold.store.shard.state;
+
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.shard.TurnInput;
+import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.group.StorageWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Reads and writes the messages that a checkpoint leaves in memory. After the start, it belongs to
+ * the checkpoints' thread.
+ */
+final class RecentMessagePages {
+  private static final byte[] KEY = StorageKeys.getFirstKey(StorageKeys.RECENT_MESSAGES);
+  private static final int PAGE_BYTES = 256 << 10;
+
+  private int pageCount;
+
+  /** {@code lastPage} follows the numbered pages. It is the only one in format 2. */
+  record Root(long lastPosition, SpillWriter.Totals stored, List<Row> lastPage) {
+    static final Codec<Root> CODEC = Codec.of(Root.class);
+  }
+
+  /** The rows of one batch are consecutive, and in one page. */
+  private record Page(List<Row> rows) {
+    static final Codec<Page> CODEC = Codec.of(Page.class);
+  }
+
+  /** An empty {@code content} stands for that of the previous row. */
+  record Row(
+      TurnInput.MessageId id, String target, long position, int contentIndex, byte[] content) {}
+
+  interface MessageVisitor {
+    void visitMessage(MessageBatch batch, int index, long position);
+  }
+
+  /** Visits the messages in the order of their positions. */
+  Root readPages(StorageView view, MessageVisitor visitor) {
+    view.scan(
+        encodeKey(0),
+        StorageKeys.getEndKey(StorageKeys.RECENT_MESSAGES),
+        (_, value) -> {
+          pageCount++;
+          readRows(Page.CODEC.decode(value).rows(), visitor);
+          return true;
+        });
+    byte[] value = view.get(KEY);
+    Root root =
+        value == null
+            ? new Root(0, new SpillWriter.Totals(0, 0), List.of())
+            : Root.CODEC.decode(value);
+    readRows(root.lastPage(), visitor);
+    return root;
+  }
+
+  /**
+   * Replaces all pages with the messages of {@code batches} that the checkpoint {@code generation}
+   * contains.
+   */
+  void writePages(
+      StorageWriter writer,
+      List<MessageBatch> batches,
+      int generation,
+      long lastPosition,
+      SpillWriter.Totals stored) {
+    int previousPageCount = pageCount;
+    pageCount = 0;
+    List<Row> rows = new ArrayList<>();
+    long byteCount = 0;
+    for (MessageBatch batch : batches) {
+      if (byteCount >= PAGE_BYTES) {
+        writer.put(encodeKey(pageCount++), Page.CODEC.encode(new Page(rows)));
+        rows.clear();
+        byteCount = 0;
+      }
+      addRows(batch, generation, rows);
+      byteCount += batch.getByteCount();
+    }
+    writer.put(KEY, Root.CODEC.encode(new Root(lastPosition, stored, rows)));
+    for (int pageNumber = pageCount; pageNumber < previousPageCount; pageNumber++) {
+      writer.delete(encodeKey(pageNumber));
+    }
+  }
+
+  private static void readRows(List<Row> rows, MessageVisitor visitor) {
+    MessageBatch.Builder builder = new MessageBatch.Builder();
+    byte[] content = StorageKeys.EMPTY;
+    for (int index = 0; index < rows.size(); index++) {
+      Row row = rows.get(index);
+      content = row.content().length == 0 ? content : row.content();
+      if (builder.size() == 0 || row.contentIndex() != rows.get(index - 1).contentIndex()) {
+        builder.setContent(row.contentIndex(), content);
+      }
+      builder.addMessage(row.id().index(), row.target());
+      TurnInput.MessageId next = index + 1 < rows.size() ? rows.get(index + 1).id() : null;
+      if (next == null
+          || next.sourceId() != row.id().sourceId()
+          || next.batchNumber() != row.id().batchNumber()) {
+        MessageBatch batch = builder.build(row.id().sourceId(), row.id().batchNumber());
+        for (int offset = 0; offset < batch.size; offset++) {
+          visitor.visitMessage(batch, offset, rows.get(index + 1 - batch.size + offset).position());
+        }
+      }
+    }
+  }
+
+  private static void addRows(MessageBatch batch, int generation, List<Row> rows) {
+    int previousContentIndex = -1;
+    for (int index = 0; index < batch.size; index++) {
+      if (batch.isInCheckpoint(index, generation)) {
+        int contentIndex = batch.getContentIndex(index);
+        rows.add(
+            new Row(
+                batch.getId(index),
+                batch.getObjectId(index),
+                batch.getPosition(index),
+                contentIndex,
+                contentIndex == previousContentIndex
+                    ? StorageKeys.EMPTY
+                    : batch.copyContent(index)));
+        previousContentIndex = contentIndex;
+      }
+    }
+  }
+
+  private static byte[] encodeKey(int pageNumber) {
+    return ByteBuffer.allocate(1 + Integer.BYTES)
+        .put(StorageKeys.RECENT_MESSAGES)
+        .putInt(pageNumber)
+        .array();
+  }
+}
