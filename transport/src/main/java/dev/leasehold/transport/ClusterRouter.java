@@ -1,5 +1,6 @@
 package dev.leasehold.transport;
 
+import dev.leasehold.protocol.shard.ReplicaMessage;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.shard.Frame;
@@ -99,6 +100,20 @@ public final class ClusterRouter implements AutoCloseable {
     stores.values().forEach(store -> store.sendPing(ping));
   }
 
+  /** Returns the addresses of the store nodes that have welcomed this router. */
+  public List<String> listConnectedAddresses() {
+    return stores.values().stream()
+        .filter(store -> store.isAccepted)
+        .map(store -> store.address)
+        .toList();
+  }
+
+  /** {@code storeAddress} must be one of {@link #listConnectedAddresses}. */
+  public void sendToReplica(String storeAddress, int shardId, ReplicaMessage message) {
+    Link.create(requireNonNull(requireNonNull(stores.get(storeAddress)).connection), shardId, 0)
+        .send(message);
+  }
+
   /**
    * Sends an idempotent request to each successive leader until one answers. The result completes
    * on the loop, with a {@link TimeoutException} after {@code timeout}.
@@ -153,6 +168,12 @@ public final class ClusterRouter implements AutoCloseable {
       StoreConnection store = new StoreConnection(address);
       stores.put(address, store);
       network.connect(address, loop, store);
+    }
+  }
+
+  private void reportStoreChange() {
+    if (shardListener != null && !isClosed) {
+      shardListener.onStoresChanged();
     }
   }
 
@@ -247,6 +268,8 @@ public final class ClusterRouter implements AutoCloseable {
             setLeaderTerm(frame.groupId(), announcement.term());
         case LinkMessage.LeaderResignation _ -> setLeaderTerm(frame.groupId(), 0);
         case LinkMessage.Pong _ -> unansweredPingCount = 0;
+        case ReplicaMessage answer ->
+            requireNonNull(shardListener).onReplicaMessage(frame.groupId(), answer);
         default -> dispatchFrame(frame);
       }
     }
@@ -257,6 +280,7 @@ public final class ClusterRouter implements AutoCloseable {
       for (int groupId = 0; groupId < leaderTerms.length; groupId++) {
         setLeaderTerm(groupId, 0);
       }
+      reportStoreChange();
       loop.schedule(RECONNECT_DELAY_NANOS, () -> connectStore(address));
     }
 
@@ -294,6 +318,7 @@ public final class ClusterRouter implements AutoCloseable {
         shardListener = listenerFactory.apply(welcome);
       }
       welcome.storeAddresses().forEach(ClusterRouter.this::connectStore);
+      reportStoreChange();
     }
 
     private void closeConnection() {

@@ -1,5 +1,6 @@
 package dev.leasehold.transport;
 
+import dev.leasehold.protocol.shard.ReplicaMessage;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.Message;
 import org.jspecify.annotations.Nullable;
@@ -67,5 +68,11 @@ public interface Link {
     void onMessage(int groupId, Message message);
 
     void onLinkClosed(int groupId);
+
+    /** Receives the answers to {@link ClusterRouter#sendToReplica}. */
+    default void onReplicaMessage(int groupId, ReplicaMessage message) {}
+
+    /** Follows each change of {@link ClusterRouter#listConnectedAddresses}. */
+    default void onStoresChanged() {}
   }
 }

@@ -61,22 +61,25 @@ final class SyntheticRegistration {
         statistics.attachedRegistrationCount.increment();
       }
       case WorkerMessage.Grant grant -> {
-        grant.objects().forEach(image -> turns.addObject(image.header()));
+        grant.objects().forEach(granted -> turns.addObject(granted.header()));
         returnCredit(grant.objects());
       }
-      case WorkerMessage.Preload preload -> returnCredit(preload.objects());
+      
       case WorkerMessage.SettingsChanged changed -> settingsVersion = changed.settings().version();
       // Objects stay with their first owner, and the limit on open calls replaces backpressure.
       case WorkerMessage.Shed _, WorkerMessage.Throttle _ -> {}
-      case WorkerMessage.DiscardPreloads _, WorkerMessage.ChannelOutage _ -> {}
+      case WorkerMessage.Preload _, WorkerMessage.ChannelOutage _ -> {}
       case WorkerMessage.LowDiskSpace _ -> {}
       default ->
           throw new IllegalStateException("registration " + registrationId + " got " + message);
     }
   }
 
-  private void returnCredit(List<ObjectImage> images) {
-    link.accept(new WorkerMessage.Credit(images.size(), ObjectImage.countLogBytes(images)));
+  private void returnCredit(List<WorkerMessage.GrantedObject> objects) {
+    link.accept(
+        new WorkerMessage.Credit(
+            objects.size(),
+            objects.stream().mapToLong(WorkerMessage.GrantedObject::logLength).sum()));
   }
 
   private void runTurns() {

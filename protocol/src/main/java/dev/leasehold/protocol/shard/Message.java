@@ -2,4 +2,4 @@ package dev.leasehold.protocol.shard;
 
 /** Every message that a {@link Frame} can carry. */
 public sealed interface Message
-    permits LinkMessage, WorkerMessage, GatewayMessage, ChannelMessage {}
+    permits LinkMessage, WorkerMessage, GatewayMessage, ChannelMessage, ReplicaMessage {}

@@ -7,9 +7,7 @@ import java.util.List;
  * records.
  */
 public record ObjectImage(ObjectHeader header, List<byte[]> log) {
-  public static long countLogBytes(List<ObjectImage> images) {
-    return images.stream().mapToLong(image -> image.countLogBytes()).sum();
-  }
+  
 
   public long countLogBytes() {
     long byteCount = 0;

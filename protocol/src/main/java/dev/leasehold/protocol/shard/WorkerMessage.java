@@ -21,6 +21,8 @@ public sealed interface WorkerMessage extends Message {
 
   record Lease(String objectId, long epoch) {}
 
+  record GrantedObject(ObjectHeader header, long logLength) {}
+
   /**
    * One executor's part of a {@link Renew}.
    *
@@ -80,8 +82,7 @@ public sealed interface WorkerMessage extends Message {
       implements WorkerMessage {}
 
   /**
-   * Executor to leader: adds to the credit for grants. Return what each {@link Grant} or {@link
-   * Preload} used (1 object, and its log's length) once it is loaded.
+   * Executor to leader: adds to the credit for grants. Return what each {@link Grant} used (1 object, and its log's length) once it is loaded.
    */
   @Tag(15)
   record Credit(int objectCount, long byteCount) implements WorkerMessage {}
@@ -94,33 +95,14 @@ public sealed interface WorkerMessage extends Message {
   record Drain(boolean isDraining) implements WorkerMessage {}
 
   /**
-   * Leader to executor: new leases, each before the first delivery under it. A grant replaces any
-   * activation with a lower epoch.
+   * Leader to executor: new leases, each before the first delivery under it. A grant replaces any activation with a lower epoch. The executor reads the logs from any replica, unless it has preloaded the granted versions.
    */
   @Tag(17)
-  record Grant(List<ObjectImage> objects) implements WorkerMessage {}
+  record Grant(List<GrantedObject> objects) implements WorkerMessage {}
 
-  /**
-   * Leader to executor: leading elements of the log of the first object in the next {@link Grant}
-   * or {@link Preload}. Keeps frames small.
-   */
-  @Tag(18)
-  record GrantPrefix(List<byte[]> log) implements WorkerMessage {}
-
-  /**
-   * Leader to executor: decode and keep these logs, whose registration {@code suspectId} is likely
-   * to expire. Discard them when the link closes.
-   */
+  /** Leader to executor: these objects are likely to be granted soon. It confers no lease. */
   @Tag(50)
-  record Preload(long suspectId, List<ObjectImage> objects) implements WorkerMessage {}
-
-  /** Leader to executor: a {@link Grant} whose logs are those of the latest {@link Preload}. */
-  @Tag(51)
-  record PreloadedGrant(List<ObjectHeader> headers) implements WorkerMessage {}
-
-  /** Leader to executor: no grant will use the remaining logs of {@code suspectId}. */
-  @Tag(52)
-  record DiscardPreloads(long suspectId) implements WorkerMessage {}
+  record Preload(List<ReplicaMessage.LogRequest> logs) implements WorkerMessage {}
 
   /** Leader to executor: discard the activation if it has this epoch. */
   @Tag(19)

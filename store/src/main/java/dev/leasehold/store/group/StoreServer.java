@@ -1,5 +1,6 @@
 package dev.leasehold.store.group;
 
+import dev.leasehold.protocol.shard.ReplicaMessage;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.LinkMessage;
@@ -95,6 +96,9 @@ public final class StoreServer {
           Link.create(connection, 0, 0).send(new LinkMessage.Pong());
         } else if (group != null) {
           group.receiveFrame(connection, loop, frame);
+        } else if (frame.message() instanceof ReplicaMessage.ReadLogs request) {
+          Link.create(connection, frame.groupId(), 0)
+              .send(new ReplicaMessage.Refusal(request.requestId()));
         }
       } catch (DecodingException error) {
         LOGGER.warn("Closing a connection after a malformed frame: {}", error.getMessage());

@@ -134,13 +134,18 @@ final class SimulatedGroup {
     if (term == null) {
       electLeader();
     } else if (canLead(term.leader)) {
-      for (SimulatedReplica replica : replicas.values()) {
-        if (!servingReplicas.contains(replica) && canReach(term.leader, replica)) {
-          replica.applyEntries(committedEntries.size());
-        }
-      }
+      applyOnFollowers(term.leader);
     } else if (random.nextInt(4) == 0) {
       deposeLeader(2 * Scheduler.SECOND);
+    }
+  }
+
+  /** Followers learn of commits with the next entry or heartbeat. */
+  private void applyOnFollowers(SimulatedReplica leader) {
+    for (SimulatedReplica replica : replicas.values()) {
+      if (!servingReplicas.contains(replica) && canReach(leader, replica)) {
+        replica.applyEntries(committedEntries.size());
+      }
     }
   }
 
@@ -192,6 +197,7 @@ final class SimulatedGroup {
       awaitQuorum(
           commitDelayNanos + drawRoundTripNanos(),
           () -> {
+            applyOnFollowers(leader);
             committedEntries.add(proposals.remove());
             leader.applyEntries(committedEntries.size());
           });

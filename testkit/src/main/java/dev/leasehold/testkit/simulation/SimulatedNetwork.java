@@ -27,7 +27,7 @@ final class SimulatedNetwork implements Network {
   private final List<Endpoint> endpoints = new ArrayList<>();
   private final List<Direction> blockedDirections = new ArrayList<>();
   private long traceHash;
-  private long sentBytes;
+  private final Map<String, Long> sentBytes = new HashMap<>();
 
   record Direction(String from, String to) {}
 
@@ -52,7 +52,11 @@ final class SimulatedNetwork implements Network {
   }
 
   long getSentBytes() {
-    return sentBytes;
+    return sentBytes.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  long getSentBytes(String nodeName) {
+    return sentBytes.getOrDefault(nodeName, 0L);
   }
 
   /** Returns a one-way latency; about one in a thousand is far above the usual maximum. */
@@ -151,7 +155,7 @@ final class SimulatedNetwork implements Network {
     public void send(byte[] frame) {
       if (!isClosed) {
         traceHash = (traceHash * 31 + scheduler.getNanoTime()) * 31 + Arrays.hashCode(frame);
-        sentBytes += frame.length;
+        sentBytes.merge(process.name, (long) frame.length, Long::sum);
         unreadBytes += frame.length;
         peer.addArrival(
             () -> {

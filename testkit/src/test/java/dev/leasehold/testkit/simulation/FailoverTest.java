@@ -1,5 +1,8 @@
 package dev.leasehold.testkit.simulation;
 
+import java.util.function.Consumer;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -63,6 +66,62 @@ class FailoverTest {
     assertThat(incrementAll(objectIds)).containsOnly("1");
     assertThat(cluster.getTimeMicros() - startMicros).isLessThan(450_000);
     assertThat(cluster.network.getSentBytes() - sentBytes).isLessThan(500L * objectIds.size());
+  }
+
+  @Test
+  void followersSendTheLogs() {
+    createObjects(400, 5_000);
+    List<String> objectIds = listObjects(VICTIM);
+    long leaderBytes = cluster.network.getSentBytes(findLeaderName());
+
+    cluster.killNode(VICTIM);
+
+    assertThat(incrementAll(objectIds)).containsOnly("1");
+    assertThat(cluster.network.getSentBytes(findLeaderName()) - leaderBytes)
+        .as("bytes from the leader")
+        .isLessThan(1_000L * objectIds.size());
+  }
+
+  @Test
+  void skipsFollowerThatIsSilent() {
+    assertFailoverWithoutFollowers(cluster::pauseNode, _ -> {});
+  }
+
+  @Test
+  void skipsFollowerThatIsBehind() {
+    assertFailoverWithoutFollowers(
+        name -> cluster.network.block(List.of(new Direction(findLeaderName(), name))), _ -> {});
+  }
+
+  @Test
+  void skipsFollowerThatDiesWithOpenRequests() {
+    assertFailoverWithoutFollowers(cluster::pauseNode, cluster::killNode);
+  }
+
+  /** Applies one fault to a follower before the last writes, and one during the preloading. */
+  private void assertFailoverWithoutFollowers(
+      Consumer<String> earlyFault, Consumer<String> lateFault) {
+    createObjects(40, 5_000);
+    List<String> objectIds = listObjects(VICTIM);
+    String leaderName = findLeaderName();
+    List<String> followers =
+        cluster.storeNames.stream().filter(name -> !name.equals(leaderName)).toList();
+    // The last follower keeps the quorum, but no worker hears from it.
+    cluster.network.block(
+        cluster.workers.keySet().stream()
+            .map(worker -> new Direction(followers.getLast(), worker))
+            .toList());
+    earlyFault.accept(followers.getFirst());
+    assertThat(incrementAll(objectIds)).containsOnly("1");
+    cluster.killNode(VICTIM);
+    cluster.runFor(Duration.ofMillis(100));
+    lateFault.accept(followers.getFirst());
+
+    List<CompletableFuture<ObjectReply>> replies =
+        objectIds.stream().map(id -> cluster.submitCall(id, "increment", "{}")).toList();
+    cluster.runFor(Duration.ofMillis(400));
+    assertThat(replies).as("failover within 500 ms").allMatch(CompletableFuture::isDone);
+    assertThat(replies.stream().map(this::awaitResult)).containsOnly("2");
   }
 
   @Test

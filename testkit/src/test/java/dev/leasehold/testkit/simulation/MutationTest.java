@@ -291,6 +291,36 @@ class MutationTest {
   }
 
   @Test
+  void detectsPreloadedLogOfAnotherVersion() throws Exception {
+    assertTestFails(
+        FailoverTest.class,
+        "ignoresPreloadedLogThatALateBatchHasOutdated",
+        "count after the failover",
+        WORKER + "executor/LogLoader.java",
+        Map.of("copy.version() == granted.version()", "true"));
+  }
+
+  @Test
+  void detectsLogsThatTheLeaderSends() throws Exception {
+    assertTestFails(
+        FailoverTest.class,
+        "followersSendTheLogs",
+        "bytes from the leader",
+        WORKER + "executor/LogFetcher.java",
+        Map.of("addresses.size() > 1", "false"));
+  }
+
+  @Test
+  void detectsLogFromAFollowerThatIsBehind() throws Exception {
+    assertTestFails(
+        FailoverTest.class,
+        "skipsFollowerThatIsBehind",
+        "failover within 500 ms",
+        "store/src/main/java/dev/leasehold/store/shard/LogServer.java",
+        Map.of("if (isCurrent)", "if (true)"));
+  }
+
+  @Test
   void detectsUnlimitedEarlyDelivery() throws Exception {
     assertTestFails(
         "stopsAfter200MillisecondsWithoutCommit",
@@ -426,13 +456,7 @@ class MutationTest {
             "Backpressure",
             "freeDiskBytes.getAsLong()",
             "Long.MAX_VALUE"),
-        Arguments.of(
-            FailoverTest.class,
-            "ignoresPreloadedLogThatALateBatchHasOutdated",
-            "was not preloaded",
-            "Preloader",
-            "copy.version() == object.getVersion()",
-            "true"),
+        
         Arguments.of(
             FailoverTest.class,
             "deposedLeaderExtendsNoLeasePastItsExpiry",

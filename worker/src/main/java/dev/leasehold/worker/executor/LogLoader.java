@@ -1,5 +1,8 @@
 package dev.leasehold.worker.executor;
 
+import static java.util.Objects.requireNonNull;
+import dev.leasehold.protocol.shard.ReplicaMessage.LogRequest;
+import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.ObjectHeader;
@@ -14,10 +17,13 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the logs that one shard has sent until activations take them, and returns their credit.
+ * Holds the preloaded and granted logs of one shard until activations take them, and returns their credit.
  * Large frames are decoded off the executor's thread, so that a failover delays no other object.
  */
-final class LogLoader {
+final class LogLoader implements LogFetcher.Receiver {
+  /** Outlasts the time from a suspicion to the grant. */
+  private static final long PRELOAD_RETENTION_NANOS = 5_000_000_000L;
+
   /** A smaller frame is decoded in about the time that two thread hand-offs take. */
   private static final int MIN_BACKGROUND_BYTES = 16 << 10;
 
@@ -29,37 +35,42 @@ final class LogLoader {
   private final Scheduler scheduler;
   private final MemoryBudget memory;
   private final GrantCredit credit;
-  private final List<byte[]> prefix = new ArrayList<>();
+  private final LogFetcher fetcher;
 
-  // By object ID.
-  private final Map<String, PendingLog> granted = new HashMap<>();
-  private final Map<String, PreloadedLog> preloaded = new HashMap<>();
+  /** By object ID. */
+  private final Map<String, PendingLog> pendingLogs = new HashMap<>();
 
   private final ArrayDeque<List<PendingLog>> waitingFrames = new ArrayDeque<>();
   private int backgroundTaskCount;
 
-  private record PreloadedLog(long suspectId, PendingLog log) {}
-
   /** While {@link #isDecoding}, the background task owns {@link #encoded} and {@link #decoded}. */
   private static final class PendingLog {
-    final ObjectHeader header;
-    final long byteCount;
-    List<byte[]> encoded;
+    final String objectId;
+
+    /** Null once the log has arrived. */
+    @Nullable LogRequest request;
+
+    /** The header at the replica that sent the log. */
+    @Nullable ObjectHeader header;
+
+    List<byte[]> encoded = List.of();
     @Nullable ObjectLog decoded;
+
+    // Null until the grant.
+    WorkerMessage.@Nullable GrantedObject grant;
     @Nullable Activation activation;
+
     long heapBytes;
     boolean isDecoding;
-    boolean holdsCredit = true;
     boolean isRemoved;
 
-    PendingLog(ObjectImage image) {
-      header = image.header();
-      encoded = image.log();
-      byteCount = image.countLogBytes();
+    PendingLog(String objectId) {
+      this.objectId = objectId;
     }
   }
 
   LogLoader(
+      int shardId,
       ExecutorContext context,
       TurnClock clock,
       Scheduler scheduler,
@@ -70,66 +81,101 @@ final class LogLoader {
     this.scheduler = scheduler;
     this.memory = memory;
     this.credit = credit;
+    fetcher = new LogFetcher(context, shardId, this);
   }
 
-  void acceptPrefix(List<byte[]> log) {
-    prefix.addAll(log);
-  }
-
-  void acceptGrant(WorkerMessage.Grant grant, Function<ObjectHeader, Activation> activate) {
-    acceptFrame(grant.objects()).forEach(log -> grantLog(activate.apply(log.header), log));
+  LogFetcher getFetcher() {
+    return fetcher;
   }
 
   void acceptPreload(WorkerMessage.Preload preload) {
-    for (PendingLog log : acceptFrame(preload.objects())) {
-      PreloadedLog previous =
-          preloaded.put(log.header.objectId(), new PreloadedLog(preload.suspectId(), log));
-      if (previous != null) {
-        removeLog(previous.log());
+    if (!memory.acceptsObjects()) {
+      return;
+    }
+    List<PendingLog> added = new ArrayList<>(preload.logs().size());
+    for (LogRequest request : preload.logs()) {
+      PendingLog previous = pendingLogs.get(request.objectId());
+      if (previous == null || previous.activation == null) {
+        added.add(replaceLog(request.objectId()));
+        requestLog(added.getLast(), request);
       }
+    }
+    fetcher.sendRequests();
+    context.getLoop().schedule(PRELOAD_RETENTION_NANOS, () -> discardUngranted(added));
+  }
+
+  void acceptGrant(WorkerMessage.Grant grant, Function<ObjectHeader, Activation> activate) {
+    for (WorkerMessage.GrantedObject granted : grant.objects()) {
+      Activation activation = activate.apply(granted.header());
+      PendingLog log = pendingLogs.get(activation.objectId);
+      if (log == null
+          || granted.logLength() == 0
+          || (log.header != null && !isGrantedLog(log.header, granted.header()))) {
+        log = replaceLog(activation.objectId);
+        if (granted.logLength() > 0) {
+          requestGrantedLog(log, granted);
+        }
+      }
+      log.grant = granted;
+      log.activation = activation;
       continueLoad(log);
     }
+    fetcher.sendRequests();
   }
 
-  void acceptPreloadedGrant(
-      WorkerMessage.PreloadedGrant grant, Function<ObjectHeader, Activation> activate) {
-    for (ObjectHeader header : grant.headers()) {
-      PreloadedLog copy = preloaded.remove(header.objectId());
-      if (copy == null || copy.log().header.version() != header.version()) {
-        throw new IllegalStateException(
-            "Version %d of %s was not preloaded".formatted(header.version(), header.objectId()));
-      }
-      grantLog(activate.apply(header), copy.log());
-    }
-  }
-
-  void discardPreloads(long suspectId) {
-    for (PreloadedLog copy : List.copyOf(preloaded.values())) {
-      if (copy.suspectId() == suspectId) {
-        preloaded.remove(copy.log().header.objectId());
-        removeLog(copy.log());
-      }
-    }
-  }
-
-  /** Drops what only the leader of a closed link could refer to. */
+  /** Drops the copies that the leader of a closed link has announced. */
   void discardUngranted() {
-    prefix.clear();
-    preloaded.values().forEach(copy -> removeLog(copy.log()));
-    preloaded.clear();
+    discardUngranted(List.copyOf(pendingLogs.values()));
+  }
+
+  @Override
+  public boolean isAwaited(LogRequest request) {
+    PendingLog log = pendingLogs.get(request.objectId());
+    return log != null && request.equals(log.request);
+  }
+
+  @Override
+  public void acceptImages(List<ObjectImage> images) {
+    List<PendingLog> arrived = new ArrayList<>(images.size());
+    long frameBytes = 0;
+    for (ObjectImage image : images) {
+      PendingLog log = pendingLogs.get(image.header().objectId());
+      if (log == null || log.request == null) {
+        continue;
+      }
+      if (log.grant == null || isGrantedLog(image.header(), log.grant.header())) {
+        log.request = null;
+        log.header = image.header();
+        log.encoded = image.log();
+        setHeapBytes(log, image.countLogBytes());
+        frameBytes += log.heapBytes;
+        arrived.add(log);
+      } else if (log.request.minEpoch() == 0) {
+        // The preload was outdated. A mismatch after the next request means that the lease has ended.
+        requestGrantedLog(log, log.grant);
+      }
+    }
+    if (frameBytes >= MIN_BACKGROUND_BYTES) {
+      List<PendingLog> safe = arrived.stream().filter(LogLoader::isSafeToDecode).toList();
+      safe.forEach(log -> log.isDecoding = true);
+      waitingFrames.addLast(safe);
+      startDecoding();
+    }
+    arrived.forEach(this::continueLoad);
   }
 
   /** Returns the granted log of {@code activation}, or an empty one if that was taken before. */
   ObjectLog takeLog(Activation activation) {
-    PendingLog log = granted.get(activation.objectId);
-    discardLog(activation);
-    if (log == null) {
+    PendingLog log = pendingLogs.get(activation.objectId);
+    if (log == null || !activation.equals(log.activation)) {
       return ObjectLog.createEmpty(activation.objectId);
     }
-    ObjectLog decoded =
-        log.decoded != null ? log.decoded : ObjectLog.load(activation.objectId, log.encoded);
+    List<byte[]> encoded = log.encoded;
+    ObjectLog decoded = log.decoded;
+    removeLog(log);
+    decoded = decoded != null ? decoded : ObjectLog.load(activation.objectId, encoded);
     String ambiguity =
-        log.header.quarantine() == null ? decoded.getScript().findStateAmbiguity() : null;
+        activation.quarantine == null ? decoded.getScript().findStateAmbiguity() : null;
     if (ambiguity != null) {
       // This quarantines the object, which then loads, so that an operator can edit it.
       throw new DecodingException(activation.objectId + " " + ambiguity);
@@ -138,45 +184,57 @@ final class LogLoader {
   }
 
   void discardLog(Activation activation) {
-    PendingLog log = granted.remove(activation.objectId);
-    if (log != null) {
+    PendingLog log = pendingLogs.get(activation.objectId);
+    if (log != null && activation.equals(log.activation)) {
       removeLog(log);
     }
   }
 
-  private List<PendingLog> acceptFrame(List<ObjectImage> images) {
-    List<PendingLog> logs = new ArrayList<>(images.size());
-    long frameBytes = 0;
-    for (ObjectImage image : images) {
-      prefix.addAll(image.log());
-      PendingLog log = new PendingLog(new ObjectImage(image.header(), List.copyOf(prefix)));
-      prefix.clear();
-      setHeapBytes(log, log.byteCount);
-      frameBytes += log.byteCount;
-      logs.add(log);
-    }
-    if (frameBytes >= MIN_BACKGROUND_BYTES) {
-      logs.forEach(log -> log.isDecoding = true);
-      waitingFrames.addLast(logs);
-      startDecoding();
-    }
-    return logs;
+  /**
+   * Returns whether a replica's log at {@code copy} is that of {@code granted}. An import can change
+   * the log of an absent object without a new version, but not while it is leased.
+   */
+  private static boolean isGrantedLog(ObjectHeader copy, ObjectHeader granted) {
+    return copy.version() == granted.version()
+        && ((copy.flags() & ObjectFlags.EXISTS) != 0 || copy.epoch() == granted.epoch());
   }
 
-  private void grantLog(Activation activation, PendingLog log) {
-    log.activation = activation;
-    granted.put(activation.objectId, log);
-    continueLoad(log);
+  private PendingLog replaceLog(String objectId) {
+    PendingLog log = new PendingLog(objectId);
+    PendingLog previous = pendingLogs.put(objectId, log);
+    if (previous != null) {
+      removeLog(previous);
+    }
+    return log;
+  }
+
+  private void requestGrantedLog(PendingLog log, WorkerMessage.GrantedObject grant) {
+    ObjectHeader header = grant.header();
+    requestLog(
+        log, new LogRequest(header.objectId(), header.epoch(), header.version(), grant.logLength()));
+  }
+
+  private void requestLog(PendingLog log, LogRequest request) {
+    log.request = request;
+    fetcher.addLog(request);
+  }
+
+  private void discardUngranted(List<PendingLog> logs) {
+    logs.stream().filter(log -> log.activation == null && !log.isRemoved).forEach(this::removeLog);
   }
 
   private void continueLoad(PendingLog log) {
     if (log.isDecoding) {
       return;
     }
-    if (log.activation != null && !log.isRemoved) {
-      scheduler.addActivation(log.activation);
-    } else {
+    if (log.isRemoved) {
+      // The timer of its preload still refers to it.
+      log.encoded = List.of();
+      log.decoded = null;
+      log.activation = null;
       returnCredit(log);
+    } else if (log.activation != null && log.request == null) {
+      scheduler.addActivation(log.activation);
     }
   }
 
@@ -198,13 +256,15 @@ final class LogLoader {
             });
   }
 
+  /** A log that may end the process must be decoded where a probe or quarantine contains it. */
+  private static boolean isSafeToDecode(PendingLog log) {
+    ObjectHeader header = log.grant != null ? log.grant.header() : requireNonNull(log.header);
+    return header.quarantine() == null && header.failureCount() <= 1;
+  }
+
   private static void decodeLog(PendingLog log) {
-    // A log that may end the process must be decoded where a probe or quarantine contains it.
-    if (log.header.quarantine() != null || log.header.failureCount() > 1) {
-      return;
-    }
     try {
-      ObjectLog decoded = ObjectLog.load(log.header.objectId(), log.encoded);
+      ObjectLog decoded = ObjectLog.load(log.objectId, log.encoded);
       decoded.getScript().decodeState();
       log.decoded = decoded;
       log.encoded = List.of();
@@ -227,6 +287,7 @@ final class LogLoader {
   }
 
   private void removeLog(PendingLog log) {
+    pendingLogs.remove(log.objectId, log);
     log.isRemoved = true;
     setHeapBytes(log, 0);
     continueLoad(log);
@@ -238,9 +299,9 @@ final class LogLoader {
   }
 
   private void returnCredit(PendingLog log) {
-    if (log.holdsCredit) {
-      log.holdsCredit = false;
-      credit.returnObject(log.byteCount);
+    if (log.grant != null) {
+      credit.returnObject(log.grant.logLength());
+      log.grant = null;
       scheduler.requestSlice();
     }
   }

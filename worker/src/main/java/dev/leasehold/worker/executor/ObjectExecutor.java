@@ -1,5 +1,6 @@
 package dev.leasehold.worker.executor;
 
+import dev.leasehold.protocol.shard.ReplicaMessage;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.control.CostReport;
 import dev.leasehold.protocol.control.FunctionActivity;
@@ -314,6 +315,19 @@ public final class ObjectExecutor implements AutoCloseable {
     @Override
     public void onLinkClosed(int shardId) {
       registrations.get(shardId).onLinkClosed();
+    }
+
+    @Override
+    public void onReplicaMessage(int shardId, ReplicaMessage message) {
+      if (!isClosed) {
+        clock.refresh();
+        registrations.get(shardId).getLogFetcher().onMessage(message);
+      }
+    }
+
+    @Override
+    public void onStoresChanged() {
+      registrations.forEach(registration -> registration.getLogFetcher().onStoresChanged());
     }
   }
 }

@@ -16,7 +16,7 @@ final class ExecutorSelector {
   /** The number of executors with credit that one decision compares. */
   private static final int CANDIDATE_COUNT = 32;
 
-  /** Objects that go to one executor together share a command, a read task and a frame. */
+  /** Objects that go to one executor together share a command and a request for logs. */
   private static final int MAX_GROUP_SIZE = 64;
 
   /** At two rounds a second, a new executor gets its share over 50 s. */
@@ -110,12 +110,12 @@ final class ExecutorSelector {
       isBulk = waitingCount >= MIN_START_UP_LIMIT;
     }
 
-    /** Spends an executor's credit on {@code object}. Returns null if none can take it now. */
-    @Nullable WorkerSession reserveSession(StoredObject object) {
+    /** Chooses an executor that has credit for {@code object}. Returns null if none can take it now. */
+    @Nullable WorkerSession selectSession(StoredObject object) {
       boolean needsIdleExecutor = needsIdleExecutor(object);
       WorkerSession session = needsIdleExecutor ? findBestSession(true) : continueGroup();
       if (session != null) {
-        session.spendCredit(object);
+        
         session.recentObjectCount++;
         session.recentHeavyCount += needsIdleExecutor ? 1 : 0;
       }

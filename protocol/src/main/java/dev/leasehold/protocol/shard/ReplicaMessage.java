@@ -1,0 +1,31 @@
+package dev.leasehold.protocol.shard;
+
+import dev.leasehold.protocol.codec.Tag;
+import java.util.List;
+/**
+ * Messages between an executor and any replica of a shard, outside links. A replica answers from
+ * the committed state that it has applied, and ends every request with a {@link Logs} message whose
+ * {@code isLast} is set or with a {@link Refusal}, unless the connection closes.
+ */
+public sealed interface ReplicaMessage extends Message {
+  /**
+   * Asks for the log of an object whose header has reached {@code minEpoch} and {@code minVersion}.
+   * {@code logLength} is its expected size.
+   */
+  record LogRequest(String objectId, long minEpoch, long minVersion, long logLength) {}
+
+  @Tag(90)
+  record ReadLogs(long requestId, List<LogRequest> logs) implements ReplicaMessage {}
+
+  /** A leading element of the first log in the request's next {@link Logs}. Keeps frames small. */
+  @Tag(91)
+  record LogPrefix(long requestId, byte[] segment) implements ReplicaMessage {}
+
+  @Tag(92)
+  record Logs(long requestId, List<ObjectImage> objects, boolean isLast)
+      implements ReplicaMessage {}
+
+  /** The node has no replica of the shard, or that replica is behind or has failed. */
+  @Tag(93)
+  record Refusal(long requestId) implements ReplicaMessage {}
+}
