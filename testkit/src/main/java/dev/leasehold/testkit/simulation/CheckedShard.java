@@ -1,5 +1,7 @@
 package dev.leasehold.testkit.simulation;
 
+import dev.leasehold.protocol.shard.ReplicaMessage;
+import dev.leasehold.transport.Link;
 import dev.leasehold.store.group.Checkpoint;
 import dev.leasehold.store.group.Leader;
 import dev.leasehold.store.group.ReplicatedLog;
@@ -89,6 +91,11 @@ final class CheckedShard implements StateMachine {
   @Override
   public double getUnsavedFraction() {
     return shard.getUnsavedFraction();
+  }
+
+  @Override
+  public void readLogs(ReplicaMessage.ReadLogs request, Link client) {
+    shard.readLogs(request, client);
   }
 
   @Override
