@@ -1,10 +1,10 @@
 package dev.leasehold.transport;
 
-import dev.leasehold.protocol.shard.ReplicaMessage;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.LinkMessage;
+import dev.leasehold.protocol.shard.ReplicaMessage;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package dev.leasehold.transport;
 
-import dev.leasehold.protocol.shard.ReplicaMessage;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.Message;
+import dev.leasehold.protocol.shard.ReplicaMessage;
 import org.jspecify.annotations.Nullable;
 
 /** Either end of a FIFO stream between a client and one term of a group's leader. */

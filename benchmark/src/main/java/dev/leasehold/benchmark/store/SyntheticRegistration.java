@@ -2,7 +2,6 @@ package dev.leasehold.benchmark.store;
 
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.shard.Message;
-import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.TurnRecord;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import java.util.ArrayDeque;
@@ -64,7 +63,7 @@ final class SyntheticRegistration {
         grant.objects().forEach(granted -> turns.addObject(granted.header()));
         returnCredit(grant.objects());
       }
-      
+
       case WorkerMessage.SettingsChanged changed -> settingsVersion = changed.settings().version();
       // Objects stay with their first owner, and the limit on open calls replaces backpressure.
       case WorkerMessage.Shed _, WorkerMessage.Throttle _ -> {}

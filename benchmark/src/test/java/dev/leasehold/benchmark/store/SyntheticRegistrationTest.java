@@ -9,7 +9,6 @@ import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.shard.Delivery;
 import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.protocol.shard.ObjectHeader;
-import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.protocol.shard.TurnRecord;
 import dev.leasehold.protocol.shard.WorkerMessage;
@@ -93,7 +92,8 @@ class SyntheticRegistrationTest {
 
   private void grantObject(String objectId) {
     var header = new ObjectHeader(objectId, 1, 1, 0, 0, SyntheticWorld.STATUS_FLAGS, 0, 0, 0, null);
-    registration.onMessage(new WorkerMessage.Grant(List.of(new WorkerMessage.GrantedObject(header, 0))));
+    registration.onMessage(
+        new WorkerMessage.Grant(List.of(new WorkerMessage.GrantedObject(header, 0))));
   }
 
   private void drainMessages() {

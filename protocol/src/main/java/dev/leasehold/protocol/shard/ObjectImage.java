@@ -7,7 +7,6 @@ import java.util.List;
  * records.
  */
 public record ObjectImage(ObjectHeader header, List<byte[]> log) {
-  
 
   public long countLogBytes() {
     long byteCount = 0;

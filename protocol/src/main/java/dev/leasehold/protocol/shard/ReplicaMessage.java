@@ -2,6 +2,7 @@ package dev.leasehold.protocol.shard;
 
 import dev.leasehold.protocol.codec.Tag;
 import java.util.List;
+
 /**
  * Messages between an executor and any replica of a shard, outside links. A replica answers from
  * the committed state that it has applied, and ends every request with a {@link Logs} message whose

@@ -82,7 +82,8 @@ public sealed interface WorkerMessage extends Message {
       implements WorkerMessage {}
 
   /**
-   * Executor to leader: adds to the credit for grants. Return what each {@link Grant} used (1 object, and its log's length) once it is loaded.
+   * Executor to leader: adds to the credit for grants. Return what each {@link Grant} used (1
+   * object, and its log's length) once it is loaded.
    */
   @Tag(15)
   record Credit(int objectCount, long byteCount) implements WorkerMessage {}
@@ -95,7 +96,9 @@ public sealed interface WorkerMessage extends Message {
   record Drain(boolean isDraining) implements WorkerMessage {}
 
   /**
-   * Leader to executor: new leases, each before the first delivery under it. A grant replaces any activation with a lower epoch. The executor reads the logs from any replica, unless it has preloaded the granted versions.
+   * Leader to executor: new leases, each before the first delivery under it. A grant replaces any
+   * activation with a lower epoch. The executor reads the logs from any replica, unless it has
+   * preloaded the granted versions.
    */
   @Tag(17)
   record Grant(List<GrantedObject> objects) implements WorkerMessage {}

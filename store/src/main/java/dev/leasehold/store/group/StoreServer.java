@@ -1,9 +1,9 @@
 package dev.leasehold.store.group;
 
-import dev.leasehold.protocol.shard.ReplicaMessage;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.LinkMessage;
+import dev.leasehold.protocol.shard.ReplicaMessage;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Link;

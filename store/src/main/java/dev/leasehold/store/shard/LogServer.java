@@ -1,19 +1,20 @@
 package dev.leasehold.store.shard;
 
-import dev.leasehold.store.shard.state.ObjectKeys;
 import dev.leasehold.protocol.shard.ObjectImage;
-import dev.leasehold.store.group.StorageView;
-import java.util.List;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import dev.leasehold.transport.EventLoop;
 import dev.leasehold.protocol.shard.ReplicaMessage;
-import dev.leasehold.store.shard.state.StoredObject;
+import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.shard.state.ObjectKeys;
 import dev.leasehold.store.shard.state.ObjectLogs;
+import dev.leasehold.store.shard.state.ObjectTable;
+import dev.leasehold.store.shard.state.StoredObject;
+import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Link;
 import java.util.ArrayList;
-import dev.leasehold.store.shard.state.ObjectTable;
+import java.util.List;
 import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Sends executors the logs of objects. Followers do this, so that a failover takes neither the
  * leader's processors nor its link. The replica's loop copies only the part of a log that follows

@@ -1,7 +1,6 @@
 package dev.leasehold.testkit.simulation;
 
 import dev.leasehold.protocol.shard.ReplicaMessage;
-import dev.leasehold.transport.Link;
 import dev.leasehold.store.group.Checkpoint;
 import dev.leasehold.store.group.Leader;
 import dev.leasehold.store.group.ReplicatedLog;
@@ -12,6 +11,7 @@ import dev.leasehold.store.shard.Shard;
 import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.store.shard.state.StateInvariants;
+import dev.leasehold.transport.Link;
 import java.util.function.IntSupplier;
 
 /**

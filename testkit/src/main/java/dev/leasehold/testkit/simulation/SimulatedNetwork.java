@@ -73,11 +73,15 @@ final class SimulatedNetwork implements Network {
   }
 
   void unblock(List<Direction> directions) {
+    unblock(directions, 500 * Scheduler.MILLISECOND);
+  }
+
+  void unblock(List<Direction> directions, long maxRetransmissionNanos) {
     directions.forEach(blockedDirections::remove);
     for (Endpoint endpoint : endpoints) {
       if (endpoint.isStalled) {
         scheduler.schedule(
-            random.nextLong(500 * Scheduler.MILLISECOND),
+            random.nextLong(maxRetransmissionNanos),
             () -> {
               endpoint.isStalled = false;
               endpoint.receiveArrivals();

@@ -1,8 +1,5 @@
 package dev.leasehold.testkit.simulation;
 
-import java.util.function.Consumer;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -213,7 +211,8 @@ class FailoverTest {
     CompletableFuture<ObjectReply> delayed =
         cluster.submitCall(objectIds.getFirst(), "increment", "{}");
     cluster.runFor(Duration.ofMillis(550));
-    cluster.network.unblock(toLeader);
+    // The batch must arrive before the expiry.
+    cluster.network.unblock(toLeader, 100 * Scheduler.MILLISECOND);
 
     assertThat(awaitResult(delayed)).isEqualTo("1");
     assertThat(countExpiredRegistrations()).isZero();

@@ -456,7 +456,6 @@ class MutationTest {
             "Backpressure",
             "freeDiskBytes.getAsLong()",
             "Long.MAX_VALUE"),
-        
         Arguments.of(
             FailoverTest.class,
             "deposedLeaderExtendsNoLeasePastItsExpiry",

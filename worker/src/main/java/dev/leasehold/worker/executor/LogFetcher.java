@@ -1,19 +1,21 @@
 package dev.leasehold.worker.executor;
 
 import static java.util.Objects.requireNonNull;
-import dev.leasehold.protocol.shard.ReplicaMessage.LogRequest;
+
 import dev.leasehold.protocol.shard.ObjectImage;
-import java.util.List;
-import java.util.Comparator;
-import java.util.Map;
-import java.util.Collections;
+import dev.leasehold.protocol.shard.ReplicaMessage;
+import dev.leasehold.protocol.shard.ReplicaMessage.LogRequest;
+import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.EventLoop;
 import java.util.ArrayDeque;
-import dev.leasehold.protocol.shard.ReplicaMessage;
-import org.jspecify.annotations.Nullable;
-import dev.leasehold.transport.ClusterRouter;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Reads logs from the replicas of one shard. Each follower has a few open requests, so a faster one
  * gets more. The leader is asked only while no follower is usable.

@@ -1,12 +1,13 @@
 package dev.leasehold.worker.executor;
 
 import static java.util.Objects.requireNonNull;
-import dev.leasehold.protocol.shard.ReplicaMessage.LogRequest;
-import dev.leasehold.protocol.shard.ObjectFlags;
+
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ObjectImage;
+import dev.leasehold.protocol.shard.ReplicaMessage.LogRequest;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,8 +18,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the preloaded and granted logs of one shard until activations take them, and returns their credit.
- * Large frames are decoded off the executor's thread, so that a failover delays no other object.
+ * Holds the preloaded and granted logs of one shard until activations take them, and returns their
+ * credit. Large frames are decoded off the executor's thread, so that a failover delays no other
+ * object.
  */
 final class LogLoader implements LogFetcher.Receiver {
   /** Outlasts the time from a suspicion to the grant. */
@@ -151,7 +153,8 @@ final class LogLoader implements LogFetcher.Receiver {
         frameBytes += log.heapBytes;
         arrived.add(log);
       } else if (log.request.minEpoch() == 0) {
-        // The preload was outdated. A mismatch after the next request means that the lease has ended.
+        // The preload was outdated. A mismatch after the next request means that the lease has
+        // ended.
         requestGrantedLog(log, log.grant);
       }
     }
@@ -191,8 +194,8 @@ final class LogLoader implements LogFetcher.Receiver {
   }
 
   /**
-   * Returns whether a replica's log at {@code copy} is that of {@code granted}. An import can change
-   * the log of an absent object without a new version, but not while it is leased.
+   * Returns whether a replica's log at {@code copy} is that of {@code granted}. An import can
+   * change the log of an absent object without a new version, but not while it is leased.
    */
   private static boolean isGrantedLog(ObjectHeader copy, ObjectHeader granted) {
     return copy.version() == granted.version()
@@ -211,7 +214,8 @@ final class LogLoader implements LogFetcher.Receiver {
   private void requestGrantedLog(PendingLog log, WorkerMessage.GrantedObject grant) {
     ObjectHeader header = grant.header();
     requestLog(
-        log, new LogRequest(header.objectId(), header.epoch(), header.version(), grant.logLength()));
+        log,
+        new LogRequest(header.objectId(), header.epoch(), header.version(), grant.logLength()));
   }
 
   private void requestLog(PendingLog log, LogRequest request) {

@@ -1,11 +1,11 @@
 package dev.leasehold.worker.executor;
 
-import dev.leasehold.protocol.shard.ReplicaMessage;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.control.CostReport;
 import dev.leasehold.protocol.control.FunctionActivity;
 import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.protocol.shard.Quarantine;
+import dev.leasehold.protocol.shard.ReplicaMessage;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.EventLoop;

@@ -110,12 +110,14 @@ final class ExecutorSelector {
       isBulk = waitingCount >= MIN_START_UP_LIMIT;
     }
 
-    /** Chooses an executor that has credit for {@code object}. Returns null if none can take it now. */
+    /**
+     * Chooses an executor that has credit for {@code object}. Returns null if none can take it now.
+     */
     @Nullable WorkerSession selectSession(StoredObject object) {
       boolean needsIdleExecutor = needsIdleExecutor(object);
       WorkerSession session = needsIdleExecutor ? findBestSession(true) : continueGroup();
       if (session != null) {
-        
+
         session.recentObjectCount++;
         session.recentHeavyCount += needsIdleExecutor ? 1 : 0;
       }
