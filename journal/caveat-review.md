@@ -168,3 +168,29 @@ test's seed, limit, timing or workload changed.
 | A blocked SOFAJRaft thread | One per election that coincides with a failed log write. Not fixed |
 | Releases; `corrupt/` | One per deployment, for `rollback`; one per damaged replica, which may be the last copy |
 | Logs of a local cluster | They are not rotated. Script output is rate-limited, and systemd rotates the logs of a real deployment |
+
+## Review for 0.3.0
+
+A model that wrote none of these pages reread the README, the help texts and `docs/`, apart from the pages on benchmarks and contributing. It judged
+each caveat from its text, and read the code only for the first table.
+
+| Admitted fault | Fix | Test |
+|---|---|---|
+| A failed turn's cleanup refunds a delivery that succeeded, or an awaiting `catch` that rethrows keeps a mint | [Withheld or undone](failed-turns.md#a-flag-that-is-undone) | `FailedTurnTest`, `CleanupTest` |
+| With `mutableModules`, a replay does not compare proxies, weak collections and packages' instances | It does | `MutableModuleReplayTest` |
+| `deploy` only warns if a package or a renamed `ctx.send` can name a removed method | [It refuses](rollback-scope.md#handlers-that-outlast-a-release) | `RemovedMethodsTest` |
+
+| Caveat | Kind | Why it stays |
+|---|---|---|
+| A `finally` after a cancellation or a limit sees the variables of the last saved turn, so a refund there can be wrong | Semantics | The last turn is required to release locks, and the awaited call's outcome can be unknown. After a cancellation or the retained-log limit there is no dead letter |
+| A change before an awaiting cleanup's `try`, or before an error that a `catch` may handle, stays although the call fails later | Semantics | Waiting saves a turn |
+| A withheld change can be a refund that was due | Inherent | Two programs with the same steps need opposite results. The dead letter lists the change |
+| A flag in the state is undone with its turn. A cleanup that reads it after an `await` of its own is not compared, unless local variables differ too | Semantics | Every later turn sees the saved state |
+| `rollback` and `dev` do not check removed methods; code that indexes a renamed `ctx` with a computed key evades the search; queued messages are not checked | Semantics | A rollback must work in an incident. The call fails with an error to its caller or a dead letter |
+| Event numbers reveal how many private events there were | Semantics | One sequence lets a client resume and detect gaps |
+| A member who is removed without `revokeSubscriptions` keeps the admission for up to two days | Semantics | The runtime cannot see the membership |
+| A removed provider key works until the next fetch, within a minute, or for an hour while the provider is unreachable | Inherent | Providers do not announce removals |
+| A feed drops unread entries at 16 GiB or on a nearly full disk; a subscriber gets a `gap` | Inherent | Storage is finite, and each loss is reported |
+| A service handler can run after `timeoutMs` | Inherent | It is another process. The late response is a dead letter |
+| Keys that 0.1.0 saved wrongly and then compacted; a single node's directory replaced by an older copy; two lost disks | Inherent | No evidence remains |
+| `--force`, `--skip-runtime-check`, `--omit-open-work`, `--accept-data-loss` | Opt-in | The default refuses |

@@ -26,4 +26,17 @@ Simulator seed 700712, the one failure in 3,000. A worker forwarded a call at 9.
 the call at 9.69 s. When the worker resumed, the committed reply was in its socket, and answered both attempts. No turn ran. `LeaseChecker` now exempts an
 attempt that joins an unanswered one from before the isolation, in the first 2 s only. After the same review, queries and missing responses are never exempt.
 
-Of 2,000 further seeds, none violated a promise. Seed 710886 failed coverage, because none of its 54 crafts succeeded; we did not find out why.
+Of 2,000 further seeds, none violated a promise. Seed 710886 failed coverage, because none of its 54 crafts succeeded.
+Its history shows that each refusal was right. The workload picks an ingredient among the last six IDs, including the products of earlier crafts,
+without knowing whether those succeeded, so refusals compound:
+
+| Crafts | Ingredient | Result |
+|---|---|---|
+| 39 | The product of a refused craft, which never existed | 37 `not_found`; 2 have no final entry under their token |
+| 4 | Already consumed, or not yet created | `not_found` |
+| 5 | Moved, sold or consumed during the craft's sleep | `not_holder` |
+| 5 | Used or being consumed meanwhile | 3 `version_changed`, 2 `busy` |
+| 1 | Available, but the craft was one of the fifth that are meant to fail | `bad_recipe` |
+
+So the check is right that this run proves nothing about a successful craft, and the product is not at fault. The seed still fails. An extra craft after the
+faults would make it pass, but would also hide a defect that lets no craft succeed during them.

@@ -39,6 +39,8 @@ another meaning also causes a refusal. Messages that are already queued are not 
 At first a computed name, such as `"add" + kind`, got only the warning, which came after the activation. Now a `call`, `send` or
 `setTimer` whose method is not one literal counts as naming every removed method, and an object that does not list its handlers
 counts as having one. The cost: a type that computes names and always has a suspended handler needs `--force` for each removal.
+A later review extended the search to imported packages, and to reads of the three functions without a call, as in `const post = ctx.send`. Most large
+packages contain some `fn.call(a, b)`, so a type that imports one pays the same cost. Following `ctx` through the code would avoid that, but needs a parser and alias analysis in the gateway.
 Running the removed method from the handler's release was rejected, because a method may be removed to close an exploit.
 
 ## Quarantines

@@ -3,11 +3,17 @@ package dev.leasehold.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.store.log.SegmentFault;
+import dev.leasehold.store.node.NodeCoordinator;
 import dev.leasehold.store.peer.ReplicaStatus;
+import dev.leasehold.store.storage.DiskSpace;
 import dev.leasehold.store.storage.DurableFiles;
+import java.io.File;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +72,49 @@ class DiskFaultTest {
     cluster.waitUntil(() -> getShardStatus("a").lastIndex() == getShardStatus("b").lastIndex());
     cluster.stopNodes(getShardStatus("b").isLeader() ? "c" : "b");
     cluster.appendElements(1);
+  }
+
+  @Test
+  void leaderWithLittleFreeSpaceTruncatesLogThatStoppedFollowerNeeds() throws Exception {
+    cluster.stopNodes("c");
+    setFreeBytes("a", 3 << 20);
+    Path snapshots = directory.resolve("a/groups/shard-0/snapshots");
+    Set<String> snapshotNames = new HashSet<>();
+    Random random = new Random(1);
+
+    // With enough space, the timeout has room for at most two snapshots after the initial one.
+    cluster.waitUntil(
+        () -> {
+          byte[] element = new byte[256 << 10];
+          random.nextBytes(element);
+          cluster.router.sendRequest(0, element, StoreFixture.TIMEOUT).get();
+          cluster.appendCount++;
+          DurableFiles.listDirectory(snapshots).stream()
+              .map(path -> path.getFileName().toString())
+              .filter(name -> name.startsWith("snapshot_"))
+              .forEach(snapshotNames::add);
+          return snapshotNames.size() > 3;
+        });
+
+    cluster.startNodes("c");
+    cluster.waitUntilReady();
+    cluster.stopNodes("b");
+    cluster.appendElements(1);
+  }
+
+  /** Mounting a small file system would need privileges, so this replaces the measured file. */
+  private void setFreeBytes(String name, long freeBytes) throws ReflectiveOperationException {
+    Field coordinator = StoreNode.class.getDeclaredField("coordinator");
+    Field measuredFile = DiskSpace.class.getDeclaredField("directory");
+    Field.setAccessible(new Field[] {coordinator, measuredFile}, true);
+    measuredFile.set(
+        ((NodeCoordinator) coordinator.get(cluster.nodes.get(name))).getDiskSpace(),
+        new File(directory.toString()) {
+          @Override
+          public long getUsableSpace() {
+            return freeBytes;
+          }
+        });
   }
 
   @Test

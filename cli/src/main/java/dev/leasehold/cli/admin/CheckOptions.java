@@ -13,7 +13,7 @@ final class CheckOptions {
 
   @Option(
       names = "--force",
-      description = "Skip the checks of migrations, removed types and removed timer methods.")
+      description = "Skip the checks of migrations, removed types and removed methods.")
   private boolean isForced;
 
   ObjectNode createRequestBody() {

@@ -9,12 +9,22 @@ import java.util.regex.Pattern;
 
 /**
  * A textual search for uses of {@code call}, {@code send} and {@code setTimer} whose {@code method}
- * argument is not a string literal.
+ * argument is not a string literal, or cannot be found because the function may have another name.
  */
 final class ComputedMethodNames {
   private static final Pattern INVOCATION =
       Pattern.compile(
           "(?<builtIn>\\.prototype\\.\\w+\\.)?(?<![\\w$])(?<name>call|send|setTimer)(?:[\"'`]]|\\?\\.)?\\(");
+
+  /** A read of one of the functions without a call: by name, by a computed key or by a pattern. */
+  private static final Pattern REFERENCE =
+      Pattern.compile(
+          String.join(
+                  "|",
+                  "(?:(?<!\\.\\.)\\.NAME|\\[[\"'`]NAME[\"'`]])(?![\\w$]|(?:\\?\\.)?\\(|\\s*=(?!=))",
+                  "\\bctx(?:\\?\\.)?\\[(?![\"'`]\\w+[\"'`]])[^\\]]*+]",
+                  "(?<=[{,])\\s*+NAME\\s*+(?=[:,}])[^{}()]*+}(?=\\s*+=(?![=>])|[^()]{0,200}\\)\\s*+(?:=>|\\{))")
+              .replace("NAME", "(?:call|send|setTimer)"));
 
   /** A string, a comment, a bracket or a comma. */
   private static final Pattern TOKEN =
@@ -35,7 +45,8 @@ final class ComputedMethodNames {
         .results()
         .filter(invocation -> invocation.group("builtIn") == null)
         .flatMap(invocation -> describeIfComputed(source, invocation).stream())
-        .findFirst();
+        .findFirst()
+        .or(() -> REFERENCE.matcher(source).results().map(use -> use.group().strip()).findFirst());
   }
 
   private static Optional<String> describeIfComputed(String source, MatchResult invocation) {

@@ -50,7 +50,7 @@ record RemovedMethods(List<Method> methods) {
   /**
    * Describes how the script of {@code typeName}, or a module of {@code sources} that it imports
    * directly or indirectly, can use one of the methods: by a string literal, or by a computed name.
-   * The code of npm packages does not count. The result continues "code that".
+   * That includes npm packages, which may be given {@code ctx}. The result continues "code that".
    */
   Optional<String> findPossibleUse(Map<String, String> sources, String typeName) {
     Collection<String> modules = collectModules(sources, typeName);
@@ -85,7 +85,6 @@ record RemovedMethods(List<Method> methods) {
                     BundlerComments.listImportCandidates(source, path, match.group(1)).stream()
                         .filter(sources::containsKey)
                         .limit(1))
-            .filter(importedPath -> !importedPath.startsWith(ModulePaths.PACKAGE_DIRECTORY))
             .forEach(paths::add);
       }
     }

@@ -2,6 +2,7 @@ package dev.leasehold.gateway.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.release.ModulePaths;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.release.TypeManifest;
 import java.util.List;
@@ -40,6 +41,22 @@ class RemovedMethodsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"c.send(c.id, 'add' + k)", "c.send(c.id, 'addTower')"})
+  void searchesImportedPackage(String statement) {
+    Map<String, String> sources =
+        Map.of(
+            "scripts/town.js",
+            "import { build } from 'builder';",
+            ModulePaths.PACKAGE_DIRECTORY + "builder.js",
+            "export const build = (c, k) => " + statement,
+            "scripts/npc.js",
+            "");
+
+    assertThat(REMOVED.findPossibleUse(sources, "town").orElseThrow()).endsWith("town.addTower");
+    assertThat(REMOVED.findPossibleUse(sources, "npc")).isEmpty();
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "ctx.setTimer('construction', 100, 'add' + kind)",
@@ -49,7 +66,14 @@ class RemovedMethodsTest {
         "ctx.send('town/)', /* ) */ method)",
         "ctx['send'](ctx.id, method)",
         "const { send } = ctx; send(ctx.id, method)",
-        "ctx.send(...message)"
+        "ctx.send(...message)",
+        "const post = ctx.send; post(ctx.id, method)",
+        "const post = ctx['setTimer'].bind(ctx)",
+        "Reflect.apply(context.call, context, message)",
+        "ctx[isUrgent ? 'call' : 'send'](ctx.id, method)",
+        "const { id, send: post } = ctx; post(id, method)",
+        "const { send } = ctx, post = send",
+        "function notify({ call: ask, id }, { method }) { return ask(id, method) }"
       })
   void findsComputedName(String source) {
     assertThat(REMOVED.findPossibleUse(Map.of("scripts/town.js", source), "town").orElseThrow())
@@ -64,7 +88,9 @@ class RemovedMethodsTest {
         "ctx.send([first, second].map((id) => `town/${id}`),\n  \"getSize\",\n)",
         "await ctx.callService(service, method); recall(first, second)",
         "Object.prototype.hasOwnProperty.call(state, key)",
-        "const methods = { async send(ctx, { text }) {} }"
+        "const methods = { async send(ctx, { text }) {} }",
+        "export default defineObject({ methods: { send: sendMail, call } });",
+        "ctx.state.call = ctx.callId ?? ctx.caller; ctx['send'](ctx.id, 'getSize')"
       })
   void acceptsCodeWithLiteralNamesOfKeptMethods(String source) {
     assertThat(REMOVED.findPossibleUse(Map.of("scripts/town.js", source), "town")).isEmpty();

@@ -2,6 +2,11 @@ package dev.leasehold.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.testkit.history.HistoryEvent;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -29,6 +34,25 @@ class SimulationTest {
     assertThat(Simulation.runSeed(seed, WORLD).failure())
         .as("leasehold simulate --seed %d", seed)
         .isNull();
+  }
+
+  @Test
+  void seedsIncludePartialPartitionDoubleFailureAndOverload() {
+    Set<String> missingKinds =
+        new HashSet<>(Set.of("partial-partition", "double-failure", "overload"));
+    for (var seeds = listSeeds().iterator(); seeds.hasNext() && !missingKinds.isEmpty(); ) {
+      Map<Long, Set<String>> kindsByStart = new HashMap<>();
+      for (HistoryEvent event : Simulation.runSeed(seeds.nextLong(), WORLD, false).history()) {
+        if (event instanceof HistoryEvent.Fault fault) {
+          missingKinds.remove(fault.kind());
+          kindsByStart.computeIfAbsent(fault.startMicros(), _ -> new HashSet<>()).add(fault.kind());
+        }
+      }
+      if (kindsByStart.containsValue(Set.of("kill-store", "kill-worker"))) {
+        missingKinds.remove("double-failure");
+      }
+    }
+    assertThat(missingKinds).isEmpty();
   }
 
   @Test

@@ -1,0 +1,27 @@
+package dev.leasehold.store.shard.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.transport.netty.NettyEventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class LeaderTermTest {
+  @Test
+  void failedReadEndsTermInsteadOfEscapingFromReaderThread() throws Exception {
+    CompletableFuture<String> outcome = new CompletableFuture<>();
+    try (NettyEventLoop loop = new NettyEventLoop("sequencer")) {
+      LeaderTerm term =
+          new LeaderTerm(0, 1, loop, Runnable::run, () -> outcome.complete("handover"));
+
+      term.<String>runInBackground(
+          () -> {
+            throw new IllegalStateException("The storage view is closed");
+          },
+          outcome::complete);
+
+      assertThat(outcome.get(30, TimeUnit.SECONDS)).isEqualTo("handover");
+    }
+  }
+}
