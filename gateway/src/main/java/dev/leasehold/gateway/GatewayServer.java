@@ -49,6 +49,9 @@ import org.jspecify.annotations.Nullable;
 public final class GatewayServer implements AutoCloseable {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(11);
 
+  /** How long after its start a gateway that cannot serve yet delays WebSocket handshakes. */
+  private static final Duration MAX_STARTUP_TIME = Duration.ofSeconds(30);
+
   private record LoopState(
       ClusterRouter router, Forwarder forwarder, ObjectApi api, HttpServer.Reactor reactor) {}
 
@@ -59,6 +62,9 @@ public final class GatewayServer implements AutoCloseable {
   private final Future<?> maintenanceTimer;
   private final Readiness readiness = new Readiness();
   private final Future<?> readinessPoll;
+  private final CompletableFuture<Boolean> startup =
+      new CompletableFuture<Boolean>()
+          .completeOnTimeout(false, MAX_STARTUP_TIME.toMillis(), TimeUnit.MILLISECONDS);
   private volatile boolean isClosing;
 
   /**
@@ -94,7 +100,7 @@ public final class GatewayServer implements AutoCloseable {
               forwarder,
               api,
               new HttpServer.Reactor(
-                  nettyLoop, connections, new ApiEndpoint(api, authenticator, routes))));
+                  nettyLoop, connections, new ApiEndpoint(api, authenticator, routes, startup))));
     }
     httpServer =
         new HttpServer(
@@ -115,6 +121,9 @@ public final class GatewayServer implements AutoCloseable {
                 () -> {
                   if (first.forwarder().reachesAnyShard()) {
                     readiness.recordContact(System.nanoTime());
+                    if (authenticator.hasKeys()) {
+                      startup.complete(true);
+                    }
                   }
                 },
                 0,

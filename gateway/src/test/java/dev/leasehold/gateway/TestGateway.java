@@ -38,6 +38,10 @@ final class TestGateway implements AutoCloseable {
   }
 
   TestGateway(Supplier<SslContext> sslContext) throws Exception {
+    this(sslContext, /* hasKeys= */ true);
+  }
+
+  TestGateway(Supplier<SslContext> sslContext, boolean hasKeys) throws Exception {
     GatewayConfig config =
         new GatewayConfig(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -52,9 +56,12 @@ final class TestGateway implements AutoCloseable {
             _ -> true,
             routes,
             registry);
-    server.setTokenKeys(List.of(key));
+
     server.updateWorld(TestWorlds.createWorld(1));
-    Polling.awaitCondition("the gateway is ready", () -> server.isReady(true));
+    if (hasKeys) {
+      server.setTokenKeys(List.of(key));
+      Polling.awaitCondition("the gateway is ready", () -> server.isReady(true));
+    }
   }
 
   /** Returns a token for the subject {@code orc/me}. */

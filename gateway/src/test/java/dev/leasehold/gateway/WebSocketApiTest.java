@@ -74,6 +74,31 @@ class WebSocketApiTest {
   }
 
   @Test
+  void delaysHandshakeUntilGatewayHasTokenKeys() throws Exception {
+    try (TestGateway starting = new TestGateway(null, /* hasKeys= */ false)) {
+      String token = starting.issueToken(Role.SERVICE);
+      RawClient valid = starting.connect();
+      valid.writeBytes(RawClient.formatHandshake(token).getBytes(UTF_8));
+      RawClient invalid = starting.connect();
+      invalid.writeBytes(
+          RawClient.formatHandshake(gateway.issueToken(Role.SERVICE)).getBytes(UTF_8));
+      // Other requests are refused at once, because their connection stays usable.
+      assertThat(
+              starting
+                  .connect()
+                  .sendRequest("POST /v1/objects/orc/1/calls/echo", token, "1")
+                  .status())
+          .isEqualTo(503);
+
+      starting.server.setTokenKeys(List.of(starting.key));
+
+      assertThat(valid.readResponse().status()).isEqualTo(101);
+      assertThat(valid.exchangeMessage(ECHO + ",'args':1}").path("result").asInt()).isEqualTo(1);
+      assertThat(invalid.readResponse().status()).isEqualTo(401);
+    }
+  }
+
+  @Test
   void joinsFragments() throws Exception {
     service.writeBytes(RawClient.encodeFrame(0x01, 8, "{\"id\":5,".getBytes(UTF_8)));
     service.writeBytes(RawClient.encodeFrame(0x80, 12, "\"op\":\"ping\"}".getBytes(UTF_8)));

@@ -4,6 +4,8 @@ import dev.leasehold.protocol.control.CostReport;
 import dev.leasehold.protocol.control.FunctionActivity;
 import dev.leasehold.protocol.control.NodeResult;
 import dev.leasehold.protocol.control.ScriptLogEntry;
+import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.script.ScriptEngine;
 import dev.leasehold.script.limits.HeapUsage;
 import dev.leasehold.transport.ClusterRouter;
@@ -26,6 +28,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -140,6 +143,23 @@ public final class WorkerNode implements AutoCloseable {
         .description("High estimate of the heap that active objects occupy")
         .register(meters);
     return node;
+  }
+
+  /**
+   * Initializes the script engine on another thread. That takes seconds in a new JVM, and needs no
+   * store.
+   */
+  public static void initializeScriptEngine() {
+    Thread.ofPlatform()
+        .name("script-warm-up")
+        .daemon()
+        .stackSize(ScriptEngine.THREAD_STACK_BYTES)
+        .start(
+            () -> {
+              try (ScriptEngine engine = ScriptEngine.createDeterministic()) {
+                engine.loadRelease(new Release(0, Map.of(), new ReleaseManifest(List.of())));
+              }
+            });
   }
 
   /** Returns whether any executor has a confirmed lease with the shard. */

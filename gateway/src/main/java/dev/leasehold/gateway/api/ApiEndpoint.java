@@ -40,7 +40,12 @@ public final class ApiEndpoint implements Endpoint {
   private final Authenticator authenticator;
   private final RouteEndpoint routeEndpoint;
 
-  public ApiEndpoint(ObjectApi api, Authenticator authenticator, Routes routes) {
+  private final CompletableFuture<?> startup;
+
+  /** WebSocket handshakes wait until {@code startup} has completed. */
+  public ApiEndpoint(
+      ObjectApi api, Authenticator authenticator, Routes routes, CompletableFuture<?> startup) {
+    this.startup = startup;
     this.api = api;
     this.authenticator = authenticator;
     this.routeEndpoint = new RouteEndpoint(routes);
@@ -48,6 +53,11 @@ public final class ApiEndpoint implements Endpoint {
 
   @Override
   public BodyHandler acceptRequest(HttpExchange exchange) {
+    // A refusal would cost the client and another gateway, which may be starting too, a new TLS
+    // handshake.
+    if (!startup.isDone() && exchange.getPathSegments().equals(WEBSOCKET_PATH)) {
+      return deferRequest(exchange, 0, startup, () -> acceptRequest(exchange));
+    }
     if (exchange.getRequest().uri().startsWith("/v1/objects/")) {
       exchange.allowAnyOrigin();
     }
@@ -56,12 +66,11 @@ public final class ApiEndpoint implements Endpoint {
     if (verification == null) {
       return routeRequest(exchange, () -> authenticator.authenticate(token));
     }
-    return new BodyHandler(
+    return deferRequest(
+        exchange,
         Arguments.MAX_BYTES,
-        body ->
-            verification.whenCompleteAsync(
-                (_, _) -> serveVerifiedRequest(exchange, verification, body),
-                exchange.getConnection().getChannel().eventLoop()));
+        verification,
+        () -> routeRequest(exchange, () -> Authenticator.getPrincipal(verification)));
   }
 
   @Override
@@ -69,13 +78,30 @@ public final class ApiEndpoint implements Endpoint {
     api.countRefusal(error);
   }
 
-  private void serveVerifiedRequest(
-      HttpExchange exchange, CompletableFuture<Principal> verification, byte[] body) {
+  /**
+   * Reads the body, and passes it to the result of {@code acceptance} once {@code precondition} has
+   * completed.
+   */
+  private BodyHandler deferRequest(
+      HttpExchange exchange,
+      int maxBodyBytes,
+      CompletableFuture<?> precondition,
+      Supplier<BodyHandler> acceptance) {
+    return new BodyHandler(
+        maxBodyBytes,
+        body ->
+            precondition.whenCompleteAsync(
+                (_, _) -> serveDeferredRequest(exchange, acceptance, body),
+                exchange.getConnection().getChannel().eventLoop()));
+  }
+
+  private void serveDeferredRequest(
+      HttpExchange exchange, Supplier<BodyHandler> acceptance, byte[] body) {
     if (!exchange.getConnection().getChannel().isActive()) {
       return;
     }
     try {
-      routeRequest(exchange, () -> Authenticator.getPrincipal(verification)).action().accept(body);
+      acceptance.get().action().accept(body);
     } catch (ApiException error) {
       onRefusal(error);
       exchange.sendProblem(error.getFailure());

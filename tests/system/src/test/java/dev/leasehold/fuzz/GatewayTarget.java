@@ -48,6 +48,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -113,7 +114,7 @@ final class GatewayTarget implements FuzzTarget, EventLoop {
     HttpServer.configurePipeline(
         channel,
         new ClientConnections(this, 1, 1 << 24),
-        new ApiEndpoint(api, authenticator, new Routes()));
+        new ApiEndpoint(api, authenticator, new Routes(), CompletableFuture.completedFuture(true)));
     channel.config().setAllocator(new UnpooledByteBufAllocator(false, true));
     channel.register();
     String text = new String(input, ISO_8859_1).replace("TOKEN", token);
