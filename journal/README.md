@@ -13,6 +13,7 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [The duration of CI in 0.2.0](ci-duration.md)
 - [How a client leaves a silent worker](client-failover.md)
 - [One clocked connection per worker](clocked-connection.md)
+- [One renewal per worker, with a ping beside it](renewals-and-pings.md)
 - [One load on 5 to 200 workers and 3 to 64 shards](cluster-sizes.md)
 - [Reading the code against the promises and the libraries](code-reading.md)
 - [A codec derived from record declarations](codec.md)
@@ -108,6 +109,7 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [Review of the fault tests that changed in 0.2.0](test-change-review.md)
 - [A stall that the benchmark reported as lost ticks](tick-check-during-stalls.md)
 - [Ticks use the capacity that commands leave](tick-credit.md)
+- [A weighted share between commands and ticks](time-shares.md)
 - [Tick schedule](tick-schedule.md)
 - [Review of the clients, command line and test kit](tools-review.md)
 - [Queries that write nothing](unlogged-queries.md)

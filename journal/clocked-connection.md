@@ -23,6 +23,15 @@ period, and each permits one back. A worker keeps two unused permits. Renewals h
 
 Only the last was run. Below 4,000 frames a second the period falls to 0.
 
+### A multiple that follows the fleet
+
+Three times the delay suited 200 workers. If frames share one queue that saturates at a period P0, which is proportional to the workers, then half the period plus
+the delay is least where their ratio is proportional to the square root of P0. The multiple is now 1 for up to 22 workers, 3 for 200 and 6.7 for 1,000. The ceiling rose
+from 100 to 250 ms, where 1,000 workers get 4,000 frames a second, and a step is at most 2 ms. This comes from the model, not from a comparison on a fleet.
+
+A frame used to wait a whole period for a stream that was in a long task. It now waits for half a period and 2 ms. Exactly half would often expire just before a busy executor ends its
+slice, and that executor's records would then wait for the next frame.
+
 ### Compression
 
 Each direction is one Zstandard stream at level 1 with a 32 KiB window, so a small frame refers to earlier ones. It is on with TLS or a
@@ -46,7 +55,6 @@ until [tick credit](tick-credit.md).
 
 ## Not built
 
-- One renewal for all executors of a worker, and probes on the renewal's connection.
 - Lease handles in records.
 - The removal of every other batching rule. `FramePacer` and the request acknowledgements are gone; the pacing of wake-ups, of an executor's
   alarms and of log entries remains.

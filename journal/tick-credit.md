@@ -28,8 +28,10 @@ design asked for.
    may also run its due tick.
 4. **A delay sample older than 40 ms counted as 0.** With few frames the bit flapped, and the simulator's test saw no throttling at all. The limit is 500 ms.
 
+5. **One short sample ended congestion.** With a sequencer that stalled for 70 ms at a time, about half of the commits saw the bit, and ticks kept their rate. The simulator's test
+   had passed only by its timing, and failed after changes to renewals, frames and scheduling. Congestion now ends as it begins, after two equal updates.
+6. **One shard without credit stopped the ticks of an executor's other shards.** Each shard now has its own queue.
+
 ## Limits
 
-- One shard without credit stops the ticks of an executor's other shards.
-- The bit reports the leader only. If the workers' own CPUs are the bottleneck, ticks keep their full rate while commands wait for seconds,
-  as on a saturated 32-vCPU machine.
+The bit reports the leader only. When an executor is the bottleneck, [its time shares](time-shares.md) make ticks yield.
