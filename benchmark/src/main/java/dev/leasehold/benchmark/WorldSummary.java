@@ -175,11 +175,10 @@ public final class WorldSummary {
   private void appendSteadyStatePhase(Phase steadyState) {
     ClusterUsage usage = steadyState.usage();
     appendText(
-        "Ticks %.0f/s late by %s; calls %.0f/s, turns %.0f/s%n",
+        "Ticks %.0f/s late by %s; calls %.0f/s, turns %.0f/s (%.0f local), activations %.0f/s%n",
         usage.ticksPerSecond(),
         usage.tickLateness().formatPercentiles(),
-        usage.objectCallsPerSecond(),
-        usage.turnsPerSecond());
+        usage.objectCallsPerSecond(), usage.turnsPerSecond(), usage.localMessagesPerSecond(), usage.activationCount() / usage.seconds());
     appendText("Hot object %s", formatRate(steadyState.auctionCommands(), steadyState));
     if (steadyState.events().count() > 0) {
       appendText("; events %s", formatRate(steadyState.events(), steadyState));

@@ -1,5 +1,6 @@
 package dev.leasehold.protocol;
 
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.List;
@@ -41,6 +42,11 @@ public final class ObjectMap<V> extends Object2ObjectOpenHashMap<String, V> {
       }
       prefetchSlots(count);
     }
+  }
+
+  /** Returns the entry that most likely has an ID with {@code idHash}, without reading any ID. */
+  public @Nullable V guessEntry(int idHash) {
+    return value[HashCommon.mix(idHash) & mask];
   }
 
   private void prefetchSlots(int count) {

@@ -7,6 +7,7 @@ public enum Quantity {
   TURNS("leasehold_turns_total", false),
   TICKS("leasehold_ticks_total", false),
   OBJECT_CALLS("leasehold_object_messages_total", false),
+  LOCAL_MESSAGES("leasehold_local_messages_total", false),
   ACTIVATIONS("leasehold_activations_total", false),
   EXPIRED_REGISTRATIONS("leasehold_registrations_expired_total", false),
   TICKING_OBJECTS("leasehold_objects_ticking", true),

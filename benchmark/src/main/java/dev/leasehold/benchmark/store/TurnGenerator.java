@@ -85,7 +85,11 @@ final class TurnGenerator {
   }
 
   void addDeliveries(List<Delivery> added) {
-    deliveries.addAll(added);
+    for (Delivery delivery : added) {
+      if (!(delivery instanceof Delivery.BacklogNotice)) {
+        deliveries.add(delivery);
+      }
+    }
   }
 
   /** Returns the next turn's record, or null if {@code load} permits none. */

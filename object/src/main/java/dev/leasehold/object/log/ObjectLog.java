@@ -10,6 +10,7 @@ import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.script.MergedDelta;
 import dev.leasehold.script.ScriptInstance;
 import java.util.ArrayList;
 import java.util.List;
@@ -194,6 +195,10 @@ public final class ObjectLog {
     return version;
   }
 
+  public boolean hasUnwrittenVersion() {
+    return hasUnwrittenVersion;
+  }
+
   /** Returns the version before the current turn. */
   public long getWrittenVersion() {
     return hasUnwrittenVersion ? version - 1 : version;
@@ -286,16 +291,10 @@ public final class ObjectLog {
    */
   public int writeRecordData(ByteWriter output, ByteWriter scratch, boolean continuesSnapshot) {
     int flags = 0;
-    if (hasUnwrittenVersion) {
-      hasUnwrittenVersion = false;
-      contentVersion = hasContentChanges() ? version : contentVersion;
-      output.writeByte(contentVersion == version ? NEXT_VERSION_SECTION : SAME_CONTENT_SECTION);
-    }
+    writeVersion(output);
     writeScriptDelta(output, scratch);
     int deltaBytes = output.size();
-    if (snapshot == null
-        && (isSnapshotRequested || isSnapshotDue())
-        && script.findStateAmbiguity() == null) {
+    if (needsSnapshot()) {
       isSnapshotRequested = false;
       flags = ObjectFlags.BEGIN_SNAPSHOT;
       snapshot = new Snapshot();
@@ -328,6 +327,40 @@ public final class ObjectLog {
       snapshot = null;
     }
     return flags;
+  }
+
+  /**
+   * Adds the changes of a turn to a record that may hold several. Such a record begins no snapshot,
+   * and ends with {@link #completeMergedData}.
+   */
+  public void mergeTurnData(ByteWriter output, MergedDelta delta) {
+    writeVersion(output);
+    delta.addDelta(script);
+    writeRuntimeChanges(output);
+  }
+
+  /** Takes the {@code output} and {@code delta} of {@link #mergeTurnData}. */
+  public void completeMergedData(ByteWriter output, MergedDelta delta, ByteWriter scratch) {
+    if (delta.getByteCount() > 0) {
+      delta.moveTo(scratch);
+      moveScriptSection(scratch, output);
+    }
+    logBytes += output.size();
+  }
+
+  /** Returns whether {@link #writeRecordData} would begin a snapshot. */
+  public boolean needsSnapshot() {
+    return snapshot == null
+        && (isSnapshotRequested || isSnapshotDue())
+        && script.findStateAmbiguity() == null;
+  }
+
+  private void writeVersion(ByteWriter output) {
+    if (hasUnwrittenVersion) {
+      hasUnwrittenVersion = false;
+      contentVersion = hasContentChanges() ? version : contentVersion;
+      output.writeByte(contentVersion == version ? NEXT_VERSION_SECTION : SAME_CONTENT_SECTION);
+    }
   }
 
   private boolean isSnapshotDue() {

@@ -50,4 +50,11 @@ public sealed interface Delivery {
    */
   @Tag(4)
   record Withdrawal(String objectId, long epoch, long deliveryId) implements Delivery {}
+
+  /**
+   * Whether the leader has routed messages to the object that it has not delivered yet. A local
+   * message could overtake those.
+   */
+  @Tag(5)
+  record BacklogNotice(String objectId, long epoch, boolean hasBacklog) implements Delivery {}
 }

@@ -5,6 +5,7 @@ import dev.leasehold.protocol.codec.Tag;
 /** What a turn consumed. The shard accepts each input once. */
 public sealed interface TurnInput {
   TurnInput NONE = new None();
+  TurnInput GROUP = new Group();
 
   /** A timer, migration, snapshot or release, which the version number alone orders. */
   @Tag(0)
@@ -32,4 +33,13 @@ public sealed interface TurnInput {
    */
   @Tag(4)
   record MessageId(long sourceId, long batchNumber, int index) implements TurnInput {}
+
+  /**
+   * Joins the record to the turn group of the preceding one. A group is the first record's input
+   * and its consequences on one executor. The messages between its members are not logged, so the
+   * shard accepts all its records, or none and revokes every member. An object's records are
+   * consecutive.
+   */
+  @Tag(5)
+  record Group() implements TurnInput {}
 }

@@ -5,10 +5,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything that one turn did. It takes effect as a whole when the shard accepts it. Executors
- * write and shards read the encoding in place, so a new component also needs a change in both.
+ * Everything that one object did in one turn group. It takes effect as a whole when the shard
+ * accepts it. Executors write and shards read the encoding in place, so a new component also needs
+ * a change in both.
  *
- * @param version the object's previous version plus 1, in every record
+ * @param version the object's previous version plus 1. Any other value revokes the lease
  * @param release the object's release after this turn; never lower than before
  * @param flags see {@link ObjectFlags}
  * @param wakeTimeMillis wall-clock time of the earliest timer, or 0; restated by every record

@@ -23,6 +23,8 @@ public sealed interface WorkerMessage extends Message {
 
   record GrantedObject(ObjectHeader header, long logLength) {}
 
+  record MoveRequest(String objectId, String peerId) {}
+
   /**
    * One executor's part of a {@link Renew}.
    *
@@ -129,7 +131,8 @@ public sealed interface WorkerMessage extends Message {
 
   /**
    * Leader to executor: batches up to {@code committedBatchNumber} are committed, and these inputs
-   * are new. The number is 0 if it has not changed.
+   * are new. The number is 0 if it has not changed. Each message of a committed batch to an object
+   * of this executor has been delivered, or is covered by a {@link Delivery.BacklogNotice}.
    */
   @Tag(21)
   record Deliveries(long committedBatchNumber, List<Delivery> deliveries)
@@ -149,6 +152,12 @@ public sealed interface WorkerMessage extends Message {
    */
   @Tag(24)
   record Shed(List<String> objectIds, int objectCount) implements WorkerMessage {}
+
+  /**
+   * Executor to leader: the leader may {@link Shed} each object, and grant it to its peer's owner.
+   */
+  @Tag(70)
+  record MoveRequests(List<MoveRequest> requests) implements WorkerMessage {}
 
   /** Leader to executor: begin no chain from these roots for {@code delayMillis}. */
   @Tag(25)

@@ -26,6 +26,8 @@ final class LegacyDeltas {
           break;
         }
         certainEndIndex = index;
+      } else if (entries.get(index) instanceof LogEntry.UsedHandlerId) {
+        break;
       } else if (entries.get(index) instanceof LogEntry.HandlerStep || isLastStep(index)) {
         endIndex = index + 1;
       }

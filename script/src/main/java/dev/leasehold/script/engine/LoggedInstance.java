@@ -87,6 +87,7 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
         case LogEntry.Change _ -> {}
         case LogEntry.StateVersion(int version) -> stateVersion = version;
         case LogEntry.Finish(long handlerId) -> deleteHandler(handlerId);
+        case LogEntry.UsedHandlerId(long handlerId) -> nextHandlerId = handlerId + 1;
         case LogEntry.Suspension suspension ->
             addHandler(new Handler(suspension.release(), suspension.invocation()), suspension);
         case LogEntry.Stop(long handlerId, Failure failure) -> {

@@ -41,6 +41,12 @@ public sealed interface LogEntry {
 
   record Finish(long handlerId) implements LogEntry {}
 
+  /**
+   * Replaces the {@link Suspension} of a handler that finished in the same record. It keeps a late
+   * response from reaching another handler with that ID.
+   */
+  record UsedHandlerId(long handlerId) implements LogEntry {}
+
   /** A plan or commit was aborted, so the handler fails when it is next resumed. */
   record Stop(long handlerId, Failure failure) implements LogEntry {}
 }

@@ -31,6 +31,7 @@ public final class LogEntryCodec {
   private static final int STOP = 5;
   private static final int SUSPENSION = 6;
   private static final int DEFERRAL = 7;
+  private static final int USED_HANDLER_ID = 8;
 
   private static final int START = 0;
   private static final int RESOLVE = 1;
@@ -62,6 +63,8 @@ public final class LogEntryCodec {
       writeStep(output, step);
     } else if (entry instanceof LogEntry.Finish finish) {
       writeHeader(output, FINISH, finish.handlerId());
+    } else if (entry instanceof LogEntry.UsedHandlerId used) {
+      writeHeader(output, USED_HANDLER_ID, used.handlerId());
     } else if (entry instanceof LogEntry.Deferral deferral) {
       writeHeader(output, DEFERRAL, deferral.handlerId());
       output.writeInt(deferral.inputs().size());
@@ -95,6 +98,7 @@ public final class LogEntryCodec {
               input.readBoolean(),
               input.readBytes());
       case FINISH -> new LogEntry.Finish(input.readLong());
+      case USED_HANDLER_ID -> new LogEntry.UsedHandlerId(input.readLong());
       case DEFERRAL ->
           new LogEntry.Deferral(
               input.readLong(),

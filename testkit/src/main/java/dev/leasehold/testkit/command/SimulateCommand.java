@@ -60,6 +60,7 @@ public final class SimulateCommand implements ExtensionCommand {
   private int passedCount;
   private long operationCount;
   private long faultCount;
+  private long localMessageCount;
   private long traceHash;
 
   private record Summary(
@@ -68,6 +69,7 @@ public final class SimulateCommand implements ExtensionCommand {
       Set<Long> failedSeeds,
       long operationCount,
       long faultCount,
+      long localMessageCount,
       String traceHash) {}
 
   @Override
@@ -98,8 +100,9 @@ public final class SimulateCommand implements ExtensionCommand {
                     failedSeeds,
                     operationCount,
                     faultCount,
+                    localMessageCount,
                     Long.toHexString(traceHash))),
-        "%s: %d seeds from %d passed, failed seeds %s; %d operations, %d faults, trace hash %x"
+        "%s: %d seeds from %d passed, failed seeds %s; %d operations, %d faults, %d local messages, trace hash %x"
             .formatted(
                 failedSeeds.isEmpty() ? "PASS" : "FAIL",
                 passedCount,
@@ -107,6 +110,7 @@ public final class SimulateCommand implements ExtensionCommand {
                 failedSeeds,
                 operationCount,
                 faultCount,
+                localMessageCount,
                 traceHash));
     return failedSeeds.isEmpty() ? 0 : 1;
   }
@@ -128,6 +132,7 @@ public final class SimulateCommand implements ExtensionCommand {
       HistoryFile.writeEvents(historyFile, result.history());
     }
     traceHash += result.traceHash();
+    localMessageCount += result.localMessageCount();
     if (result.report() != null) {
       operationCount += result.report().operationCount();
       faultCount += result.report().faultCount();

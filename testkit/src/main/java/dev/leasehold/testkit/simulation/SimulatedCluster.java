@@ -32,7 +32,8 @@ import dev.leasehold.transport.clocked.ClockedNetwork;
 import dev.leasehold.transport.clocked.FrameClock;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import dev.leasehold.worker.executor.WorkerMetrics;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -74,7 +75,8 @@ public final class SimulatedCluster {
   private final List<ReplicaComparison> comparisons = new ArrayList<>();
   private final SimulatedWorld world;
   private final Options options;
-  private final WorkerMetrics workerMetrics = new WorkerMetrics(new CompositeMeterRegistry());
+  private final MeterRegistry workerMeters = new SimpleMeterRegistry();
+  private final WorkerMetrics workerMetrics = new WorkerMetrics(workerMeters);
   private final List<ScriptLogEntry> scriptLog = new ArrayList<>();
   private final ClusterRouter operatorRouter;
   private WorldSettings settings = WorldSettings.INITIAL;
@@ -363,6 +365,15 @@ public final class SimulatedCluster {
         .stream()
         .flatMap(page -> page.objects().stream())
         .toList();
+  }
+
+  long getLocalMessageCount() {
+    return readWorkerCounter("leasehold.local.messages");
+  }
+
+  /** Returns the sum of a counter over all workers. */
+  long readWorkerCounter(String name) {
+    return (long) workerMeters.get(name).functionCounter().count();
   }
 
   ReplicaComparison getComparison(int shardId) {

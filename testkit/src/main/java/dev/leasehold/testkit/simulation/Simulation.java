@@ -47,6 +47,7 @@ public final class Simulation {
   public record Result(
       long seed,
       long traceHash,
+      long localMessageCount,
       List<HistoryEvent> history,
       @Nullable CheckReport report,
       @Nullable String failure) {}
@@ -107,13 +108,14 @@ public final class Simulation {
       return new Result(
           seed,
           simulation.cluster.network.getTraceHash(),
+          simulation.cluster.getLocalMessageCount(),
           history,
           report,
           report.isPassed() ? null : report.formatChecks());
     } catch (RuntimeException error) {
       StringWriter stackTrace = new StringWriter();
       error.printStackTrace(new PrintWriter(stackTrace));
-      return new Result(seed, 0, history, null, stackTrace.toString());
+      return new Result(seed, 0, 0, history, null, stackTrace.toString());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.leasehold.testkit.simulation;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -542,6 +543,71 @@ class MutationTest {
     assertThatThrownBy(() -> invokeMethod(test, testMethod))
         .cause()
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest(name = "{0}: {3}")
+  @CsvSource(
+      delimiter = '#',
+      textBlock =
+          """
+          rejectsGroupWhoseCalleeWasRevoked # saved tags # BatchApplier # !areLaterRecordsCurrent(records, index, groupEndIndex) # false
+          rejectsGroupWhoseQueriedMemberWasRevoked # rejected records # BatchApplier # !areLaterRecordsCurrent(records, index, groupEndIndex) # false
+          rejectsGroupWhoseFirstRecordFails # saved tags # BatchApplier # revokeLeases(records, index + 1, groupEndIndex); # ''
+          routesNothingFromAGroupThatWillBeRejected # turns that have run # EarlyDelivery # hasRevokingGroup(next.records) # false
+          reloadsOtherMembersOfAFailedGroup # [reply] # TurnGroup # requestRevocation(member); # ''
+          followsEarlierLoggedMessage # order of messages # TurnGroup # MessageOrder.recordReceiver(target); # ''
+          followsEarlierLoggedMessage # order of messages # TurnGroup # MessageOrder.recordSender(sender.getActivation()); # ''
+          precedesLaterLoggedMessage # order of messages # TurnGroup # if (target != null) { # if (target != null) { MessageOrder.recordReceiver(target); } if (false) {
+          followsMessagesInTheMailbox # order of messages # MessageOrder # target.mailbox.wouldRunNext(message) # true
+          followsMessageThatItsCauseHasLogged # order of messages # LocalDelivery # MessageOrder.recordLocalDelivery(sender, local.target()); # ''
+          routesMessagesOfAGroupInTheOrderOfTheirTurns # order of messages # LocalDelivery # !group.hasLoggedMessageAfter(local.target()) # true
+          followsMessagesInTheLeadersBacklog # messages before the last # MessageOrder # Long.MAX_VALUE # 0
+          followsMessagesInTheLeadersBacklog # local messages after the backlog # BacklogNotices # sendNotice(handle, false); # ''
+          awaitsACommitAfterAGrant # first local messages # ActivationTable # MessageOrder.awaitRedelivery(activation); # ''
+          awaitsACommitOnANewLink # first local messages # ShardRegistration # activations.forEach(MessageOrder::awaitRedelivery); # ''
+          runsCalleeOnTheActiveRelease # releases # LocalDelivery # target.isBoundTo(releases.getActiveNumber()) # true
+          logsMessagesDirectlyAfterAFailover # local messages in recovery # LocalDelivery # activation.getRecovery() == null # true
+          limitsTheTurnsOfAGroup # local messages # LocalDelivery # turnCount < MAX_TURN_COUNT # true
+          limitsTheSizeOfAGroup # local messages # LocalDelivery # group.getByteCount() < MAX_BYTES # true
+          """)
+  void detectsDefectOfLocalDelivery(
+      String testMethod, String expectedMessage, String className, String rule, String defect)
+      throws Exception {
+    assertTestFails(
+        LocalDeliveryTest.class, testMethod, expectedMessage, findSource(className), Map.of(rule, defect));
+  }
+
+  @Test
+  void detectsLocalDeliveryWithoutALease() throws Exception {
+    assertTestFails(
+        LocalDeliveryTest.class,
+        "startsNoLocalTurnAfterTheLeaseHasLapsed",
+        "turns that have run",
+        findSource("LocalDelivery"),
+        Map.of("target.registration.canRunTurns()", "true", "< MAX_NANOS", "< Long.MAX_VALUE"));
+  }
+
+  @ParameterizedTest(name = "{0}: {2}")
+  @CsvSource(
+      delimiter = '#',
+      textBlock =
+          """
+          limitsTheRateOfMoves # AffinityTracker # creditCount >= REQUESTS_PER_MOVE # true
+          keepsExecutorsBalancedAroundOnePopularPeer # AffinityMoves # COUNT_TOLERANCE = 0.1 # COUNT_TOLERANCE = 10
+          movesNoObjectWithoutADominantPeer # AffinityTracker # hash == sender.peerHash # true
+          movesNoObjectThatOthersCall # AffinityTracker # target.peerStreak = 0; # ''
+          """)
+  void detectsNeedlessMoves(String testMethod, String className, String rule, String defect)
+      throws Exception {
+    assertTestFails(AffinityTest.class, testMethod, "moves", findSource(className), Map.of(rule, defect));
+  }
+
+  private static String findSource(String className) {
+    return Stream.of(SHARD + "state/", SHARD + "leader/", WORKER + "executor/")
+        .map(directory -> directory + className + ".java")
+        .filter(path -> Files.exists(Path.of(System.getProperty("leasehold.home"), path)))
+        .findFirst()
+        .orElseThrow();
   }
 
   @SuppressWarnings("unchecked")

@@ -51,8 +51,12 @@ abstract class ScriptedClusterTestBase {
    * methodName}. The result completes at that time.
    */
   CompletableFuture<?> injectFault(String methodName, Runnable fault) {
+    return injectFault(getExecutorThread(), methodName, fault);
+  }
+
+  static CompletableFuture<?> injectFault(SimulatedThread thread, String methodName, Runnable fault) {
     CompletableFuture<Boolean> injection = new CompletableFuture<>();
-    getExecutorThread()
+    thread
         .setClockListener(
             () -> {
               if (!injection.isDone()

@@ -56,6 +56,14 @@ class SimulationTest {
   }
 
   @Test
+  void reachesLocalDelivery() {
+    assertThat(
+            LongStream.rangeClosed(1, 40)
+                .anyMatch(seed -> Simulation.runSeed(seed, WORLD).localMessageCount() >= 100))
+        .isTrue();
+  }
+
+  @Test
   void givesOneTracePerSeed() {
     Simulation.Result first = Simulation.runSeed(101, WORLD);
     Simulation.Result other = Simulation.runSeed(102, WORLD);

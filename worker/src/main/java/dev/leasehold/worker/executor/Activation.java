@@ -54,6 +54,18 @@ final class Activation extends SchedulerEntry {
   final Mailbox mailbox;
   final CostCounter cost = new CostCounter();
 
+  // Belong to MessageOrder. The first two are the latest batches with a logged message from and to
+  // this object. Once the third is committed, the leader withholds no message for this object.
+  long sentBatchNumber;
+  long receivedBatchNumber;
+  long deliveredBatchNumber;
+
+  // Belong to AffinityTracker. A hash, because a new reference in each turn would cost a card scan.
+  int peerHash;
+  int peerStreak;
+  boolean isPeerLocal;
+  @Nullable String dominantPeerId;
+
   private @Nullable ObjectLog log;
   private boolean isLogUnusable;
   private boolean isDeactivationRequested;

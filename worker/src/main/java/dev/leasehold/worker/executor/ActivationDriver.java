@@ -7,6 +7,7 @@ import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.script.AbandonedStepError;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -44,6 +45,11 @@ final class ActivationDriver implements Scheduler.Tasks {
   private final ChainBudget chainBudget;
   private final HandlerRunner handlers;
   private final TurnRunner turns;
+  private final LocalDelivery localDelivery;
+
+  /** The objects besides the visited one that have run in its turn groups. */
+  private final ArrayDeque<Activation> joinedActivations = new ArrayDeque<>();
+
   private final Set<Activation> activationsInBackoff = new HashSet<>();
 
   ActivationDriver(
@@ -68,6 +74,7 @@ final class ActivationDriver implements Scheduler.Tasks {
     handlers = new HandlerRunner(context, clock, turn, releases, chainBudget, memory);
     turns =
         new TurnRunner(context, clock, turn, releases, admission, chainBudget, logLimit, handlers);
+    localDelivery = new LocalDelivery(clock, turn.group, turns, releases, logLimit);
   }
 
   void forgetInactiveChains() {
@@ -85,31 +92,56 @@ final class ActivationDriver implements Scheduler.Tasks {
   }
 
   private void visitActivation(Activation activation, boolean isForInputs) {
+    runTurns(activation, isForInputs, MAX_TURNS_PER_VISIT);
+    while (!joinedActivations.isEmpty()) {
+      runTurns(joinedActivations.removeFirst(), /* isForInputs= */ true, 0);
+    }
+  }
+
+  /** Runs up to {@code maxTurnCount} turn groups, and then plans the next visit. */
+  private void runTurns(Activation activation, boolean isForInputs, int maxTurnCount) {
     try {
       // The lease is checked before every turn.
       for (int turnCount = 0; prepareTurn(activation); turnCount++) {
-        boolean mayRun =
-            turnCount == 0 || (turnCount < MAX_TURNS_PER_VISIT && !scheduler.isSliceOver());
+        boolean mayRun = turnCount < maxTurnCount && (turnCount == 0 || !scheduler.isSliceOver());
         if (!mayRun || !turns.runTurn(activation, isForInputs)) {
           endVisit(activation, isForInputs);
           return;
         }
+        completeGroup();
       }
     } catch (RuntimeException error) {
-      LOGGER.error("Internal error in a turn of {}", activation.objectId, error);
-      containFailure(activation, "Internal error: " + error, 0);
+      Activation failed = findFailedActivation(activation);
+      LOGGER.error("Internal error in a turn of {}", failed.objectId, error);
+      containFailure(failed, "Internal error: " + error, 0);
     } catch (AbandonedStepError error) {
+      Activation failed = findFailedActivation(activation);
       clock.refresh();
       MethodBinding method = turn.getChargedMethod();
       if (method != null) {
         method.overruns.chargeOverrun(
-            activation.objectId, OverrunBudget.ABANDONMENT_TOKEN_COUNT, clock.getNanoTime());
+            failed.objectId, OverrunBudget.ABANDONMENT_TOKEN_COUNT, clock.getNanoTime());
       }
       containFailure(
-          activation,
+          failed,
           String.valueOf(error.getMessage()),
           method == null ? 0 : handlers.getCurrentHandlerId());
     }
+  }
+
+  private void completeGroup() {
+    TurnGroup group = turn.group;
+    if (group.getMemberCount() > 0) {
+      localDelivery.deliverMessages();
+      for (int index = 1; index < group.getMemberCount(); index++) {
+        joinedActivations.addLast(group.getMember(index));
+      }
+      group.complete();
+    }
+  }
+
+  private Activation findFailedActivation(Activation visited) {
+    return turn.group.getMemberCount() > 1 ? turn.group.getCurrent().getActivation() : visited;
   }
 
   /** Returns whether a turn may run. If not, the activation is gone or will be woken. */
@@ -248,6 +280,10 @@ final class ActivationDriver implements Scheduler.Tasks {
             : turns.getScheduleDelayMillis(activation);
     scheduler.wakeAfter(activation, Math.min(workDelayMillis, maintenanceDelayMillis));
     crashLoops.endVisit(activation);
+    if (activation.dominantPeerId != null
+        && activation.registration.getActivations().isCheapToMove(activation)) {
+      activation.registration.affinity.requestMove(activation);
+    }
   }
 
   /** Returns the time until the activation may be released as idle, or {@link TimerWheel#NEVER}. */

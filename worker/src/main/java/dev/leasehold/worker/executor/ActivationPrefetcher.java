@@ -1,5 +1,6 @@
 package dev.leasehold.worker.executor;
 
+import java.util.Arrays;
 import static dev.leasehold.script.Prefetch.loadHeader;
 
 import dev.leasehold.object.log.ObjectLog;
@@ -10,7 +11,24 @@ import dev.leasehold.script.ScriptInstance;
 final class ActivationPrefetcher {
   private ActivationPrefetcher() {}
 
+  /** Includes the local peers that they called last, which are likely to join their turn groups. */
   static long prefetchActivations(Activation[] group) {
+    long sum = prefetchGroup(group);
+    Activation[] peers = new Activation[group.length];
+    int peerCount = 0;
+    for (Activation activation : group) {
+      Activation peer =
+          activation.isPeerLocal
+              ? activation.registration.getActivations().guessActivation(activation.peerHash)
+              : null;
+      if (peer != null) {
+        peers[peerCount++] = peer;
+      }
+    }
+    return peerCount == 0 ? sum : sum + prefetchGroup(Arrays.copyOf(peers, peerCount));
+  }
+
+  private static long prefetchGroup(Activation[] group) {
     long sum = 0;
     for (Activation activation : group) {
       sum +=

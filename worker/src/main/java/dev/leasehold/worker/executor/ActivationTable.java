@@ -69,6 +69,15 @@ final class ActivationTable {
     return activations.size();
   }
 
+  @Nullable Activation findActivation(String objectId) {
+    return activations.get(objectId);
+  }
+
+  /** See {@link ObjectMap#guessEntry}. */
+  @Nullable Activation guessActivation(int idHash) {
+    return activations.guessEntry(idHash);
+  }
+
   void forEach(Consumer<Activation> action) {
     activations.values().forEach(action);
   }
@@ -117,6 +126,7 @@ final class ActivationTable {
     Activation activation =
         new Activation(registration, header, new Mailbox(inputQueues), clock.getNanoTime());
     activations.put(activation.objectId, activation);
+    MessageOrder.awaitRedelivery(activation);
     admission.applyTypeThrottle(activation);
     releases.activateRelease(header.release());
     return activation;
@@ -224,6 +234,7 @@ final class ActivationTable {
                 readMessage(content),
                 clock.getNanoTime()));
       }
+      case Delivery.BacklogNotice notice -> MessageOrder.applyNotice(activation, notice);
       case Delivery.Withdrawal withdrawal ->
           withdrawnIds
               .computeIfAbsent(activation, _ -> new HashSet<>())
@@ -272,7 +283,7 @@ final class ActivationTable {
         clock.getNanoTime());
   }
 
-  private boolean isCheapToMove(Activation activation) {
+  boolean isCheapToMove(Activation activation) {
     return activation.isLoaded()
         && !CrashLoopDetector.isProbing(activation)
         && activation.cost.getHotLoad(clock.getUptimeMillis()) == 0

@@ -86,6 +86,17 @@ final class Mailbox {
     return clientMessageCount > 0;
   }
 
+  /**
+   * Returns whether {@code message} would overtake no input if it ran now, or only as a response
+   * may.
+   */
+  boolean wouldRunNext(ObjectMessage message) {
+    return !hasHeldInput()
+        && (message instanceof ObjectMessage.Request
+            ? !hasRunnableInput()
+            : continuations == EMPTY);
+  }
+
   boolean hasHeldInput() {
     return held != null && !held.isEmpty();
   }

@@ -1,6 +1,7 @@
 package dev.leasehold.worker.executor;
 
 import dev.leasehold.object.exchange.OperationId;
+import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
@@ -13,6 +14,16 @@ import org.jspecify.annotations.Nullable;
  */
 sealed interface ObjectMessage {
   Codec<ObjectMessage> CODEC = Codec.of(ObjectMessage.class);
+
+  /**
+   * Writes this message after {@code root}, which the handler that awaits a response knows already.
+   */
+  default void writePayload(ByteWriter output, @Nullable ChainRoot root) {
+    if (root != null && (this instanceof Request || this instanceof ExchangeMessage)) {
+      root.writePrefix(output, this instanceof Request);
+    }
+    CODEC.write(output, this);
+  }
 
   /**
    * A call, a send, or the request for {@code init} inside a creation.

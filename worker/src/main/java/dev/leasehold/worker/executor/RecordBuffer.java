@@ -74,8 +74,20 @@ final class RecordBuffer {
     writeBytes(events.beginElement(), event);
   }
 
+  boolean hasMessage() {
+    return messages.count > 0;
+  }
+
   boolean hasOutput() {
     return messages.count + replies.count + events.count > 0;
+  }
+
+  /** Returns the size of the data and the lists. */
+  long getByteCount() {
+    return (long) data.size()
+        + messages.elements.size()
+        + replies.elements.size()
+        + events.elements.size();
   }
 
   long getCapacityBytes() {

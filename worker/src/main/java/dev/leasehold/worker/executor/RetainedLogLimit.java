@@ -36,6 +36,12 @@ final class RetainedLogLimit {
     }
   }
 
+  /** Returns false if {@link #checkExceeded} would change nothing and return false. */
+  boolean needsCheck(Activation activation) {
+    return activation.isAwaitingShard()
+        || activation.getScript().getRetainedLogBytes() > maxBytes / 2;
+  }
+
   /** Begins or ends the wait for a shard, and returns whether the oldest handler must fail. */
   boolean checkExceeded(Activation activation) {
     long retainedBytes = activation.getScript().getRetainedLogBytes();

@@ -2,7 +2,7 @@ package dev.leasehold.worker.executor;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.leasehold.object.log.ObjectLog;
+import dev.leasehold.object.exchange.ExchangeAgent;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectEvent;
@@ -11,29 +11,21 @@ import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.TurnInput;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Collects what one turn does, and appends it to the registration's batch as one record. An
- * executor reuses a single instance.
- */
+/** Adds what one turn does to its {@link TurnGroup}. An executor reuses a single instance. */
 final class Turn {
   private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
 
-  private record ReadReply(long deliveryId, byte[] reply) {}
-
   final TurnHistory history;
+  final TurnGroup group = new TurnGroup();
   private final TurnClock clock;
   private final WorkerMetrics metrics;
-  private final List<ReadReply> readReplies = new ArrayList<>();
 
   /** Neither script steps nor the exchange agent are reentrant, so what they cause waits here. */
   private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
 
-  private final ArrayDeque<byte[]> deadLetters = new ArrayDeque<>();
-  private RecordBuffer record = new RecordBuffer();
   private ByteWriter scratch = new ByteWriter();
   private @Nullable Activation activation;
   private @Nullable MethodBinding chargedMethod;
@@ -47,7 +39,20 @@ final class Turn {
     this.metrics = metrics;
   }
 
+  /** Begins the first turn of a group. */
   void begin(Activation target) {
+    group.begin(target);
+    initializeTurn(target);
+  }
+
+  /** Begins a further turn of the group, whose input is a local message. */
+  void beginLocal(Activation target) {
+    group.join(target);
+    initializeTurn(target);
+    target.markInputConsumed();
+  }
+
+  private void initializeTurn(Activation target) {
     activation = target;
     history.beginTurn();
     root = null;
@@ -81,7 +86,7 @@ final class Turn {
   }
 
   void consumeInput(TurnInput consumed) {
-    record.input = consumed;
+    getRecord().input = consumed;
     getActivation().markInputConsumed();
   }
 
@@ -100,27 +105,38 @@ final class Turn {
   }
 
   void sendMessage(List<String> targets, ObjectMessage message) {
+    Activation sender = getActivation();
+    ExchangeAgent exchanges = sender.getLog().getExchanges();
     boolean isRequest = message instanceof ObjectMessage.Request;
-    // The handler that awaits a response knows its root.
-    if (root != null && (isRequest || message instanceof ObjectMessage.ExchangeMessage)) {
-      root.writePrefix(scratch, isRequest);
+    if (targets.size() != 1
+        || message instanceof ObjectMessage.ExchangeMessage
+        || exchanges.hasUnsentCreation(targets.getFirst())) {
+      message.writePayload(scratch, root);
+      logMessage(isRequest ? exchanges.deferUntilCreated(targets, scratch) : targets);
+      return;
     }
-    ObjectMessage.CODEC.write(scratch, message);
-    addMessage(
-        isRequest
-            ? getActivation().getLog().getExchanges().deferUntilCreated(targets, scratch)
-            : targets);
+    Activation target = sender.registration.getActivations().findActivation(targets.getFirst());
+    if (isRequest) {
+      sender.registration.affinity.countSentRequest(sender, targets.getFirst(), target != null);
+    }
+    if (target != null) {
+      group.addLocalMessage(target, root, message);
+    } else {
+      message.writePayload(scratch, root);
+      group.logRemoteMessage(targets, scratch);
+      scratch.truncate(0);
+    }
   }
 
   void sendPayload(List<String> targets, byte[] payload) {
     scratch.writeRaw(payload, 0, payload.length);
-    addMessage(targets);
+    logMessage(targets);
   }
 
   /** Consumes the payload in {@link #scratch}. */
-  private void addMessage(List<String> targets) {
+  private void logMessage(List<String> targets) {
     if (!targets.isEmpty()) {
-      record.addMessage(targets, scratch);
+      group.logMessage(targets, scratch);
     }
     scratch.truncate(0);
   }
@@ -135,6 +151,7 @@ final class Turn {
   }
 
   void replyToCall(CallKey key, ObjectReply reply) {
+    RecordBuffer record = getRecord();
     boolean isConsumedCall = record.input instanceof TurnInput.Call call && call.key().equals(key);
     ObjectReply.CODEC.write(scratch, reply);
     record.addReply(isConsumedCall ? null : key, scratch);
@@ -143,24 +160,22 @@ final class Turn {
 
   void replyToRead(long deliveryId, ObjectReply reply) {
     ObjectReply.CODEC.write(scratch, reply);
-    readReplies.add(new ReadReply(deliveryId, scratch.toByteArray()));
+    group.getCurrent().readReplies.add(new TurnGroup.ReadReply(deliveryId, scratch.toByteArray()));
     scratch.truncate(0);
   }
 
   void addEvent(ObjectEvent event) {
     ObjectEvent.CODEC.write(scratch, SubscriberAdmissions.recordEvent(getActivation(), event));
-    record.addEvent(scratch);
+    getRecord().addEvent(scratch);
     scratch.truncate(0);
   }
 
   void addDeadLetter(DeadLetterContent letter) {
     metrics.deadLetters.increment();
-    deadLetters.addLast(DeadLetterContent.CODEC.encode(letter));
+    group.getCurrent().deadLetters.addLast(DeadLetterContent.CODEC.encode(letter));
   }
 
-  /**
-   * Runs the deferred actions, and writes the record unless the turn consumed and changed nothing.
-   */
+  /** Runs the deferred actions and ends the turn. {@link TurnGroup#complete} writes its record. */
   void finish() {
     for (Runnable action = deferredActions.pollFirst();
         action != null;
@@ -168,42 +183,29 @@ final class Turn {
       action.run();
     }
     Activation current = getActivation();
-    boolean hasOutput = record.hasOutput() || !deadLetters.isEmpty();
-    boolean hasChanges =
-        current.getLog().hasChanges() || current.getStatusFlags() != initialStatusFlags;
-    if (hasChanges) {
+    if (current.getLog().hasChanges() || current.getStatusFlags() != initialStatusFlags) {
       current.getLog().advanceVersion();
     }
-    boolean hasRecord = hasChanges || hasOutput || !(record.input instanceof TurnInput.None);
-    if (hasRecord) {
-      appendRecord(current, 0, false);
+    if (scratch.getBuffer().length > MAX_RETAINED_BUFFER_BYTES) {
+      scratch = new ByteWriter();
     }
-    // A record holds one dead letter. Several handlers rarely fail in one turn.
-    while (!deadLetters.isEmpty()) {
-      appendRecord(current, 0, false);
-    }
-    for (int index = 0; index < readReplies.size(); index++) {
-      ReadReply read = readReplies.get(index);
-      current.registration.addAnswer(current, read.deliveryId(), read.reply());
-    }
-    readReplies.clear();
     metrics.turns.increment();
     long startNanos = clock.getNanoTime();
     chargeElapsedTime(current);
     if (history.isRecordingTurn()) {
-      current.registration.traceTurn(current.objectId, startNanos, hasRecord);
+      current.registration.traceTurn(current.objectId, startNanos, group.hasRecord());
     }
   }
 
   /** Writes a record that runs no script, outside any turn. */
   void writeRecord(Activation target, int actionFlags) {
-    appendRecord(target, actionFlags, false);
+    group.writeRecord(target, actionFlags, false);
     chargeElapsedTime(target);
   }
 
   /** Writes a record with the next chunk of an unfinished snapshot, outside any turn. */
   void writeSnapshotChunk(Activation target) {
-    appendRecord(target, 0, true);
+    group.writeRecord(target, 0, true);
     chargeElapsedTime(target);
   }
 
@@ -214,44 +216,16 @@ final class Turn {
     return taken;
   }
 
-  /** Forgets a turn that ended in an exception. */
+  /** Forgets a turn that ended in an exception, and the rest of its group. */
   void discard() {
-    clearRecord();
-    readReplies.clear();
+    group.discard();
     deferredActions.clear();
-    deadLetters.clear();
     scratch.truncate(0);
     chargedMethod = null;
   }
 
-  private void appendRecord(Activation target, int actionFlags, boolean continuesSnapshot) {
-    ObjectLog log = target.getLog();
-    int flags;
-    long wakeTimeMillis;
-    if (target.isLogUnusable()) {
-      flags = target.getStoredStatusFlags();
-      wakeTimeMillis = target.getStoredWakeTimeMillis();
-    } else {
-      flags =
-          log.writeRecordData(record.data, scratch, continuesSnapshot) | target.getStatusFlags();
-      wakeTimeMillis = log.getWakeTimeMillis();
-    }
-    record.epoch = target.epoch;
-    record.version = target.advanceRecordVersion(flags, wakeTimeMillis);
-    record.release = target.getRecordReleaseNumber();
-    record.flags = flags | actionFlags;
-    record.wakeTimeMillis = wakeTimeMillis;
-    record.deadLetter = deadLetters.pollFirst();
-    target.registration.appendRecord(target.objectId, record);
-    clearRecord();
-  }
-
-  private void clearRecord() {
-    record.clear();
-    if (record.getCapacityBytes() + scratch.getBuffer().length > MAX_RETAINED_BUFFER_BYTES) {
-      record = new RecordBuffer();
-      scratch = new ByteWriter();
-    }
+  private RecordBuffer getRecord() {
+    return group.getCurrent().record;
   }
 
   private void chargeElapsedTime(Activation target) {

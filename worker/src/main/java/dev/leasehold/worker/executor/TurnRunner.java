@@ -416,10 +416,30 @@ final class TurnRunner {
 
   private void runMessage(Activation activation, Input.FromObject input) {
     turn.consumeInput(input.id());
-    String sender = input.sender();
-    turn.setRoot(input.root() != null ? input.root() : new ChainRoot(sender, ChainRoot.SCHEDULE));
-    switch (input.message()) {
+    dispatchMessage(activation, input.sender(), input.root(), input.message());
+  }
+
+  /** Runs a further turn of the current group. */
+  void runLocalMessage(TurnGroup.LocalMessage local) {
+    String sender = local.sender().getActivation().objectId;
+    ChainRoot root = local.root();
+    turn.beginLocal(local.target());
+    dispatchMessage(
+        local.target(),
+        sender,
+        root != null && root.objectId().isEmpty() ? new ChainRoot(sender, root.methodHash()) : root,
+        local.message());
+    turn.finish();
+    local.target().markUsed(clock.getNanoTime());
+    metrics.localMessages.increment();
+  }
+
+  private void dispatchMessage(
+      Activation activation, String sender, @Nullable ChainRoot root, ObjectMessage message) {
+    turn.setRoot(root != null ? root : new ChainRoot(sender, ChainRoot.SCHEDULE));
+    switch (message) {
       case ObjectMessage.Request request -> {
+        AffinityTracker.countReceivedRequest(activation, sender);
         metrics.objectMessages.increment();
         ReplyAddress replyAddress =
             request.operation() == null
@@ -434,7 +454,7 @@ final class TurnRunner {
             replyAddress);
       }
       case ObjectMessage.Result _, ObjectMessage.Rejection _ when activation.isLocked() ->
-          exchangeHost.postponeResponse(input.message());
+          exchangeHost.postponeResponse(message);
       case ObjectMessage.Result response ->
           handlers.resolveOperation(response.operation(), response.result());
       case ObjectMessage.Rejection response ->
@@ -718,6 +738,7 @@ final class TurnRunner {
       activation.adoptRelease();
     }
     turn.finish();
+    turn.group.complete();
     if (failure != null) {
       activation.blockScripts(
           Failure.createScriptError(

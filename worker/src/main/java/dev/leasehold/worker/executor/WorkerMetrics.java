@@ -12,6 +12,7 @@ public final class WorkerMetrics {
   final LongAdder turns;
   final LongAdder ticks;
   final LongAdder objectMessages;
+  final LongAdder localMessages;
   final LongAdder activations;
   final LongAdder revokedLeases;
   final LongAdder expiredRegistrations;
@@ -31,6 +32,10 @@ public final class WorkerMetrics {
     objectMessages =
         registerCounter(
             "leasehold.object.messages", "Calls and sends from objects that were handled");
+    localMessages =
+        registerCounter(
+            "leasehold.local.messages",
+            "Calls, sends and responses that ran on the sender's executor without being logged");
     activations = registerCounter("leasehold.activations", "Objects loaded");
     revokedLeases =
         registerCounter("leasehold.leases.revoked", "Object leases that a shard revoked");

@@ -15,6 +15,7 @@ public final class RecordBatch extends ObjectKeys {
   static final int CALL = 2;
   static final int CHANNEL_POSITION = 3;
   static final int MESSAGE = 4;
+  static final int GROUP = 5;
 
   // The 64-bit fields of a record, in the order in which BatchParser adds them.
   private static final int EPOCH = 0;
@@ -99,6 +100,15 @@ public final class RecordBatch extends ObjectKeys {
 
   public boolean consumesMessage(int index) {
     return getInputTag(index) == MESSAGE;
+  }
+
+  /** Returns the end of the turn group that begins at {@code index}. */
+  public int findGroupEnd(int index) {
+    int endIndex = index + 1;
+    while (endIndex < size && getInputTag(endIndex) == GROUP) {
+      endIndex++;
+    }
+    return endIndex;
   }
 
   int getInputTag(int index) {

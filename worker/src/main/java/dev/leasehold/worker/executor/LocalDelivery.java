@@ -1,0 +1,83 @@
+package dev.leasehold.worker.executor;
+
+/**
+ * Runs the messages that a turn has sent to objects of its own registration at once, as further
+ * turns of its {@link TurnGroup}. A message that cannot run now is logged like any other. See
+ * journal/local-delivery.md.
+ */
+final class LocalDelivery {
+  // A group that has reached one of these limits delivers nothing more.
+  private static final int MAX_TURN_COUNT = 32;
+  private static final int MAX_BYTES = 256 << 10;
+  private static final long MAX_NANOS = 5_000_000;
+
+  private final TurnClock clock;
+  private final TurnGroup group;
+  private final TurnRunner turns;
+  private final ReleaseCache releases;
+  private final RetainedLogLimit logLimit;
+
+  LocalDelivery(
+      TurnClock clock,
+      TurnGroup group,
+      TurnRunner turns,
+      ReleaseCache releases,
+      RetainedLogLimit logLimit) {
+    this.clock = clock;
+    this.group = group;
+    this.turns = turns;
+    this.releases = releases;
+    this.logLimit = logLimit;
+  }
+
+  /** Call this after a group's first turn. */
+  void deliverMessages() {
+    long startNanos = clock.getNanoTime();
+    int turnCount = 1;
+    while (group.hasLocalMessage()) {
+      TurnGroup.LocalMessage local = group.takeLocalMessage();
+      Activation sender = local.sender().getActivation();
+      boolean canRun =
+          turnCount < MAX_TURN_COUNT
+              && clock.getNanoTime() - startNanos < MAX_NANOS
+              && canJoinGroup(sender)
+              && canRunAtOnce(local.target())
+              && !group.hasLoggedMessageAfter(local.target())
+              && MessageOrder.keepsOrder(sender, local.target(), local.message());
+      if (canRun && turnCount == 1) {
+        group.mergeTurn();
+      }
+      if (canRun && group.getByteCount() < MAX_BYTES) {
+        turnCount++;
+        MessageOrder.recordLocalDelivery(sender, local.target());
+        turns.runLocalMessage(local);
+        group.mergeTurn();
+      } else {
+        group.logLocalMessage(local);
+      }
+    }
+  }
+
+  /** After a failover, a message is logged first, so that a crash is blamed on its receiver. */
+  private static boolean canJoinGroup(Activation activation) {
+    return activation.quarantine == null && activation.getRecovery() == null;
+  }
+
+  /**
+   * Returns whether a visit of {@code target} would go straight to its mailbox, and hold nothing.
+   */
+  private boolean canRunAtOnce(Activation target) {
+    return target.isLoaded()
+        && canJoinGroup(target)
+        && target.registration.canRunTurns()
+        && target.isBoundTo(releases.getActiveNumber())
+        && !target.isAwaitingMigration()
+        && target.getBlockingFailure() == null
+        && !target.isDeactivationRequested()
+        && !target.getScript().needsReload()
+        && target.getScript().findDeferredHandler() == 0
+        && !target.getLog().getExchanges().hasOpenWork()
+        && !logLimit.needsCheck(target)
+        && SessionHooks.findSessionToBegin(target) == null;
+  }
+}
