@@ -178,7 +178,10 @@ public final class WorldSummary {
         "Ticks %.0f/s late by %s; calls %.0f/s, turns %.0f/s (%.0f local), activations %.0f/s%n",
         usage.ticksPerSecond(),
         usage.tickLateness().formatPercentiles(),
-        usage.objectCallsPerSecond(), usage.turnsPerSecond(), usage.localMessagesPerSecond(), usage.activationCount() / usage.seconds());
+        usage.objectCallsPerSecond(),
+        usage.turnsPerSecond(),
+        usage.localMessagesPerSecond(),
+        usage.activationCount() / usage.seconds());
     appendText("Hot object %s", formatRate(steadyState.auctionCommands(), steadyState));
     if (steadyState.events().count() > 0) {
       appendText("; events %s", formatRate(steadyState.events(), steadyState));

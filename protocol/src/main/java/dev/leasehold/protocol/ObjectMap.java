@@ -1,11 +1,11 @@
 package dev.leasehold.protocol;
 
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A map by object ID that can prefetch the entries of a batch of IDs.

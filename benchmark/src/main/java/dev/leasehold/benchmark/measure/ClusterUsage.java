@@ -18,7 +18,8 @@ import java.util.function.ToDoubleFunction;
 public record ClusterUsage(
     double seconds,
     double ticksPerSecond,
-    double objectCallsPerSecond, double localMessagesPerSecond,
+    double objectCallsPerSecond,
+    double localMessagesPerSecond,
     double turnsPerSecond,
     long activationCount,
     long expiredRegistrationCount,
@@ -44,7 +45,8 @@ public record ClusterUsage(
     return new ClusterUsage(
         seconds,
         change.applyAsDouble(Quantity.TICKS) / seconds,
-        change.applyAsDouble(Quantity.OBJECT_CALLS) / seconds, change.applyAsDouble(Quantity.LOCAL_MESSAGES) / seconds,
+        change.applyAsDouble(Quantity.OBJECT_CALLS) / seconds,
+        change.applyAsDouble(Quantity.LOCAL_MESSAGES) / seconds,
         change.applyAsDouble(Quantity.TURNS) / seconds,
         (long) change.applyAsDouble(Quantity.ACTIVATIONS),
         (long) change.applyAsDouble(Quantity.EXPIRED_REGISTRATIONS),

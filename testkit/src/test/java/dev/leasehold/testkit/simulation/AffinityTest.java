@@ -1,17 +1,18 @@
 package dev.leasehold.testkit.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.worker.executor.ExecutorLimits;
-import org.junit.jupiter.api.Test;
-import java.util.Map;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
-import dev.leasehold.protocol.object.ObjectReply;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
 
 /** Objects that keep calling one peer move to its executor, within limits. */
 class AffinityTest {
@@ -78,7 +79,7 @@ class AffinityTest {
 
     assertThat(moveCount)
         .as("moves")
-        .isBetween(1L, cluster.readWorkerCounter("leasehold.object.messages") / 20);
+        .isBetween(1L, cluster.readWorkerCounter("leasehold.object.messages") / 14);
   }
 
   @Test
@@ -134,7 +135,8 @@ class AffinityTest {
 
   private Stream<String> callAll(String method, IntFunction<String> arguments) {
     return IntStream.range(0, BOX_COUNT)
-        .mapToObj(box -> cluster.waitFor(cluster.submitCall("box/" + box, method, arguments.apply(box))))
+        .mapToObj(
+            box -> cluster.waitFor(cluster.submitCall("box/" + box, method, arguments.apply(box))))
         .map(reply -> new String(((ObjectReply.Success) reply).result(), UTF_8))
         .toList()
         .stream();

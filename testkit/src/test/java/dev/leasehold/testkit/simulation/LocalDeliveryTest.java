@@ -1,26 +1,27 @@
 package dev.leasehold.testkit.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.leasehold.protocol.shard.ShardRequest;
-import java.util.stream.IntStream;
-import dev.leasehold.protocol.control.ScriptLogEntry;
-import dev.leasehold.protocol.shard.ShardResponse;
-import java.util.concurrent.CompletableFuture;
-import dev.leasehold.worker.executor.ExecutorLimits;
-import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
-import java.util.Collections;
-import java.util.Map;
-import java.time.Duration;
-import java.util.List;
-import java.util.stream.Stream;
-import dev.leasehold.protocol.object.ObjectReply;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.protocol.control.ScriptLogEntry;
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.worker.executor.ExecutorLimits;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
 
 /**
- * Messages between objects of one executor run in turn groups. {@code box/1} to {@code box/3} run on
- * {@code worker-1}, {@code box/9} on {@code worker-2}, and {@code worker-0} is the gateway.
+ * Messages between objects of one executor run in turn groups. {@code box/1} to {@code box/3} run
+ * on {@code worker-1}, {@code box/9} on {@code worker-2}, and {@code worker-0} is the gateway.
  */
 class LocalDeliveryTest {
   private static final String SCRIPT =
@@ -48,6 +49,13 @@ class LocalDeliveryTest {
             ctx.state.tags.push(String(ctx.state.count));
           } else if (step.saveVersion) {
             ctx.state.tags.push(String(ctx.version));
+          } else if (step.throwSurrogate) {
+            throw new Error(String.fromCharCode(0xd83d));
+          } else if (step.saveError) {
+            const failure = await ctx.call(`box/${step.saveError}`, "run", step).catch((error) => error);
+            ctx.state.tags.push(String(failure.message.isWellFormed()));
+          } else if (step.abandon) {
+            await Promise.all(step.abandon.map((part) => ctx.call(`box/${part.call}`, "run", part)));
           } else if (step.pad) {
             ctx.emit("padded", "x".repeat(step.pad));
           }
@@ -119,8 +127,7 @@ class LocalDeliveryTest {
   @Test
   void replaysHandlersThatOutliveTheirGroup() {
     CompletableFuture<ObjectReply> reply =
-        submitSteps(
-            1, CALL_BOX_2 + ", {'call': 2, 'steps': ['d', {'sleep': 300}, 'e']}, 'f'");
+        submitSteps(1, CALL_BOX_2 + ", {'call': 2, 'steps': ['d', {'sleep': 300}, 'e']}, 'f'");
     cluster.runFor(Duration.ofMillis(100));
     runSteps(1, "'x', {'call': 2, 'steps': ['y']}, 'z'");
     assertThat(cluster.getLocalMessageCount()).isEqualTo(5);
@@ -129,6 +136,37 @@ class LocalDeliveryTest {
 
     assertThat(cluster.waitFor(reply)).isInstanceOf(ObjectReply.Success.class);
     assertThat(readTags(1, 2)).isEqualTo("a,c,x,z,f b,d,y,e");
+  }
+
+  @Test
+  void replaysHandlerThatReadAFailureWithAnUnpairedSurrogate() {
+    CompletableFuture<ObjectReply> reply =
+        submitSteps(1, "{'saveError': 2, 'steps': [{'throwSurrogate': 1}]}, {'sleep': 300}, 'end'");
+    cluster.runFor(Duration.ofMillis(100));
+    assertThat(cluster.getLocalMessageCount()).isEqualTo(2);
+
+    cluster.killNode("worker-1");
+
+    assertThat(cluster.waitFor(reply))
+        .as("replayed handler")
+        .isInstanceOf(ObjectReply.Success.class);
+    assertThat(readTags(1)).isEqualTo("true,end");
+  }
+
+  @Test
+  void reusesNoIdOfAHandlerThatEndedInItsGroup() {
+    String slowCall = "{'call': 9, 'steps': [{'sleep': 600}]}";
+    String failingCall = "{'call': 2, 'steps': [{'throwSurrogate': 1}]}";
+    assertThat(
+            cluster.waitFor(
+                submitSteps(1, "{'abandon': [%s, %s]}".formatted(slowCall, failingCall))))
+        .isInstanceOf(ObjectReply.Failure.class);
+    assertThat(cluster.getLocalMessageCount()).isEqualTo(2);
+    moveBox(1, "worker-2");
+
+    runSteps(1, "{'call': 3, 'steps': [{'sleep': 1000}, 'awaited']}, {'copy': 3}");
+
+    assertThat(readTags(1)).as("tags after a late response").isEqualTo("awaited");
   }
 
   @Test
@@ -196,7 +234,9 @@ class LocalDeliveryTest {
 
     assertThat(fault).isDone();
     assertThat(readTags(1)).as("saved tags").isEqualTo("a");
-    assertThat(((ObjectReply.Failure) reply).message()).as("reply").contains("box/2 is quarantined");
+    assertThat(((ObjectReply.Failure) reply).message())
+        .as("reply")
+        .contains("box/2 is quarantined");
   }
 
   @Test
@@ -228,7 +268,8 @@ class LocalDeliveryTest {
   @Test
   void followsMessagesInTheMailbox() {
     runSteps(
-        9, "{'send': [1], 'steps': [{'send': [2], 'steps': ['second']}]}, {'send': [2], 'steps': ['first']}");
+        9,
+        "{'send': [1], 'steps': [{'send': [2], 'steps': ['second']}]}, {'send': [2], 'steps': ['first']}");
 
     assertOrderAt(2);
   }
@@ -270,7 +311,9 @@ class LocalDeliveryTest {
     moveBox(9, "worker-1");
     readTags(9);
 
-    assertThat(countLocalMessages("{'send': [9], 'steps': []}")).as("first local messages").isZero();
+    assertThat(countLocalMessages("{'send': [9], 'steps': []}"))
+        .as("first local messages")
+        .isZero();
     assertThat(countLocalMessages("{'send': [9], 'steps': []}")).isOne();
   }
 
@@ -279,7 +322,9 @@ class LocalDeliveryTest {
     shard.deposeLeader(1, 0);
     cluster.runFor(Duration.ofSeconds(2));
 
-    assertThat(countLocalMessages("{'send': [2], 'steps': []}")).as("first local messages").isZero();
+    assertThat(countLocalMessages("{'send': [2], 'steps': []}"))
+        .as("first local messages")
+        .isZero();
     assertThat(countLocalMessages("{'send': [2], 'steps': []}")).isOne();
   }
 

@@ -1,12 +1,12 @@
 package dev.leasehold.testkit.simulation;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.testkit.history.Check;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -561,12 +561,13 @@ class MutationTest {
           followsMessagesInTheMailbox # order of messages # MessageOrder # target.mailbox.wouldRunNext(message) # true
           followsMessageThatItsCauseHasLogged # order of messages # LocalDelivery # MessageOrder.recordLocalDelivery(sender, local.target()); # ''
           routesMessagesOfAGroupInTheOrderOfTheirTurns # order of messages # LocalDelivery # !group.hasLoggedMessageAfter(local.target()) # true
-          followsMessagesInTheLeadersBacklog # messages before the last # MessageOrder # Long.MAX_VALUE # 0
+          followsMessagesInTheLeadersBacklog # messages before the last # MessageOrder # notice.hasBacklog() # false
           followsMessagesInTheLeadersBacklog # local messages after the backlog # BacklogNotices # sendNotice(handle, false); # ''
           awaitsACommitAfterAGrant # first local messages # ActivationTable # MessageOrder.awaitRedelivery(activation); # ''
           awaitsACommitOnANewLink # first local messages # ShardRegistration # activations.forEach(MessageOrder::awaitRedelivery); # ''
           runsCalleeOnTheActiveRelease # releases # LocalDelivery # target.isBoundTo(releases.getActiveNumber()) # true
           logsMessagesDirectlyAfterAFailover # local messages in recovery # LocalDelivery # activation.getRecovery() == null # true
+          replaysHandlerThatReadAFailureWithAnUnpairedSurrogate # replayed handler # Turn # message.toDelivered() # message
           limitsTheTurnsOfAGroup # local messages # LocalDelivery # turnCount < MAX_TURN_COUNT # true
           limitsTheSizeOfAGroup # local messages # LocalDelivery # group.getByteCount() < MAX_BYTES # true
           """)
@@ -574,7 +575,31 @@ class MutationTest {
       String testMethod, String expectedMessage, String className, String rule, String defect)
       throws Exception {
     assertTestFails(
-        LocalDeliveryTest.class, testMethod, expectedMessage, findSource(className), Map.of(rule, defect));
+        LocalDeliveryTest.class,
+        testMethod,
+        expectedMessage,
+        findSource(className),
+        Map.of(rule, defect));
+  }
+
+  @Test
+  void detectsReusedHandlerIdAfterLocalDelivery() throws Exception {
+    assertTestFails(
+        LocalDeliveryTest.class,
+        "reusesNoIdOfAHandlerThatEndedInItsGroup",
+        "tags after a late response",
+        "script/src/main/java/dev/leasehold/script/MergedDelta.java",
+        Map.of("new LogEntry.UsedHandlerId(suspension.handlerId())", "null"));
+  }
+
+  @Test
+  void detectsInputLostWithTheRecordOfAQuarantinedObject() throws Exception {
+    assertTestFails(
+        UnreadableLogTest.class,
+        "answersCallWhoseRecordFailsToBeginASnapshot",
+        "reply of the caller",
+        findSource("TurnRunner"),
+        Map.of("if (activation.quarantine != null) {", "if (false) {"));
   }
 
   @Test
@@ -599,7 +624,8 @@ class MutationTest {
           """)
   void detectsNeedlessMoves(String testMethod, String className, String rule, String defect)
       throws Exception {
-    assertTestFails(AffinityTest.class, testMethod, "moves", findSource(className), Map.of(rule, defect));
+    assertTestFails(
+        AffinityTest.class, testMethod, "moves", findSource(className), Map.of(rule, defect));
   }
 
   private static String findSource(String className) {

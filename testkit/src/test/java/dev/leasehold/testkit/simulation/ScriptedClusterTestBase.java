@@ -54,20 +54,20 @@ abstract class ScriptedClusterTestBase {
     return injectFault(getExecutorThread(), methodName, fault);
   }
 
-  static CompletableFuture<?> injectFault(SimulatedThread thread, String methodName, Runnable fault) {
+  static CompletableFuture<?> injectFault(
+      SimulatedThread thread, String methodName, Runnable fault) {
     CompletableFuture<Boolean> injection = new CompletableFuture<>();
-    thread
-        .setClockListener(
-            () -> {
-              if (!injection.isDone()
-                  && StackWalker.getInstance()
-                      .walk(
-                          frames ->
-                              frames.anyMatch(frame -> frame.getMethodName().equals(methodName)))) {
-                injection.complete(true);
-                fault.run();
-              }
-            });
+    thread.setClockListener(
+        () -> {
+          if (!injection.isDone()
+              && StackWalker.getInstance()
+                  .walk(
+                      frames ->
+                          frames.anyMatch(frame -> frame.getMethodName().equals(methodName)))) {
+            injection.complete(true);
+            fault.run();
+          }
+        });
     return injection;
   }
 

@@ -9,10 +9,12 @@ import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectImage;
+import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,7 @@ class UnreadableLogTest extends ScriptedClusterTestBase {
         export default defineObject({
           methods: {
             ping() {},
+            relay: (ctx, to) => ctx.call(to, "ping"),
             async contact(ctx, to) {
               ctx.send(to, "ping");
               ctx.balances.mint("gold", 1);
@@ -81,6 +84,26 @@ class UnreadableLogTest extends ScriptedClusterTestBase {
     assertThat(image.log()).containsExactly(log);
     assertThat(image.header().flags()).isEqualTo(FLAGS);
     assertThat(image.header().wakeTimeMillis()).isEqualTo(WAKE_TIME_MILLIS);
+  }
+
+  @Test
+  void answersCallWhoseRecordFailsToBeginASnapshot() {
+    byte[] damaged = createLogWithDamagedState();
+    byte[] log = Arrays.copyOf(damaged, 8 << 10);
+    // Sections with tag 6 only raise the version. They make a snapshot due.
+    Arrays.fill(log, damaged.length, log.length, (byte) 6);
+    cluster.sendRequest(
+        0,
+        new ShardRequest.ImportObjects(
+            List.of(new ShardRequest.ImportedObject(OBJECT_ID, FLAGS, 0, WAKE_TIME_MILLIS, log))));
+    cluster.sendRequest(
+        0, new ShardRequest.SetQuarantine(OBJECT_ID, new Quarantine(1, "Set by the test", 0)));
+
+    CompletableFuture<ObjectReply> reply = submitCall("box/sender", "relay", "'box/damaged'");
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(reply).as("reply of the caller").isDone();
+    assertThat(awaitOutcome(reply)).contains("is quarantined");
   }
 
   @Test

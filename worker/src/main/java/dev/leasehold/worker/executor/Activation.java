@@ -55,10 +55,12 @@ final class Activation extends SchedulerEntry {
   final CostCounter cost = new CostCounter();
 
   // Belong to MessageOrder. The first two are the latest batches with a logged message from and to
-  // this object. Once the third is committed, the leader withholds no message for this object.
+  // this object. Once the third is committed, the leader withholds messages for this object only
+  // while it reports a backlog.
   long sentBatchNumber;
   long receivedBatchNumber;
   long deliveredBatchNumber;
+  boolean hasBacklog;
 
   // Belong to AffinityTracker. A hash, because a new reference in each turn would cost a card scan.
   int peerHash;
@@ -284,7 +286,6 @@ final class Activation extends SchedulerEntry {
         | (recovery == null ? 0 : recovery.getRecordFlags());
   }
 
-  /** Returns whether the latest record left a handler or an exchange open. */
   void markClientHandler() {
     mayHaveClientHandler = true;
   }
@@ -294,6 +295,7 @@ final class Activation extends SchedulerEntry {
     return mailbox.hasClientMessage() || (mayHaveClientHandler && mailbox.hasContinuation());
   }
 
+  /** Returns whether the latest record left a handler or an exchange open. */
   boolean hasRecordedOpenWork() {
     return hasRecordedOpenWork;
   }

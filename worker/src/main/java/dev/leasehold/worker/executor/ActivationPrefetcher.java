@@ -1,11 +1,11 @@
 package dev.leasehold.worker.executor;
 
-import java.util.Arrays;
 import static dev.leasehold.script.Prefetch.loadHeader;
 
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.script.Prefetch;
 import dev.leasehold.script.ScriptInstance;
+import java.util.Arrays;
 
 /** Loads what the next turns of several activations read, by the rules of {@link Prefetch}. */
 final class ActivationPrefetcher {

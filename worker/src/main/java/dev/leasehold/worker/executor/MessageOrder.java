@@ -33,16 +33,27 @@ final class MessageOrder {
    */
   static void awaitRedelivery(Activation target) {
     target.deliveredBatchNumber = target.registration.getOpenBatchNumber();
+    target.hasBacklog = false;
   }
 
   static void applyNotice(Activation target, Delivery.BacklogNotice notice) {
-    target.deliveredBatchNumber = notice.hasBacklog() ? Long.MAX_VALUE : 0;
+    target.hasBacklog = notice.hasBacklog();
   }
 
   static boolean keepsOrder(Activation sender, Activation target, ObjectMessage message) {
-    ShardRegistration registration = target.registration;
     return target.mailbox.wouldRunNext(message)
-        && registration.isCommitted(target.deliveredBatchNumber)
-        && registration.isCommitted(Math.min(sender.sentBatchNumber, target.receivedBatchNumber));
+        && target.registration.isCommitted(getRequiredBatchNumber(sender, target));
+  }
+
+  /**
+   * Returns the batch after whose commit no message of {@code sender} is in transit to {@code
+   * target}.
+   */
+  static long getRequiredBatchNumber(Activation sender, Activation target) {
+    return target.hasBacklog
+        ? Long.MAX_VALUE
+        : Math.max(
+            target.deliveredBatchNumber,
+            Math.min(sender.sentBatchNumber, target.receivedBatchNumber));
   }
 }

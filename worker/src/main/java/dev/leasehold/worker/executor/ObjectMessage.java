@@ -26,6 +26,14 @@ sealed interface ObjectMessage {
   }
 
   /**
+   * Returns this message as its receiver would decode it. The encoding replaces unpaired surrogates
+   * in a failure's text, and a handler must see what its replay will read from the log.
+   */
+  default ObjectMessage toDelivered() {
+    return this instanceof Rejection ? CODEC.decode(CODEC.encode(this)) : this;
+  }
+
+  /**
    * A call, a send, or the request for {@code init} inside a creation.
    *
    * @param operation the caller's promise; null for a send

@@ -120,7 +120,7 @@ final class Turn {
       sender.registration.affinity.countSentRequest(sender, targets.getFirst(), target != null);
     }
     if (target != null) {
-      group.addLocalMessage(target, root, message);
+      group.addLocalMessage(target, root, message.toDelivered());
     } else {
       message.writePayload(scratch, root);
       group.logRemoteMessage(targets, scratch);

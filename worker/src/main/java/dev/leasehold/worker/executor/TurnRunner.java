@@ -165,6 +165,10 @@ final class TurnRunner {
         case Input.FromQuery query -> runQueryMessage(activation, query);
       }
       turn.finish();
+      if (activation.quarantine != null) {
+        // It delivers nothing locally, and a damaged log can fail while its record is written.
+        turn.group.complete();
+      }
     } catch (RuntimeException error) {
       // A quarantined activation keeps its lease, so the shard does not deliver the input again.
       if (activation.quarantine != null && admission.admitInput(activation, input)) {
