@@ -67,6 +67,7 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [What the code assumes of its libraries](library-assumptions.md)
 - [Links, and what happens after one breaks](links-and-resynchronization.md)
 - [Starting many JVMs on one machine](local-cluster-jvm-options.md)
+- [Local delivery in turn groups](local-delivery.md)
 - [How much log to keep, and who leads after a restart](log-retention.md)
 - [1,000 workers, and twice the nodes](many-machines.md)
 - [Memory bombs](memory-bombs.md)

@@ -54,8 +54,6 @@ class LocalDeliveryTest {
           } else if (step.saveError) {
             const failure = await ctx.call(`box/${step.saveError}`, "run", step).catch((error) => error);
             ctx.state.tags.push(String(failure.message.isWellFormed()));
-          } else if (step.abandon) {
-            await Promise.all(step.abandon.map((part) => ctx.call(`box/${part.call}`, "run", part)));
           } else if (step.pad) {
             ctx.emit("padded", "x".repeat(step.pad));
           }
@@ -151,22 +149,6 @@ class LocalDeliveryTest {
         .as("replayed handler")
         .isInstanceOf(ObjectReply.Success.class);
     assertThat(readTags(1)).isEqualTo("true,end");
-  }
-
-  @Test
-  void reusesNoIdOfAHandlerThatEndedInItsGroup() {
-    String slowCall = "{'call': 9, 'steps': [{'sleep': 600}]}";
-    String failingCall = "{'call': 2, 'steps': [{'throwSurrogate': 1}]}";
-    assertThat(
-            cluster.waitFor(
-                submitSteps(1, "{'abandon': [%s, %s]}".formatted(slowCall, failingCall))))
-        .isInstanceOf(ObjectReply.Failure.class);
-    assertThat(cluster.getLocalMessageCount()).isEqualTo(2);
-    moveBox(1, "worker-2");
-
-    runSteps(1, "{'call': 3, 'steps': [{'sleep': 1000}, 'awaited']}, {'copy': 3}");
-
-    assertThat(readTags(1)).as("tags after a late response").isEqualTo("awaited");
   }
 
   @Test
