@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import java.time.Duration;
 import java.util.Collections;
@@ -49,8 +50,7 @@ class TickThrottlingTest {
   void ticksKeepAMinimumRateAndThenCatchUp() {
     callAll("start");
     long startMicros = cluster.getTimeMicros();
-    isSequencerSlow = true;
-    stallRepeatedly((SimulatedThread) cluster.shards.getFirst().getLeaderHost().getLoop());
+    slowDownSequencer();
     cluster.runFor(Duration.ofSeconds(10));
     List<Long> initialCounts = readCounts();
     cluster.runFor(Duration.ofSeconds(10));
@@ -73,6 +73,41 @@ class TickThrottlingTest {
     long expectedCount = (cluster.getTimeMicros() - startMicros) / 2_000_000;
     assertThat(readCounts())
         .allSatisfy(count -> assertThat(count).isBetween(expectedCount - 1, expectedCount + 1));
+  }
+
+  @Test
+  void probeAfterTwoFailoversNeedsNoCredit() {
+    callAll("start");
+    List<String> victims = List.of("worker-1", "worker-2");
+    victims.forEach(cluster::startNode);
+    cluster.runFor(Duration.ofMillis(300));
+    cluster.sendRequest(0, new ShardRequest.MoveObject("box/1", victims.getFirst()));
+    slowDownSequencer();
+    cluster.runFor(Duration.ofSeconds(6));
+    cluster.killNode(victims.getFirst());
+    cluster.sendRequest(0, new ShardRequest.MoveObject("box/1", victims.getLast()));
+    cluster.killNode(victims.getLast());
+    long startMicros = cluster.getTimeMicros();
+
+    assertThat(cluster.waitFor(cluster.submitCall("box/1", "start", "{}")))
+        .isInstanceOf(ObjectReply.Success.class);
+
+    assertThat(cluster.getTimeMicros() - startMicros).as("duration of call").isLessThan(3_000_000);
+  }
+
+  @Test
+  void moveNeedsNoCredit() {
+    callAll("start");
+    cluster.startNode("worker-1");
+    slowDownSequencer();
+    cluster.runFor(Duration.ofSeconds(4));
+    long startMicros = cluster.getTimeMicros();
+
+    for (String workerName : List.of("worker-0", "worker-1", "worker-0")) {
+      cluster.sendRequest(0, new ShardRequest.MoveObject("box/1", workerName));
+    }
+
+    assertThat(cluster.getTimeMicros() - startMicros).as("duration of moves").isLessThan(3_000_000);
   }
 
   @Test
@@ -115,6 +150,11 @@ class TickThrottlingTest {
             ExecutorLimits.DEFAULT,
             _ -> 64 << 20,
             /* checksState= */ false));
+  }
+
+  private void slowDownSequencer() {
+    isSequencerSlow = true;
+    stallRepeatedly((SimulatedThread) cluster.shards.getFirst().getLeaderHost().getLoop());
   }
 
   private void stallRepeatedly(SimulatedThread sequencer) {

@@ -96,9 +96,6 @@ final class Scheduler {
   void addActivation(Activation activation) {
     activation.allowQueueing();
     wakeNow(activation);
-    if (activation.mailbox.hasRunnableInput()) {
-      scheduleInputs(activation);
-    }
   }
 
   void scheduleInputs(Activation activation) {
@@ -113,8 +110,20 @@ final class Scheduler {
     }
   }
 
+  /** Ends a wait of {@code activation}. Its inputs run even if its tick then waits for credit. */
   void wakeNow(Activation activation) {
-    boolean beginsChain = activation.isLoaded() && !activation.hasRecordedOpenWork();
+    scheduleDueWork(activation);
+    if (activation.mailbox.hasRunnableInput()) {
+      scheduleInputs(activation);
+    }
+  }
+
+  private void scheduleDueWork(Activation activation) {
+    boolean beginsChain =
+        activation.isLoaded()
+            && !activation.hasRecordedOpenWork()
+            && !activation.isDeactivationRequested()
+            && !CrashLoopDetector.isProbing(activation);
     if (beginsChain ? ticks.addActivation(activation) : resumptions.addActivation(activation)) {
       requestSlice();
     }
@@ -123,7 +132,7 @@ final class Scheduler {
   /** Callable only during a slice. */
   void wakeAfter(Activation activation, long delayMillis) {
     if (delayMillis <= 0) {
-      wakeNow(activation);
+      scheduleDueWork(activation);
     } else {
       wheel.add(activation, clock.getUptimeMillis(), delayMillis);
     }
@@ -161,7 +170,7 @@ final class Scheduler {
     clock.refresh();
     sliceEndNanos = clock.getNanoTime() + SLICE_NANOS;
 
-    wheel.advanceTo(clock.getUptimeMillis(), this::wakeNow);
+    wheel.advanceTo(clock.getUptimeMillis(), this::scheduleDueWork);
     for (int count = 0;
         count < MAX_VISITS_PER_SLICE && allWork.isPending() && !isSliceOver();
         count++) {
