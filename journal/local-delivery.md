@@ -67,7 +67,10 @@ The tests and 214 simulator seeds had passed with all three defects.
 
 ## Not measured, and weaknesses
 
-- Not measured: 2,000,000 stored objects, TLS, several shards, separate machines, the chosen constants on mesh, and local delivery,
+- **A worker kill under load was not measured.** `AffinityTest` shows only that, in the simulator, a kill during moves loses no call, and
+  that the moves converge again and then stop.
+- Nothing was measured after executors began to read logs from followers, which a move now does too.
+- Also not measured: 2,000,000 stored objects, TLS, several shards, separate machines, the chosen constants on mesh, and local delivery,
   moves and the prefetch of peers each by itself.
 - No dedicated test: the acknowledgement after routing; receivers that are locked, await a migration or need a reload; the version check
   of a group's later records; `LegacyDeltas` at a `UsedHandlerId`. Whether random seeds reach moves or rejected groups was not checked.

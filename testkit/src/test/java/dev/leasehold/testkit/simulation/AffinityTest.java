@@ -66,9 +66,21 @@ class AffinityTest {
     cluster.runFor(Duration.ofSeconds(15));
 
     assertThat(measureLocalShare()).isGreaterThan(0.85);
-    callAll("stop", _ -> "{}");
-    cluster.waitUntilIdle();
-    assertThat(callAll("getBalance", _ -> "{}").mapToLong(Long::parseLong).sum()).isZero();
+    assertEveryCallArrivedOnce();
+  }
+
+  @Test
+  void joinsPeersAgainAfterAWorkerIsKilledAndLosesNoCall() {
+    setPeers(box -> box % 4 == 0 ? List.of() : List.of(box / 4 * 4));
+    // Moves are still in progress at the kill.
+    assertThat(countMoves(Duration.ofSeconds(2))).as("moves before the kill").isPositive();
+
+    cluster.killNode("worker-1");
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(measureLocalShare()).isGreaterThan(0.85);
+    assertThat(countMoves(Duration.ofSeconds(5))).as("moves after convergence").isZero();
+    assertEveryCallArrivedOnce();
   }
 
   @Test
@@ -113,6 +125,12 @@ class AffinityTest {
     cluster.runFor(Duration.ofSeconds(15));
 
     assertThat(measureLocalShare()).isGreaterThan(0.85);
+  }
+
+  private void assertEveryCallArrivedOnce() {
+    callAll("stop", _ -> "{}");
+    cluster.waitUntilIdle();
+    assertThat(callAll("getBalance", _ -> "{}").mapToLong(Long::parseLong).sum()).isZero();
   }
 
   private double measureLocalShare() {
