@@ -6,18 +6,20 @@ import java.util.List;
 
 /** Messages on the link from a source shard's leader to a receiving shard's leader. */
 public sealed interface ChannelMessage extends Message {
-  /** One message for each of {@code targets}, under consecutive sequence numbers. */
-  record Envelope(long firstSequence, String sender, List<String> targets, byte[] payload) {
-    /** Returns the {@code content} of a {@link Delivery.ObjectMessage}. */
-    public byte[] encodeContent() {
+  /**
+   * Messages under consecutive sequence numbers. {@code sends} has one or more of: a sender, a list
+   * of targets, and the payload that each of those gets.
+   */
+  record Chunk(long firstSequence, byte[] sends) {
+    /** Returns a chunk of one send. */
+    public static Chunk encodeSend(
+        long firstSequence, String sender, List<String> targets, byte[] payload) {
       ByteWriter output = new ByteWriter();
       output.writeString(sender);
-      output.writeRaw(payload, 0, payload.length);
-      return output.toByteArray();
-    }
-
-    public long getEndSequence() {
-      return firstSequence + targets.size();
+      output.writeInt(targets.size());
+      targets.forEach(output::writeString);
+      output.writeBytes(payload);
+      return new Chunk(firstSequence, output.toByteArray());
     }
   }
 
@@ -32,7 +34,7 @@ public sealed interface ChannelMessage extends Message {
    * outbox.
    */
   @Tag(40)
-  record Transfer(int sourceShardId, List<Envelope> envelopes) implements ChannelMessage {}
+  record Transfer(int sourceShardId, List<Chunk> chunks) implements ChannelMessage {}
 
   /** Receiver to source: the messages below {@code endSequence} are committed in its own log. */
   @Tag(41)

@@ -52,7 +52,7 @@ public final class NodeResources implements AutoCloseable {
         };
     peerLoop = new NettyEventLoop("store-peers", fatalErrorHandler);
     leaseLoop = new NettyEventLoop("store-leases", fatalErrorHandler);
-    for (int index = 0; index < Math.clamp(processorCount / 2, 1, shardCount); index++) {
+    for (int index = 0; index < Math.min(processorCount, shardCount); index++) {
       groupLoops.add(new NettyEventLoop("store-group-" + index, errorHandler));
     }
     groupLoops.forEach(loop -> loop.execute(NodeResources::raisePriority));

@@ -3,6 +3,7 @@ package dev.leasehold.store.shard.leader;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.ChannelMessage;
 import dev.leasehold.store.shard.state.Command;
+import dev.leasehold.store.shard.state.MessageBatch;
 import dev.leasehold.store.shard.state.PreparedCommand;
 import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.transport.Link;
@@ -55,21 +56,21 @@ final class ChannelReceiver {
     if (transfer.sourceShardId() < 0 || transfer.sourceShardId() >= channels.length) {
       throw new DecodingException("sourceShardId " + transfer.sourceShardId() + " does not exist");
     }
-    long endSequence = 0;
-    for (ChannelMessage.Envelope envelope : transfer.envelopes()) {
-      if (envelope.firstSequence() < endSequence
-          || envelope.getEndSequence() <= envelope.firstSequence()) {
-        throw new DecodingException(
-            "Envelope " + envelope.firstSequence() + " is out of order or has no targets");
-      }
-      endSequence = envelope.getEndSequence();
-    }
-    if (endSequence == 0) {
-      throw new DecodingException("A transfer has no envelopes");
-    }
     PreparedCommand prepared =
         state.prepareCommand(
-            new Command.Receive(transfer.sourceShardId(), transfer.envelopes()), term.shardId);
+            new Command.Receive(transfer.sourceShardId(), transfer.chunks()), term.shardId);
+    long endSequence = 0;
+    for (MessageBatch chunk : prepared.messages) {
+      if (chunk.batchNumber < endSequence
+          || chunk.batchNumber + chunk.size() <= chunk.batchNumber) {
+        throw new DecodingException(
+            "Chunk " + chunk.batchNumber + " is out of order or has no targets");
+      }
+      endSequence = chunk.batchNumber + chunk.size();
+    }
+    if (endSequence == 0) {
+      throw new DecodingException("A transfer has no chunks");
+    }
     return () -> {
       channels[transfer.sourceShardId()].links.add(link);
       if (heldTransfers == null) {
@@ -117,7 +118,7 @@ final class ChannelReceiver {
   private void proposeTransfer(PreparedCommand prepared) {
     Command.Receive receive = (Command.Receive) prepared.command;
     Channel channel = channels[receive.sourceShardId()];
-    long endSequence = receive.envelopes().getLast().getEndSequence();
+    long endSequence = prepared.getEndSequence();
     if (endSequence <= channel.proposedEnd) {
       channel.needsAcknowledgement = true;
       return;

@@ -38,7 +38,7 @@ final class ChannelSender implements Link.Listener {
     return Arrays.stream(channels).allMatch(channel -> channel.link != null);
   }
 
-  void sendNewEnvelopes(int targetShardId) {
+  void sendNewChunks(int targetShardId) {
     term.requestFlush(channels[targetShardId]);
   }
 
@@ -104,19 +104,19 @@ final class ChannelSender implements Link.Listener {
       if (link == null || unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES) {
         return;
       }
-      List<ChannelMessage.Envelope> envelopes = new ArrayList<>();
+      List<ChannelMessage.Chunk> chunks = new ArrayList<>();
       long previousBytes = unacknowledgedBytes;
-      outbox.scanEnvelopes(
+      outbox.scanChunks(
           nextSequence,
-          envelope -> {
-            envelopes.add(envelope);
-            unacknowledgedBytes += Outbox.estimateBytes(envelope);
+          entry -> {
+            chunks.add(entry.chunk());
+            nextSequence = entry.endSequence();
+            unacknowledgedBytes += entry.estimatedBytes();
             return unacknowledgedBytes - previousBytes < MAX_FRAME_BYTES;
           });
-      if (!envelopes.isEmpty()) {
-        nextSequence = envelopes.getLast().getEndSequence();
+      if (!chunks.isEmpty()) {
         sentFrames.addLast(new SentFrame(nextSequence, unacknowledgedBytes - previousBytes));
-        link.send(new ChannelMessage.Transfer(term.shardId, envelopes));
+        link.send(new ChannelMessage.Transfer(term.shardId, chunks));
         if (unacknowledgedBytes - previousBytes >= MAX_FRAME_BYTES) {
           term.requestFlush(this);
         }

@@ -61,7 +61,7 @@ final class StoppedRoots {
     }
   }
 
-  private record Arrival(Receiver receiver, Supplier<ChainRoot> rootFinder) {}
+  private record Arrival(Receiver receiver, Supplier<List<ChainRoot>> rootFinder) {}
 
   /** {@code prepareReport} runs on a reader thread, and its result on the sequencer. */
   StoppedRoots(LeaderTerm term, Function<List<ChainRoot>, Runnable> prepareReport) {
@@ -70,10 +70,10 @@ final class StoppedRoots {
   }
 
   /**
-   * Stops the root of a message until {@code receiver} has drained. {@code rootFinder} runs on a
-   * reader thread.
+   * Stops the roots of some messages until {@code receiver} has drained. {@code rootFinder} runs on
+   * a reader thread.
    */
-  void addArrival(Receiver receiver, Supplier<ChainRoot> rootFinder) {
+  void addArrival(Receiver receiver, Supplier<List<ChainRoot>> rootFinder) {
     if (arrivals.size() < MAX_ARRIVAL_COUNT) {
       arrivals.add(new Arrival(receiver, rootFinder));
       startStepIfDue();
@@ -108,7 +108,9 @@ final class StoppedRoots {
   }
 
   private Runnable runStep(List<Arrival> taken, boolean startsReport) {
-    taken.forEach(this::addRoot);
+    for (Arrival arrival : taken) {
+      arrival.rootFinder().get().forEach(root -> addRoot(root, arrival.receiver()));
+    }
     unreportedCount = startsReport ? reportOrder.size() : unreportedCount;
     List<ChainRoot> roots = new ArrayList<>();
     for (int count = 0; count < ROOTS_PER_STEP && unreportedCount > 0; count++, unreportedCount--) {
@@ -122,14 +124,13 @@ final class StoppedRoots {
     return prepareReport.apply(roots);
   }
 
-  private void addRoot(Arrival arrival) {
+  private void addRoot(ChainRoot root, Receiver receiver) {
     if (receivers.size() < MAX_ROOTS) {
-      ChainRoot root = arrival.rootFinder().get();
-      Receiver other = receivers.putIfAbsent(root, arrival.receiver());
+      Receiver other = receivers.putIfAbsent(root, receiver);
       if (other == null) {
         reportOrder.addLast(root);
-      } else if (arrival.receiver().number < other.number) {
-        receivers.put(root, arrival.receiver());
+      } else if (receiver.number < other.number) {
+        receivers.put(root, receiver);
       }
     }
   }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Command {
   /** One entry of the replicated log. */
   record Entry(int formatVersion, List<Command> commands) {
-    public static final int FORMAT_VERSION = 2;
+    public static final int FORMAT_VERSION = 3;
     public static final Codec<Entry> CODEC = Codec.of(Entry.class);
   }
 
@@ -45,8 +45,11 @@ public sealed interface Command {
   record Version1ResentBatch(Version1Batch batch, long settingsVersion) implements Command {}
 
   /** Adds the messages of another shard that were not received before. */
+  @Tag(60)
+  record Receive(int sourceShardId, List<ChannelMessage.Chunk> chunks) implements Command {}
+
   @Tag(13)
-  record Receive(int sourceShardId, List<ChannelMessage.Envelope> envelopes) implements Command {}
+  record Version2Receive(int sourceShardId, List<Version2Envelope> envelopes) implements Command {}
 
   /**
    * Turn records. {@code isResent} means that an earlier link delivered their inputs. If the

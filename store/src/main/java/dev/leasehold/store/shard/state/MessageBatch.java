@@ -12,8 +12,8 @@ import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The messages to this shard that one batch or envelope sends, in primitive arrays. Its keys are
- * their targets. A message is named by its batch and an index, so it is no object of its own.
+ * The messages to this shard that one batch or chunk sends, in primitive arrays. Its keys are their
+ * targets. A message is named by its batch and an index, so it is no object of its own.
  */
 public final class MessageBatch extends ObjectKeys {
   // The fields of a message that never change.

@@ -1,40 +1,54 @@
 package dev.leasehold.store.shard.state;
 
 import dev.leasehold.protocol.codec.Added;
-import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.codec.ByteReader;
+import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.shard.ChannelMessage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * The committed messages to another shard that it has not acknowledged. Above a memory limit, the
- * oldest wait in storage.
+ * The committed messages to another shard that it has not acknowledged, in chunks. Above a memory
+ * limit, the oldest wait in storage.
+ *
+ * <p>A chunk ends when it is full, or with its log entry. The receiver names a message by its
+ * chunk, so every replica and every later version must end them at the same messages.
  */
 public final class Outbox {
   private static final int BYTES_PER_TARGET = 128;
-  private static final Codec<ChannelMessage.Envelope> CODEC =
-      Codec.of(ChannelMessage.Envelope.class);
+  private static final int FULL_CHUNK_BYTES = 8 << 10;
 
   private final int targetShardId;
   private final OverlayTable table;
   private final long maxRecentBytes;
-  private final TreeMap<Long, ChannelMessage.Envelope> recent = new TreeMap<>();
+  private final TreeMap<Long, Entry> recent = new TreeMap<>();
   private long nextSequence;
   private long trimmedSequence;
   private long recentBytes;
   private long storedCount;
   private long storedBytes;
 
+  // The chunk that has not ended.
+  private ByteWriter openSends = new ByteWriter();
+  private int openMessageCount;
+  private long openBytes;
+
+  /** {@code estimatedBytes} is the memory that the chunk's messages take in their receiver. */
+  public record Entry(ChannelMessage.Chunk chunk, long endSequence, long estimatedBytes) {}
+
   record Row(
       long nextSequence,
-      List<ChannelMessage.Envelope> recent,
+      List<Version2Envelope> recentEnvelopes,
       @Added long trimmedSequence,
       @Added long storedCount,
-      @Added long storedBytes) {
-    static final Row EMPTY = new Row(0, List.of(), 0, 0, 0);
+      @Added long storedBytes,
+      @Added List<ChannelMessage.Chunk> recentChunks) {
+    static final Row EMPTY = new Row(0, List.of(), 0, 0, 0, List.of());
   }
 
   Outbox(int targetShardId, Row row, OverlayTable table, long maxRecentBytes) {
@@ -42,15 +56,31 @@ public final class Outbox {
     this.table = table;
     this.maxRecentBytes = maxRecentBytes;
     nextSequence = row.nextSequence();
-    trimmedSequence = row.trimmedSequence();
     storedCount = row.storedCount();
     storedBytes = row.storedBytes();
-    row.recent().forEach(this::addRecent);
+    Stream.concat(
+            row.recentEnvelopes().stream().map(Version2Envelope::toChunk),
+            row.recentChunks().stream())
+        .forEach(chunk -> addRecent(ChunkParser.measureChunk(chunk)));
+    // Format 1 has no trimmedSequence, and stores no envelope.
+    trimmedSequence =
+        storedCount > 0
+            ? row.trimmedSequence()
+            : recent.isEmpty() ? nextSequence : recent.firstKey();
   }
 
   Row toRow() {
+    if (openMessageCount > 0) {
+      throw new IllegalStateException(
+          "The outbox to shard " + targetShardId + " is captured within a log entry");
+    }
     return new Row(
-        nextSequence, List.copyOf(recent.values()), trimmedSequence, storedCount, storedBytes);
+        nextSequence,
+        List.of(),
+        trimmedSequence,
+        storedCount,
+        storedBytes,
+        recent.values().stream().map(Entry::chunk).toList());
   }
 
   public long getTrimmedCount() {
@@ -61,75 +91,113 @@ public final class Outbox {
     return nextSequence;
   }
 
-  long getEnvelopeCount() {
-    return recent.size() + storedCount;
+  long getMessageCount() {
+    return openMessageCount == 0 && storedCount == 0 && recent.isEmpty()
+        ? 0
+        : nextSequence - trimmedSequence;
   }
 
   public long getStoredBytes() {
     return storedBytes;
   }
 
-  public static long estimateBytes(ChannelMessage.Envelope envelope) {
-    return envelope.payload().length + (long) BYTES_PER_TARGET * envelope.targets().size();
+  static long estimateBytes(int targetCount, int payloadLength) {
+    return payloadLength + (long) BYTES_PER_TARGET * targetCount;
   }
 
-  /** Visits the envelopes from {@code sequence} on, until {@code visitor} returns false. */
-  public void scanEnvelopes(long sequence, Predicate<ChannelMessage.Envelope> visitor) {
+  /**
+   * Visits the chunks that begin at {@code sequence} or later, until {@code visitor} returns false.
+   */
+  public void scanChunks(long sequence, Predicate<Entry> visitor) {
     boolean[] isOpen = {true};
-    if (storedCount > 0) {
+    if (storedCount > 0 && (recent.isEmpty() || sequence < recent.firstKey())) {
       table.scan(
           encodeKey(Math.max(sequence, trimmedSequence)),
           encodeKey(Long.MAX_VALUE),
           (_, value) -> {
-            isOpen[0] = visitor.test(CODEC.decode(value));
+            isOpen[0] = visitor.test(decodeValue(value));
             return isOpen[0];
           });
     }
-    for (ChannelMessage.Envelope envelope : recent.tailMap(sequence).values()) {
-      if (!isOpen[0] || !visitor.test(envelope)) {
+    for (Entry entry : recent.tailMap(sequence).values()) {
+      if (!isOpen[0] || !visitor.test(entry)) {
         return;
       }
     }
   }
 
-  ChannelMessage.Envelope append(String sender, List<String> targets, byte[] payload) {
-    ChannelMessage.Envelope envelope =
-        new ChannelMessage.Envelope(nextSequence, sender, targets, payload);
-    nextSequence = envelope.getEndSequence();
-    addRecent(envelope);
-    return envelope;
+  /** Appends one encoded send of a {@link ChannelMessage.Chunk}. */
+  void appendSend(byte[] source, int offset, int length, int targetCount, int payloadLength) {
+    openSends.writeRaw(source, offset, length);
+    openMessageCount += targetCount;
+    openBytes += estimateBytes(targetCount, payloadLength);
+    nextSequence += targetCount;
   }
 
-  /** Removes the envelopes that end at or before {@code endSequence}. */
+  boolean isChunkFull() {
+    return openSends.size() >= FULL_CHUNK_BYTES;
+  }
+
+  /** Ends the open chunk, if there is one. */
+  void endChunk(ShardObserver observer) {
+    if (openMessageCount == 0) {
+      return;
+    }
+    var chunk = new ChannelMessage.Chunk(nextSequence - openMessageCount, openSends.toByteArray());
+    addRecent(new Entry(chunk, nextSequence, openBytes));
+    openSends = openSends.size() > 2 * FULL_CHUNK_BYTES ? new ByteWriter() : openSends;
+    openSends.truncate(0);
+    openMessageCount = 0;
+    openBytes = 0;
+    observer.onChunkSent(targetShardId, chunk);
+  }
+
+  /** Removes the chunks that end at or before {@code endSequence}. */
   void trim(long endSequence) {
-    List<ChannelMessage.Envelope> trimmed = new ArrayList<>();
-    scanEnvelopes(0, envelope -> envelope.getEndSequence() <= endSequence && trimmed.add(envelope));
-    for (ChannelMessage.Envelope envelope : trimmed) {
-      trimmedSequence = envelope.getEndSequence();
-      if (recent.remove(envelope.firstSequence()) != null) {
-        recentBytes -= estimateBytes(envelope);
+    List<Entry> trimmed = new ArrayList<>();
+    scanChunks(0, entry -> entry.endSequence() <= endSequence && trimmed.add(entry));
+    for (Entry entry : trimmed) {
+      trimmedSequence = entry.endSequence();
+      if (recent.remove(entry.chunk().firstSequence()) != null) {
+        recentBytes -= entry.estimatedBytes();
       } else {
-        table.delete(encodeKey(envelope.firstSequence()));
+        table.delete(encodeKey(entry.chunk().firstSequence()));
         storedCount--;
-        storedBytes -= estimateBytes(envelope);
+        storedBytes -= entry.estimatedBytes();
       }
     }
   }
 
-  /** Moves the oldest envelopes to storage until the others are within the memory limit. */
-  void spillEnvelopes() {
+  /** Moves the oldest chunks to storage until the others are within the memory limit. */
+  void spillChunks() {
     while (recentBytes > maxRecentBytes) {
-      ChannelMessage.Envelope envelope = recent.pollFirstEntry().getValue();
-      table.put(encodeKey(envelope.firstSequence()), CODEC.encode(envelope));
-      recentBytes -= estimateBytes(envelope);
+      Entry entry = recent.pollFirstEntry().getValue();
+      table.put(encodeKey(entry.chunk().firstSequence()), encodeValue(entry.chunk()));
+      recentBytes -= entry.estimatedBytes();
       storedCount++;
-      storedBytes += estimateBytes(envelope);
+      storedBytes += entry.estimatedBytes();
     }
   }
 
-  private void addRecent(ChannelMessage.Envelope envelope) {
-    recent.put(envelope.firstSequence(), envelope);
-    recentBytes += estimateBytes(envelope);
+  private void addRecent(Entry entry) {
+    recent.put(entry.chunk().firstSequence(), entry);
+    recentBytes += entry.estimatedBytes();
+  }
+
+  /** A chunk of one send has the encoding of a {@link Version2Envelope}. */
+  private static byte[] encodeValue(ChannelMessage.Chunk chunk) {
+    ByteWriter output = new ByteWriter(2 * Long.BYTES + chunk.sends().length);
+    output.writeLong(chunk.firstSequence());
+    output.writeRaw(chunk.sends(), 0, chunk.sends().length);
+    return output.toByteArray();
+  }
+
+  private static Entry decodeValue(byte[] value) {
+    ByteReader input = new ByteReader(value);
+    long firstSequence = input.readLong();
+    return ChunkParser.measureChunk(
+        new ChannelMessage.Chunk(
+            firstSequence, Arrays.copyOfRange(value, input.getPosition(), value.length)));
   }
 
   private byte[] encodeKey(long sequence) {

@@ -51,6 +51,8 @@ public final class RecordBatch extends ObjectKeys {
   /** The calls that the records consume or finish. */
   final StoredCallKey[] calls;
 
+  final @Nullable RemoteSends remoteSends;
+
   /** The {@link StoredMessages#getGeneration} before {@link #storedInputs} were read. */
   int storedGeneration;
 
@@ -59,14 +61,12 @@ public final class RecordBatch extends ObjectKeys {
 
   /** What the usual record lacks. */
   static final class SideEffects {
-    List<RemoteMessage> remoteMessages = List.of();
+
     List<Reply> replies = List.of();
     List<byte[]> events = List.of();
     @Nullable StoredCallKey consumedCall;
     byte @Nullable [] deadLetter;
   }
-
-  record RemoteMessage(int shardId, String sender, List<String> targets, byte[] payload) {}
 
   record Reply(StoredCallKey call, byte[] reply) {}
 
@@ -77,7 +77,8 @@ public final class RecordBatch extends ObjectKeys {
       int[] ints,
       @Nullable SideEffects[] sideEffects,
       Object[] references,
-      StoredCallKey[] calls) {
+      StoredCallKey[] calls,
+      @Nullable RemoteSends remoteSends) {
     super(batch.records(), idRanges);
     registrationId = batch.registrationId();
     batchNumber = batch.batchNumber();
@@ -88,6 +89,7 @@ public final class RecordBatch extends ObjectKeys {
     this.sideEffects = sideEffects;
     this.references = references;
     this.calls = calls;
+    this.remoteSends = remoteSends;
   }
 
   public long getEpoch(int index) {

@@ -46,7 +46,7 @@ public final class StorageKeys {
   /** The same ID: the number of stored messages with that content. */
   static final byte REFERENCE_COUNT = 'N';
 
-  /** Target shard (1 byte), first sequence number: an envelope of an {@link Outbox}. */
+  /** Target shard (1 byte), first sequence number: a chunk of an {@link Outbox}. */
   static final byte OUTBOX = 'O';
 
   public static final byte[] EMPTY = {};

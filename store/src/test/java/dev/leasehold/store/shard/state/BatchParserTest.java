@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.ChannelMessage;
@@ -145,12 +146,25 @@ class BatchParserTest {
     MessageBatch local = batch.messages.getFirst();
     IntStream.range(firstMessageIndex, batch.records.getMessageEndIndex(index))
         .forEach(next -> addMessage(actual, 0, local.getObjectId(next), local.copyContent(next)));
-    for (RecordBatch.RemoteMessage message : getSideEffects(batch.records, index).remoteMessages) {
-      assertThat(message.shardId()).isPositive();
-      for (String target : message.targets()) {
-        addMessage(
-            actual, message.shardId(), target, encodeContent(message.sender(), message.payload()));
-      }
+    if (batch.records.remoteSends != null) {
+      Outbox[] outboxes = new Outbox[shardCount];
+      Arrays.setAll(
+          outboxes, shardId -> new Outbox(shardId, Outbox.Row.EMPTY, null, Long.MAX_VALUE));
+      ShardObserver observer =
+          new ShardObserver() {
+            @Override
+            public void onChunkSent(int shardId, ChannelMessage.Chunk chunk) {
+              assertThat(shardId).isPositive();
+              MessageBatch remote = ChunkParser.parseChunk(0, chunk);
+              IntStream.range(0, remote.size)
+                  .forEach(
+                      next ->
+                          addMessage(
+                              actual, shardId, remote.getObjectId(next), remote.copyContent(next)));
+            }
+          };
+      batch.records.remoteSends.appendSends(index, outboxes, observer);
+      Arrays.stream(outboxes).forEach(outbox -> outbox.endChunk(observer));
     }
     assertThat(actual).isEqualTo(expected);
   }
@@ -163,7 +177,10 @@ class BatchParserTest {
   }
 
   private static byte[] encodeContent(String sender, byte[] payload) {
-    return new ChannelMessage.Envelope(0, sender, List.of(), payload).encodeContent();
+    ByteWriter output = new ByteWriter();
+    output.writeString(sender);
+    output.writeRaw(payload, 0, payload.length);
+    return output.toByteArray();
   }
 
   private TurnRecord drawRecord() {

@@ -176,7 +176,7 @@ class CommandApplierTest {
     assertRejected(orc, message);
     Command receive =
         new Command.Receive(
-            1, List.of(new ChannelMessage.Envelope(0, REMOTE, List.of(ROOM, ORC), DATA)));
+            1, List.of(ChannelMessage.Chunk.encodeSend(0, REMOTE, List.of(ROOM, ORC), DATA)));
     shard.applyCommand(receive);
     assertNoEffect(receive, 0);
     Lease next = shard.acquireLease(ORC);
@@ -186,14 +186,14 @@ class CommandApplierTest {
   }
 
   @Test
-  void trimsOnlyAcknowledgedEnvelopes() {
+  void trimsOnlyAcknowledgedChunks() {
     assertAccepted(orc, TurnInput.NONE);
     assertAccepted(orc, TurnInput.NONE);
     for (long endSequence : List.of(2L, 1L, 2L)) {
       shard.applyCommand(
           new Command.TrimOutbox(1, new ChannelMessage.SequenceSet(endSequence, List.of())));
       List<Long> remaining = new ArrayList<>();
-      shard.state.outboxes[1].scanEnvelopes(0, envelope -> remaining.add(envelope.firstSequence()));
+      shard.state.outboxes[1].scanChunks(0, entry -> remaining.add(entry.chunk().firstSequence()));
       assertThat(remaining).containsExactly(2L);
     }
   }

@@ -108,7 +108,7 @@ final class ReplicaPair implements ShardObserver, AutoCloseable {
   }
 
   @Override
-  public void onMessageSent(int targetShardId, ChannelMessage.Envelope envelope) {
+  public void onChunkSent(int targetShardId, ChannelMessage.Chunk chunk) {
     published.add("channel message");
   }
 

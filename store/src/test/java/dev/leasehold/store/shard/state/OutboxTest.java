@@ -1,0 +1,119 @@
+package dev.leasehold.store.shard.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.TurnInput;
+import dev.leasehold.protocol.shard.TurnRecord;
+import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.shard.Shard;
+import dev.leasehold.store.shard.leader.ShardContext;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OutboxTest {
+  private static final String SENDER = ReplicaPair.findObjectId("sender", 0);
+  private static final String TARGET = ReplicaPair.findObjectId("target", 1);
+  private static final byte[] PAYLOAD = new byte[3_000];
+
+  private TestStorage storage;
+
+  @BeforeEach
+  void openStorage(@TempDir Path directory) throws IOException {
+    storage = new TestStorage(directory);
+  }
+
+  @AfterEach
+  void closeStorage() throws IOException {
+    storage.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0 1 2 3 4 5 6 7", "3, 0 3 4 7"})
+  void chunkEndsWhenFullOrWithItsEntryAndAfterEachSendOfAnEarlierFormat(
+      int formatVersion, String expectedSequences) {
+    var context =
+        new ShardContext(
+            0,
+            ReplicaPair.SHARD_COUNT,
+            null,
+            Runnable::run,
+            null,
+            null,
+            1L << 30,
+            () -> false,
+            () -> Long.MAX_VALUE);
+    try (Shard shard = new Shard(context, storage.createView())) {
+      applyEntry(
+          shard,
+          formatVersion,
+          new Command.Register("worker"),
+          new Command.Acquire(1, List.of(SENDER)));
+      applyEntry(shard, formatVersion, createBatch(1), createBatch(2));
+      applyEntry(shard, formatVersion, createBatch(3), createBatch(4));
+
+      assertThat(
+              listChunks(shard.getState().outboxes[1]).stream()
+                  .map(entry -> Long.toString(entry.chunk().firstSequence())))
+          .containsExactly(expectedSequences.split(" "));
+    }
+  }
+
+  @Test
+  void readsAndTrimsEnvelopesOfFormat2() {
+    var stored = new Version2Envelope(5, SENDER, List.of(TARGET, "a/ü"), PAYLOAD);
+    var recent = new Version2Envelope(7, SENDER, List.of(TARGET), PAYLOAD);
+    byte[] key = {StorageKeys.OUTBOX, 1, 0, 0, 0, 0, 0, 0, 0, 5};
+    storage.writeChanges(
+        writer -> writer.put(key, Codec.of(Version2Envelope.class).encode(stored)));
+    try (StorageView view = storage.createView()) {
+      var row = new Outbox.Row(8, List.of(recent), 5, 1, PAYLOAD.length + 2 * 128, List.of());
+      Outbox outbox = new Outbox(1, row, new OverlayTable(view), Long.MAX_VALUE);
+
+      assertThat(listChunks(outbox)).extracting(Outbox.Entry::endSequence).containsExactly(7L, 8L);
+      assertThat(ChunkParser.parseChunk(0, listChunks(outbox).getFirst().chunk()).getObjectId(1))
+          .isEqualTo("a/ü");
+      outbox.trim(7);
+      assertThat(outbox.getStoredBytes()).isZero();
+      assertThat(outbox.getMessageCount()).isOne();
+    }
+  }
+
+  private static void applyEntry(Shard shard, int formatVersion, Command... commands) {
+    shard.apply(Command.Entry.CODEC.encode(new Command.Entry(formatVersion, List.of(commands))));
+  }
+
+  private static Command createBatch(long number) {
+    var send = new TurnRecord.OutgoingMessage(List.of(TARGET), PAYLOAD);
+    var record =
+        new TurnRecord(
+            SENDER,
+            1,
+            number,
+            1,
+            TurnInput.NONE,
+            ObjectFlags.EXISTS,
+            0,
+            StorageKeys.EMPTY,
+            List.of(send, send),
+            List.of(),
+            List.of(),
+            null);
+    return new Command.Batch(1, number, false, 0, ReplicaPair.encodeRecords(List.of(record)));
+  }
+
+  private static List<Outbox.Entry> listChunks(Outbox outbox) {
+    List<Outbox.Entry> entries = new ArrayList<>();
+    outbox.scanChunks(0, entries::add);
+    return entries;
+  }
+}
