@@ -149,7 +149,16 @@ public final class StoreNode implements AutoCloseable {
               Runtime.getRuntime().maxMemory() / config.shardCount(),
               coordinator.getDiskSpace()::isLow,
               coordinator.getDiskSpace()::getFreeBytes);
-      hosts.add(new GroupHost(groupId, loop, view -> factory.createStateMachine(context, view)));
+      hosts.add(
+          new GroupHost(
+              groupId,
+              loop,
+              view -> factory.createStateMachine(context, view),
+              (view, writer) -> {
+                if (groupId != Frame.CONTROL_GROUP_ID) {
+                  Shard.adaptStorage(context, view, writer);
+                }
+              }));
     }
     servers.forEach(server -> hosts.forEach(server::addGroup));
     coordinator.addGroups(hosts, meterRegistry);

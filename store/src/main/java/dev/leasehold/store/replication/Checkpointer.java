@@ -59,6 +59,9 @@ final class Checkpointer {
   void restoreState(GroupDatabase newDatabase) {
     releaseDatabase();
     database = newDatabase;
+    try (StorageView view = newDatabase.createView(errorHandler::accept)) {
+      newDatabase.writeChanges(writer -> host.adaptStorage(view, writer));
+    }
     host.restoreState(newDatabase.createView(errorHandler::accept));
   }
 

@@ -4,18 +4,23 @@ import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.group.StorageWriter;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
 
 /**
  * Reads and writes the messages that a checkpoint leaves in memory. After the start, it belongs to
  * the checkpoints' thread.
  */
-final class RecentMessagePages {
+public final class RecentMessagePages {
   private static final byte[] KEY = StorageKeys.getFirstKey(StorageKeys.RECENT_MESSAGES);
   private static final int PAGE_BYTES = 256 << 10;
 
+  /** Above the number of every page. */
   private int pageCount;
 
   /** {@code lastPage} follows the numbered pages. It is the only one in format 2. */
@@ -38,11 +43,10 @@ final class RecentMessagePages {
 
   /** Visits the messages in the order of their positions. */
   Root readPages(StorageView view, MessageVisitor visitor) {
-    view.scan(
-        encodeKey(0),
-        StorageKeys.getEndKey(StorageKeys.RECENT_MESSAGES),
-        (_, value) -> {
-          pageCount++;
+    scanPages(
+        view,
+        (key, value) -> {
+          pageCount = ByteBuffer.wrap(key).getInt(1) + 1;
           readRows(Page.CODEC.decode(value).rows(), visitor);
           return true;
         });
@@ -82,6 +86,58 @@ final class RecentMessagePages {
     for (int pageNumber = pageCount; pageNumber < previousPageCount; pageNumber++) {
       writer.delete(encodeKey(pageNumber));
     }
+  }
+
+  /**
+   * Turns the oldest pages of a checkpoint into rows of {@link StoredMessages}, until the others
+   * take at most {@code maxBytes} of memory. It holds one page at a time.
+   */
+  public static void spillExcessPages(StorageView view, StorageWriter writer, long maxBytes) {
+    byte[] rootValue = view.get(KEY);
+    if (rootValue == null) {
+      return;
+    }
+    LongArrayList pageBytes = new LongArrayList();
+    scanPages(
+        view,
+        (_, value) ->
+            pageBytes.add(readBatches(value).stream().mapToLong(MessageBatch::getByteCount).sum()));
+    long excessBytes = pageBytes.longStream().sum() - maxBytes;
+    if (excessBytes <= 0) {
+      return;
+    }
+    Root root = Root.CODEC.decode(rootValue);
+    SpillWriter spillWriter = new SpillWriter(root.stored(), new Long2LongOpenHashMap());
+    long[] remainingBytes = {excessBytes};
+    var sizes = pageBytes.iterator();
+    scanPages(
+        view,
+        (key, value) -> {
+          spillWriter.writeChanges(writer, Map.of(), readBatches(value), /* generation= */ 1);
+          writer.delete(key);
+          remainingBytes[0] -= sizes.nextLong();
+          return remainingBytes[0] > 0;
+        });
+    writer.put(
+        KEY,
+        Root.CODEC.encode(new Root(root.lastPosition(), spillWriter.getTotals(), root.lastPage())));
+  }
+
+  private static void scanPages(StorageView view, BiPredicate<byte[], byte[]> visitor) {
+    view.scan(encodeKey(0), StorageKeys.getEndKey(StorageKeys.RECENT_MESSAGES), visitor);
+  }
+
+  private static List<MessageBatch> readBatches(byte[] page) {
+    List<MessageBatch> batches = new ArrayList<>();
+    readRows(
+        Page.CODEC.decode(page).rows(),
+        (batch, index, position) -> {
+          if (index == 0) {
+            batches.add(batch);
+          }
+          batch.markCommitted(index, position);
+        });
+    return batches;
   }
 
   private static void readRows(List<Row> rows, MessageVisitor visitor) {

@@ -33,7 +33,7 @@ record ShardMetadata(
     @Added long localMessageCount,
     @Added DeadLetterTable.@Nullable Row deadLetters) {
   /** Covers all of the shard's keys and values. */
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   private static final Codec<ShardMetadata> CODEC = Codec.of(ShardMetadata.class);
 

@@ -149,6 +149,44 @@ class MessageTableTest {
     assertStorageHasNoMessage();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_000_000})
+  void checkpointOfALargerHeapOpensWithinTheLimitAndDrains(long maxRecentBytes) throws IOException {
+    startReplicas(4_000_000);
+    for (int count = 0; count < 150; count++) {
+      applyToBoth(
+          createBatch(
+              "box/0",
+              TurnInput.NONE,
+              List.of(
+                  createSend(OBJECT_IDS.subList(0, 2), 20_000),
+                  createSend(List.of("box/1"), 20_000))));
+    }
+    for (int index = 0; index < 450; index += 7) {
+      applyToBoth(createBatch(sent.get(index).target(), sent.get(index).id(), List.of()));
+    }
+    restartReplica(4_000_000);
+    assertThat(spilling.messages.getRecentBytes()).isGreaterThan(3_500_000);
+
+    storage.writeChanges(
+        writer ->
+            RecentMessagePages.spillExcessPages(
+                spilling.objects.getView(), writer, maxRecentBytes));
+    reopenReplica(maxRecentBytes);
+
+    // The root's page stays in memory, and pages are spilled whole.
+    assertThat(spilling.messages.getRecentBytes())
+        .isBetween(maxRecentBytes - 300_000, maxRecentBytes + 300_000);
+    restartReplica(maxRecentBytes);
+    for (int index = 0; index < 450; index++) {
+      if (index % 7 != 0) {
+        applyToBoth(createBatch(sent.get(index).target(), sent.get(index).id(), List.of()));
+      }
+    }
+    assertThat(spilling.getRejectedRecordCount()).isZero();
+    assertStorageHasNoMessage();
+  }
+
   @Test
   void drainsRowsOfFormat2WhoseSendIsPartlyInMemory() throws IOException {
     record Format2Row(
