@@ -40,7 +40,7 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [Recovering a worker in 0.6 s](fast-failover.md)
 - [The figures of version 0.1.0](figures-of-0.1.0.md)
 - [The flat sequencer](flat-sequencer.md)
-- [A design for a flat spill](flat-spill.md)
+- [A flat spill, and chunks between shards](flat-spill.md)
 - [200 workers on separate machines, with the clocked connection](fleet-runs.md)
 - [Formats that can evolve](format-evolution.md)
 - [One budget of frames per leader](frame-pacing.md)

@@ -171,6 +171,15 @@ class MutationTest {
   }
 
   @Test
+  void detectsChunksThatEndElsewhereOnFollowers() throws Exception {
+    assertFound(
+        FailureSearch.class,
+        "differs in [outboxes]",
+        SHARD + "state/RemoteSends.java",
+        Map.of("isUnchunked ||", "observer == ShardObserver.NONE ||"));
+  }
+
+  @Test
   void detectsDeliveryWindowThatLeaks() throws Exception {
     assertFound(
         FailureSearch.class,

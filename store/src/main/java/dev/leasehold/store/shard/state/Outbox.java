@@ -92,9 +92,7 @@ public final class Outbox {
   }
 
   long getMessageCount() {
-    return openMessageCount == 0 && storedCount == 0 && recent.isEmpty()
-        ? 0
-        : nextSequence - trimmedSequence;
+    return nextSequence - trimmedSequence;
   }
 
   public long getStoredBytes() {
