@@ -84,6 +84,19 @@ class AffinityTest {
   }
 
   @Test
+  void saturatedExecutorsMoveNothingUntilTheyRecover() {
+    setTurnCost(40 * Scheduler.MILLISECOND);
+    cluster.runFor(Duration.ofSeconds(6));
+    setPeers(box -> box % 4 == 0 ? List.of() : List.of(box / 4 * 4));
+
+    assertThat(countMoves(Duration.ofSeconds(10))).as("moves while saturated").isZero();
+
+    setTurnCost(0);
+    cluster.runFor(Duration.ofSeconds(25));
+    assertThat(measureLocalShare()).isGreaterThan(0.85);
+  }
+
+  @Test
   void limitsTheRateOfMoves() {
     setPeers(box -> box % 4 == 0 ? List.of() : List.of(box / 4 * 4));
 
@@ -131,6 +144,10 @@ class AffinityTest {
     callAll("stop", _ -> "{}");
     cluster.waitUntilIdle();
     assertThat(callAll("getBalance", _ -> "{}").mapToLong(Long::parseLong).sum()).isZero();
+  }
+
+  private void setTurnCost(long costNanos) {
+    cluster.workers.values().forEach(worker -> worker.executorThread.setTurnCostNanos(costNanos));
   }
 
   private double measureLocalShare() {

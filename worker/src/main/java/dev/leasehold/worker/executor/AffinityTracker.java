@@ -27,6 +27,9 @@ final class AffinityTracker {
 
   private static final int MAX_BURST_MOVE_COUNT = 32;
 
+  /** Moves relieve only the store, so an executor with a higher load has no time for them. */
+  private static final int MAX_LOAD_PERMILLE = 850;
+
   private final List<WorkerMessage.MoveRequest> requests = new ArrayList<>();
   private int creditCount;
 
@@ -63,8 +66,8 @@ final class AffinityTracker {
   }
 
   /** Adds the requests to a frame that is sent anyway. A congested leader gets none. */
-  void sendRequests(Link link) {
-    if (!requests.isEmpty() && !link.isPeerCongested()) {
+  void sendRequests(Link link, int loadPermille) {
+    if (!requests.isEmpty() && loadPermille <= MAX_LOAD_PERMILLE && !link.isPeerCongested()) {
       link.send(new WorkerMessage.MoveRequests(requests));
     }
     requests.clear();

@@ -45,7 +45,7 @@ public final class RegistrationLease {
     return shardId;
   }
 
-  int getLoadPermille() {
+  public int getLoadPermille() {
     return loadPermille;
   }
 
