@@ -226,14 +226,15 @@ final class FaultInjector {
                 inspection.at("/state/probeCount").longValue()));
   }
 
-  /** Waits until the running workers hold every ticking object. */
+  /** Waits until the running workers hold every ticking object that is not moving between them. */
   void waitForTickingObjects() {
     LongSupplier countTicking =
         () -> (long) sampler.takeSample().getValue(Quantity.TICKING_OBJECTS);
+    var progress = new PlacementProgress(tickingObjects.size());
     if (!Polling.waitUntil(
         RECOVERY_TIMEOUT,
         RECOVERY_POLL_INTERVAL,
-        () -> countTicking.getAsLong() >= tickingObjects.size())) {
+        () -> progress.isComplete(countTicking.getAsLong(), System.nanoTime()))) {
       throw new IllegalStateException(
           "Only %d of %d ticking objects are active after %d s"
               .formatted(
