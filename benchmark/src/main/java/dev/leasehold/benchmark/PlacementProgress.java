@@ -1,6 +1,7 @@
 package dev.leasehold.benchmark;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * Decides from samples of the workers' gauges when all objects have been placed. In a large fleet
  * some objects are always moving to their peers, so no sample may count all of them.

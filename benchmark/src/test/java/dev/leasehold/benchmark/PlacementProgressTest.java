@@ -1,7 +1,9 @@
 package dev.leasehold.benchmark;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
 class PlacementProgressTest {
   private static final long SECOND = 1_000_000_000L;
 

@@ -164,6 +164,10 @@ public final class Outbox {
         storedBytes -= entry.estimatedBytes();
       }
     }
+    if (recent.isEmpty() && storedCount == 0) {
+      // Format 1 trimmed out of order, so its last chunk can end before nextSequence.
+      trimmedSequence = nextSequence - openMessageCount;
+    }
   }
 
   /** Moves the oldest chunks to storage until the others are within the memory limit. */

@@ -69,6 +69,19 @@ class OutboxTest {
   }
 
   @Test
+  void becomesEmptyAlthoughFormat1HadTrimmedItsLastMessage() {
+    var envelope = new Version2Envelope(5, SENDER, List.of(TARGET), PAYLOAD);
+    try (StorageView view = storage.createView()) {
+      var row = new Outbox.Row(7, List.of(envelope), 0, 0, 0, List.of());
+      Outbox outbox = new Outbox(1, row, new OverlayTable(view), Long.MAX_VALUE);
+
+      outbox.trim(6);
+
+      assertThat(outbox.getMessageCount()).isZero();
+    }
+  }
+
+  @Test
   void readsAndTrimsEnvelopesOfFormat2() {
     var stored = new Version2Envelope(5, SENDER, List.of(TARGET, "a/ü"), PAYLOAD);
     var recent = new Version2Envelope(7, SENDER, List.of(TARGET), PAYLOAD);
