@@ -13,6 +13,9 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [The duration of CI in 0.2.0](ci-duration.md)
 - [How a client leaves a silent worker](client-failover.md)
 - [One clocked connection per worker](clocked-connection.md)
+- [Cold nodes: a new leader, and a restart of everything](cold-nodes.md)
+- [Followers send the logs](logs-from-followers.md)
+- [Load and recovery on separate machines](recovery-on-separate-machines.md)
 - [One renewal per worker, with a ping beside it](renewals-and-pings.md)
 - [One load on 5 to 200 workers and 3 to 64 shards](cluster-sizes.md)
 - [Reading the code against the promises and the libraries](code-reading.md)

@@ -67,6 +67,8 @@ The tests and 214 simulator seeds had passed with all three defects.
 
 ## Not measured, and weaknesses
 
+[Later runs](recovery-on-separate-machines.md) cover worker kills, logs from followers, 2,000,000 objects, TLS and separate machines.
+
 - **A worker kill under load was not measured.** `AffinityTest` shows only that, in the simulator, a kill during moves loses no call, and
   that the moves converge again and then stop.
 - Nothing was measured after executors began to read logs from followers, which a move now does too.
