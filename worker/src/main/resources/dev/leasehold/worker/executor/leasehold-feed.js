@@ -25,13 +25,71 @@ import {
 function claim(ctx, request) {
   const { state } = ctx;
   const group = getOrCreateGroup(state, request.group);
+  const handledRestores = request.handledRestores ?? [];
+  if (Array.isArray(handledRestores)) detectRepeatedRestores(group, handledRestores.filter(isValidRestore));
+  const hasNewRestore = (group.restoreId ?? 0) < getRestoreId(state);
   if (
-    (group.restoreId ?? 0) < getRestoreId(state) &&
+    (hasNewRestore || group.rewindOffset !== undefined) &&
     group.claims.range().every(([, { expiryMs }]) => expiryMs <= Date.now())
   ) {
-    reportRestores(state, group, request.handledRestores ?? []);
+    rewindGroup(group);
+    if (hasNewRestore) reportRestores(state, group, handledRestores);
   }
   return claimRanges(ctx, request, { maxClaimCount: 1, maxRangeLength: 1000 });
+}
+
+/** @param {Restore} restore */
+function isValidRestore(restore) {
+  return Number.isInteger(restore?.id) && isValidOffset(restore.from);
+}
+
+/** @param {number} offset */
+function isValidOffset(offset) {
+  return Number.isInteger(offset) && offset >= 0;
+}
+
+/**
+ * Records that a consumer has just deleted its entries from `offset` on, which may include acknowledged ones.
+ *
+ * @param {Group} group
+ * @param {number} offset
+ */
+function requestRewind(group, offset) {
+  group.rewindOffset = Math.min(group.rewindOffset ?? offset, offset);
+}
+
+/**
+ * Applies `rewindOffset`. No claim may be running, because its consumer may have stored its batch before the deletion.
+ *
+ * @param {Group} group
+ */
+function rewindGroup(group) {
+  if (group.rewindOffset === undefined) return;
+  group.position = Math.min(findOpenOffset(group), group.rewindOffset);
+  delete group.rewindOffset;
+  for (const [key, expired] of group.claims.range()) {
+    if (expired.from !== expired.to) group.claims.delete(key);
+  }
+}
+
+/**
+ * Finds the restores that a consumer has handled once more since the previous claim, even if it never acknowledged that.
+ *
+ * @param {Group} group
+ * @param {Restore[]} handledRestores Has one element for each time that a restore was handled.
+ */
+function detectRepeatedRestores(group, handledRestores) {
+  /** @type {Record<string, number>} */
+  const counts = {};
+  for (const { id, from } of handledRestores) {
+    const key = `${id}:${from}`;
+    counts[key] = (counts[key] ?? 0) + 1;
+    if (counts[key] > (group.restoreCounts?.[key] ?? 1)) {
+      group.restoreCounts ??= {};
+      group.restoreCounts[key] = counts[key];
+      requestRewind(group, from);
+    }
+  }
 }
 
 /**
@@ -43,9 +101,7 @@ function claim(ctx, request) {
  *   consumer has the entries of another history from there on.
  */
 function reportRestores(state, group, handledRestores) {
-  const isValid = (/** @type {Restore} */ restore) =>
-    Number.isInteger(restore?.id) && Number.isInteger(restore.from) && restore.from >= 0;
-  if (!Array.isArray(handledRestores) || !handledRestores.every(isValid)) refuse("invalid_handled_restores");
+  if (!Array.isArray(handledRestores) || !handledRestores.every(isValidRestore)) refuse("invalid_handled_restores");
   const offsets = [...(state.restores ?? []), ...handledRestores]
     .filter(({ id }) => id > (group.restoreId ?? 0))
     .map(({ from }) => from);
@@ -77,6 +133,9 @@ export default defineObject({
     release,
     acknowledge(ctx, request) {
       acknowledge(ctx, request);
+      if (request.from === request.to && isValidOffset(request.from)) {
+        requestRewind(getOrCreateGroup(ctx.state, request.group), request.from);
+      }
       // The batch may have ended after another process had handled the restore, so that is reported again.
       if (isStale(ctx.state, request)) {
         const group = getOrCreateGroup(ctx.state, request.group);

@@ -31,6 +31,8 @@ const MAX_DELETED_SEGMENTS_PER_TURN = 64;
  * @property {SortedMap<Claim>} claims By `from`.
  * @property {number} nextExpiryMs No claim expires before this time.
  * @property {number} [restoreId] Of the latest restore that was reported to a feed's group.
+ * @property {number} [rewindOffset] Where a feed's group continues once its running claim has ended.
+ * @property {Record<string, number>} [restoreCounts] How often the group has handled each restore, if more than once.
  *
  * @typedef {object} State
  * @property {Segment[]} segments Oldest first.
