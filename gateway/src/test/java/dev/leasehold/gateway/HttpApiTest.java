@@ -1,5 +1,6 @@
 package dev.leasehold.gateway;
 
+import dev.leasehold.protocol.auth.TokenKey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -235,5 +236,19 @@ class HttpApiTest {
     assertThat(client.sendRequest("POST /copy/success", token, "abc").status()).isEqualTo(403);
     assertThat(client.sendRequest("POST /copy/failure", adminToken, "").status()).isEqualTo(503);
     assertThat(client.sendRequest("POST /copy/success", adminToken, "abc").body()).isEqualTo("abc");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"POST /v1/objects/orc/1/calls/echo", "POST /deploy"})
+  void checksTokenAgainWhenBodyArrives(String requestLine) throws Exception {
+    gateway.routes.addAdmin("POST", "/deploy", _ -> RouteResponse.text(200, ""));
+    String adminToken = gateway.issueToken(Role.ADMIN);
+    assertThat(client.sendRequest(requestLine, adminToken, null, "Content-Length: 2", "Expect: 100-continue").status())
+        .isEqualTo(100);
+
+    gateway.server.setTokenKeys(List.of(TokenKey.generate(Role.ADMIN)));
+    client.writeBytes(new byte[] {'{', '}'});
+
+    assertThat(client.readResponse().status()).isEqualTo(401);
   }
 }

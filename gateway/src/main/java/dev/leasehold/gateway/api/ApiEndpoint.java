@@ -1,5 +1,6 @@
 package dev.leasehold.gateway.api;
 
+import java.util.ArrayList;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.auth.Authenticator;
 import dev.leasehold.gateway.auth.Principal;
@@ -110,6 +111,24 @@ public final class ApiEndpoint implements Endpoint {
 
   /** {@code principal} throws an {@link ApiException} unless the request has a valid token. */
   private BodyHandler routeRequest(HttpExchange exchange, Supplier<Principal> principal) {
+    List<Principal> usedPrincipals = new ArrayList<>(1);
+    BodyHandler handler =
+        selectHandler(
+            exchange,
+            () -> {
+              usedPrincipals.add(principal.get());
+              return usedPrincipals.getLast();
+            });
+    // The body can arrive long after the head that was authorized.
+    return new BodyHandler(
+        handler.maxBytes(),
+        body -> {
+          usedPrincipals.forEach(authenticator::requireValid);
+          handler.action().accept(body);
+        });
+  }
+
+  private BodyHandler selectHandler(HttpExchange exchange, Supplier<Principal> principal) {
     List<String> path = exchange.getPathSegments();
     if (path.size() >= 4 && path.subList(0, 2).equals(OBJECTS_PATH)) {
       String objectId = path.get(2) + "/" + path.get(3);

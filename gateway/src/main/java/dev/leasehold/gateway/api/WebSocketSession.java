@@ -161,10 +161,7 @@ final class WebSocketSession implements WebSocketConnection.Listener {
     if (principal == null) {
       throw new ApiException(ErrorCode.UNAUTHENTICATED, "send an authenticate request first");
     }
-    if (!authenticator.isValid(principal)) {
-      throw new ApiException(
-          ErrorCode.UNAUTHENTICATED, "the token has expired, or its key was removed");
-    }
+    authenticator.requireValid(principal);
     return principal;
   }
 

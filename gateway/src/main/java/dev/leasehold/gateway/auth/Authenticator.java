@@ -102,6 +102,13 @@ public final class Authenticator {
     return clockMillis.getAsLong() < principal.expiresAtMillis() && hasSigningKey(principal);
   }
 
+  /** Throws an {@link ApiException} unless {@code principal} {@link #isValid}. */
+  public void requireValid(Principal principal) {
+    if (!isValid(principal)) {
+      throw new ApiException(ErrorCode.UNAUTHENTICATED, "the token has expired, or its key was removed");
+    }
+  }
+
   private boolean hasSigningKey(Principal principal) {
     if (principal.publicKeyThumbprint() == null) {
       return Tokens.findKey(keys, principal.keyId()) != null;
