@@ -1,6 +1,5 @@
 package dev.leasehold.gateway;
 
-import dev.leasehold.protocol.auth.TokenKey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import dev.leasehold.gateway.http.RouteResponse;
 import dev.leasehold.protocol.CallIds;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.auth.Role;
+import dev.leasehold.protocol.auth.TokenKey;
 import dev.leasehold.transport.machine.Polling;
 import java.util.ArrayList;
 import java.util.List;
@@ -243,7 +243,11 @@ class HttpApiTest {
   void checksTokenAgainWhenBodyArrives(String requestLine) throws Exception {
     gateway.routes.addAdmin("POST", "/deploy", _ -> RouteResponse.text(200, ""));
     String adminToken = gateway.issueToken(Role.ADMIN);
-    assertThat(client.sendRequest(requestLine, adminToken, null, "Content-Length: 2", "Expect: 100-continue").status())
+    assertThat(
+            client
+                .sendRequest(
+                    requestLine, adminToken, null, "Content-Length: 2", "Expect: 100-continue")
+                .status())
         .isEqualTo(100);
 
     gateway.server.setTokenKeys(List.of(TokenKey.generate(Role.ADMIN)));

@@ -105,7 +105,8 @@ public final class Authenticator {
   /** Throws an {@link ApiException} unless {@code principal} {@link #isValid}. */
   public void requireValid(Principal principal) {
     if (!isValid(principal)) {
-      throw new ApiException(ErrorCode.UNAUTHENTICATED, "the token has expired, or its key was removed");
+      throw new ApiException(
+          ErrorCode.UNAUTHENTICATED, "the token has expired, or its key was removed");
     }
   }
 

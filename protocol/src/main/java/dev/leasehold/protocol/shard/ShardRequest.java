@@ -1,5 +1,6 @@
 package dev.leasehold.protocol.shard;
 
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
 import java.util.List;
@@ -89,9 +90,18 @@ public sealed interface ShardRequest {
   @Tag(8)
   record HoldChannels(long cutId) implements ShardRequest {}
 
-  /** Step 2: captures the shard's state. */
+  /**
+   * Step 2: captures the shard's state.
+   *
+   * @param requiresSettledState whether to answer {@code REFUSED} instead, unless that state {@link
+   *     ShardResponse.Status#isSettled}
+   */
   @Tag(9)
-  record CaptureCut(long cutId) implements ShardRequest {}
+  record CaptureCut(long cutId, @Added boolean requiresSettledState) implements ShardRequest {
+    public CaptureCut(long cutId) {
+      this(cutId, false);
+    }
+  }
 
   /** Step 3: succeeds only if this leader held its channels without interruption. */
   @Tag(10)

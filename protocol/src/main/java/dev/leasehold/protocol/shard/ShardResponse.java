@@ -1,6 +1,7 @@
 package dev.leasehold.protocol.shard;
 
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
 import java.util.List;
@@ -40,8 +41,17 @@ public sealed interface ShardResponse {
       long outboxMessageCount,
       long sentMessageCount,
       long rejectedRecordCount,
-      long expiredRegistrationCount)
+      long expiredRegistrationCount,
+      @Added long unconsumedMessageCount)
       implements ShardResponse {
+    /**
+     * Returns whether the shard stores no open work. Unlike {@link #isIdle}, it ignores waiting
+     * calls.
+     */
+    public boolean isSettled() {
+      return openWorkCount == 0 && unconsumedMessageCount == 0 && outboxMessageCount == 0;
+    }
+
     public boolean isIdle() {
       return openWorkCount == 0 && queuedInputCount == 0 && outboxMessageCount == 0;
     }

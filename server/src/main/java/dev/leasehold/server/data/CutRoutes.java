@@ -16,9 +16,9 @@ import dev.leasehold.transport.control.ControlClient;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Coordinates a consistent cut over all shards and relays its pages. The shards keep the cut, so
@@ -47,7 +47,8 @@ final class CutRoutes {
   }
 
   void register(Routes routes) {
-    DataRoutes.addBinaryRoute(routes, DataRoute.TAKE_CUT, _ -> takeCut());
+    DataRoutes.addBinaryRoute(
+        routes, DataRoute.TAKE_CUT, _ -> takeCut(/* requiresSettledState= */ false));
     DataRoutes.addBinaryRoute(routes, DataRoute.TAKE_SETTLED_CUT, _ -> takeSettledCut());
     DataRoutes.addBinaryRoute(routes, DataRoute.RELEASE_CUT, cut -> releaseCut(cut.id()));
     DataRoutes.addBinaryRoute(
@@ -70,49 +71,44 @@ final class CutRoutes {
     DataRoutes.addBinaryRoute(routes, DataRoute.READ_ENTRIES, this::readEntries);
   }
 
-  /**
-   * Takes a cut without messages, handlers or exchanges: each shard had none before it, and sent no
-   * message until after it.
-   */
+  /** Takes a cut without messages, handlers or exchanges. */
   private DataRoute.Cut takeSettledCut() {
     for (int delayMillis : SETTLING_DELAYS_MILLIS) {
       long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
       if (delayMillis > 0) {
         shards.sendToAllShards(new ShardRequest.DelayNewWork(delayMillis), LEADER_TIMEOUT);
       }
-      OptionalLong messageCount = countMessagesIfSettled();
-      while (messageCount.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
-        LockSupport.parkNanos(SETTLING_POLL_INTERVAL.toNanos());
-        messageCount = countMessagesIfSettled();
-      }
-      if (messageCount.isPresent()) {
-        DataRoute.Cut cut = takeCut();
-        if (countMessagesIfSettled().equals(messageCount)) {
+      do {
+        DataRoute.Cut cut = tryTakeSettledCut();
+        if (cut != null) {
           return cut;
         }
-        releaseCut(cut.id());
-      }
+        LockSupport.parkNanos(SETTLING_POLL_INTERVAL.toNanos());
+      } while (System.nanoTime() - deadlineNanos < 0);
     }
     throw new ApiException(
         ErrorCode.REFUSED,
         "messages, handlers or exchanges stayed open although new calls and ticks were delayed, and an export would lose them. See 'leasehold handlers list', use 'leasehold backup', or add --omit-open-work");
   }
 
-  /** Returns the number of messages ever sent, or nothing if any shard has open work. */
-  private OptionalLong countMessagesIfSettled() {
-    long messageCount = 0;
-    for (ShardResponse response :
-        shards.sendToAllShards(new ShardRequest.GetStatus(), LEADER_TIMEOUT)) {
-      ShardResponse.Status status = (ShardResponse.Status) response;
-      if (status.openWorkCount() > 0 || status.outboxMessageCount() > 0) {
-        return OptionalLong.empty();
-      }
-      messageCount += status.sentMessageCount();
+  /** Returns null if any shard has open work. */
+  private DataRoute.@Nullable Cut tryTakeSettledCut() {
+    // The capture decides. This only avoids the checkpoints of a cut that is likely to fail.
+    if (!shards.sendToAllShards(new ShardRequest.GetStatus(), LEADER_TIMEOUT).stream()
+        .allMatch(status -> ((ShardResponse.Status) status).isSettled())) {
+      return null;
     }
-    return OptionalLong.of(messageCount);
+    try {
+      return takeCut(/* requiresSettledState= */ true);
+    } catch (ApiException error) {
+      if (error.getCode() != ErrorCode.REFUSED) {
+        throw error;
+      }
+      return null;
+    }
   }
 
-  private DataRoute.Cut takeCut() {
+  private DataRoute.Cut takeCut(boolean requiresSettledState) {
     for (int attempt = 1; ; attempt++) {
       // No channel is held until every shard has a leader.
       shards.sendToAllShards(new ShardRequest.GetStatus(), LEADER_TIMEOUT);
@@ -120,7 +116,8 @@ final class CutRoutes {
       long startNanos = System.nanoTime();
       try {
         shards.sendToAllShards(new ShardRequest.HoldChannels(cutId), STEP_TIMEOUT);
-        shards.sendToAllShards(new ShardRequest.CaptureCut(cutId), STEP_TIMEOUT);
+        shards.sendToAllShards(
+            new ShardRequest.CaptureCut(cutId, requiresSettledState), STEP_TIMEOUT);
         shards.sendToAllShards(new ShardRequest.ResumeChannels(cutId), LEADER_TIMEOUT);
         return new DataRoute.Cut(
             cutId,
@@ -128,7 +125,7 @@ final class CutRoutes {
             TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
       } catch (ApiException error) {
         releaseCut(cutId);
-        if (attempt == MAX_ATTEMPT_COUNT) {
+        if (attempt == MAX_ATTEMPT_COUNT || error.getCode() == ErrorCode.REFUSED) {
           throw error;
         }
       }

@@ -108,7 +108,7 @@ final class RequestHandler {
       case ShardRequest.MoveObject move -> moveObject(move, MOVE_POLL_COUNT, callback);
       case ShardRequest.DelayNewWork delay -> callback.accept(delayNewWork(delay.delayMillis()));
       case ShardRequest.HoldChannels hold -> callback.accept(cuts.holdChannels(hold.cutId()));
-      case ShardRequest.CaptureCut capture -> callback.accept(cuts.captureCut(capture.cutId()));
+      case ShardRequest.CaptureCut capture -> callback.accept(captureCut(capture));
       case ShardRequest.ResumeChannels resume -> {
         ShardResponse response = cuts.resumeChannels(resume.cutId());
         readState(() -> response, callback);
@@ -140,7 +140,7 @@ final class RequestHandler {
         keys -> proposer.confirmLeadership(() -> reader.accept(keys)));
   }
 
-  private ShardResponse getStatus() {
+  private ShardResponse.Status getStatus() {
     List<ShardResponse.RegistrationStatus> registrations = new ArrayList<>();
     for (Registration registration : state.registrations.values()) {
       WorkerSession session = sessions.getSession(registration);
@@ -162,7 +162,14 @@ final class RequestHandler {
         state.getOutboxSize(),
         state.getSentMessageCount(),
         state.getRejectedRecordCount(),
-        state.getExpiredRegistrationCount());
+        state.getExpiredRegistrationCount(),
+        state.messages.getCount());
+  }
+
+  private ShardResponse captureCut(ShardRequest.CaptureCut request) {
+    return request.requiresSettledState() && !getStatus().isSettled()
+        ? new ShardResponse.Failure(ErrorCode.REFUSED, "Shard " + term.shardId + " has open work")
+        : cuts.captureCut(request.cutId());
   }
 
   private ShardResponse delayNewWork(int delayMillis) {
