@@ -90,9 +90,6 @@ final class CleanupFilter extends CleanupRecorder {
     } else if (firstRun != null && firstRun.changes() != null) {
       allowance = new Allowance(firstRun.changes());
     }
-    if (firstRun != null) {
-      step.hostAccess.setTimeMillis(firstRun.timeMillis());
-    }
     CleanupFilter filter = new CleanupFilter(step, transaction, allowance);
     if (!(step.input instanceof StepInput.Rerun)) {
       filter.recordAllCode();

@@ -12,11 +12,13 @@ import dev.leasehold.script.graal.NativeFunction;
 import dev.leasehold.script.graal.PropertyKey;
 import dev.leasehold.script.graal.Realm;
 import dev.leasehold.script.graal.Values;
+import dev.leasehold.script.replay.RunHistory.Source;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,17 +52,17 @@ final class ContextObject {
     Realm.defineComputed(
         context,
         "tickNumber",
-        () -> Values.fromLong(steps.get().hostAccess.observeNumber(ScriptHost::getTickNumber)),
+        () -> observeSample(steps.get(), Source.TICK_NUMBER, ScriptHost::getTickNumber),
         null);
     Realm.defineComputed(
         context,
         "elapsedMs",
-        () -> Values.fromLong(steps.get().hostAccess.observeNumber(ScriptHost::getElapsedMillis)),
+        () -> observeSample(steps.get(), Source.ELAPSED_TIME, ScriptHost::getElapsedMillis),
         null);
     Realm.defineComputed(
         context,
         "version",
-        () -> Values.fromLong(steps.get().hostAccess.observeNumber(ScriptHost::getObjectVersion)),
+        () -> observeSample(steps.get(), Source.OBJECT_VERSION, ScriptHost::getObjectVersion),
         null);
     Realm.defineComputed(context, "sessions", () -> listSessions(realm, steps.get()), null);
     realm.defineFunction(context, "call", arguments -> beginCall(steps.get(), arguments));
@@ -84,6 +86,10 @@ final class ContextObject {
     QueueFunctions.define(realm, context, steps);
     realm.shareObject(context);
     return context;
+  }
+
+  private static Object observeSample(Step step, Source source, ToLongFunction<ScriptHost> getter) {
+    return Values.fromLong(step.getSamples().observeSample(source, getter));
   }
 
   private static Object listSessions(Realm realm, Step step) {

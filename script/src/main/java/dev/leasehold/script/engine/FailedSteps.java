@@ -108,7 +108,10 @@ final class FailedSteps {
       }
       skipped.put(
           failed.number(),
-          new StepInput.SkippedTry(text, failures.toFailure(step, failed.error(), failed.error())));
+          new StepInput.SkippedTry(
+              text,
+              failures.toFailure(step, failed.error(), failed.error()),
+              failed.randomPosition()));
       if (failed.containsOthers()) {
         // Skipping it changes the numbers of later blocks.
         skipped.tailMap(failed.number(), false).clear();
@@ -123,7 +126,8 @@ final class FailedSteps {
             previous.caughtValues(),
             previous.continuedError(),
             skipped,
-            previous.firstRun())
+            previous.firstRun(),
+            step.getSamples().createHistory())
         : new StepInput.Rerun(
             step.input,
             skipped.firstEntry().getValue().failure(),
@@ -131,7 +135,8 @@ final class FailedSteps {
             Map.of(),
             null,
             skipped,
-            null);
+            null,
+            step.getSamples().createHistory());
   }
 
   private static StepInput.Rerun createRerun(
@@ -141,7 +146,7 @@ final class FailedSteps {
       StepInput.@Nullable ContinuedError continuedError) {
     StepInput input = step.input;
     List<Long> allSegmentIds = new ArrayList<>(segmentIds);
-    // A rerun can take another path, because it sees another time and other random numbers.
+    // A rerun can reveal the failure of another branch.
     if (input instanceof StepInput.Rerun previous) {
       input = previous.input();
       allSegmentIds.addAll(previous.segmentIds());
@@ -154,7 +159,14 @@ final class FailedSteps {
       caughtValues.put(caught.getKey(), totalLength > MAX_CAUGHT_VALUES_LENGTH ? "" : text);
     }
     return new StepInput.Rerun(
-        input, failure, allSegmentIds, caughtValues, continuedError, Map.of(), summarizeRun(step));
+        input,
+        failure,
+        allSegmentIds,
+        caughtValues,
+        continuedError,
+        Map.of(),
+        summarizeRun(step),
+        step.getSamples().createHistory());
   }
 
   /**
@@ -167,8 +179,7 @@ final class FailedSteps {
     }
     int checksum = step.hashWaitingLocals();
     continueCleanups(step);
-    return new FirstRun(
-        step.hostAccess.getTimeMillis(), checksum, step.getRecorder().listChanges());
+    return new FirstRun(step.getTimeMillis(), checksum, step.getRecorder().listChanges());
   }
 
   /**

@@ -40,7 +40,6 @@ final class HostAccess {
   private int fingerprint;
   private int logLineCount;
   private boolean hasChecksumMismatch;
-  private @Nullable Long timeMillis;
 
   /** Not null while it records. */
   @Nullable CleanupRecorder recorder;
@@ -65,18 +64,6 @@ final class HostAccess {
 
   int getFingerprint() {
     return fingerprint;
-  }
-
-  /** Returns the time, which is constant during a step. */
-  long getTimeMillis() {
-    if (timeMillis == null) {
-      timeMillis = observeNumber(ScriptHost::getWallTimeMillis);
-    }
-    return timeMillis;
-  }
-
-  void setTimeMillis(long millis) {
-    timeMillis = millis;
   }
 
   long observeNumber(ToLongFunction<ScriptHost> getter) {

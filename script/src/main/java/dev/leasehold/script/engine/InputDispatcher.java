@@ -8,6 +8,7 @@ import dev.leasehold.script.Invocation;
 import dev.leasehold.script.graal.CleanupTracker;
 import dev.leasehold.script.graal.Promises;
 import dev.leasehold.script.graal.PropertyKey;
+import dev.leasehold.script.graal.TryTracker;
 import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.replay.StepInput;
 import dev.leasehold.script.state.InvalidValueException;
@@ -66,13 +67,17 @@ final class InputDispatcher {
         continued == null
             ? release.failures.toScriptValue(rerun.failure())
             : copyError(step, continued.value(), rerun.failure());
-    Map<Integer, Object> tryErrors = new HashMap<>();
+    Map<Integer, TryTracker.Skip> skips = new HashMap<>();
     rerun
         .skippedTries()
         .forEach(
             (number, skipped) ->
-                tryErrors.put(number, copyError(step, skipped.value(), skipped.failure())));
-    release.realm.cleanups.tries.skipTries(tryErrors);
+                skips.put(
+                    number,
+                    new TryTracker.Skip(
+                        copyError(step, skipped.value(), skipped.failure()),
+                        skipped.randomPosition())));
+    release.realm.cleanups.tries.skipTries(skips);
     Map<Integer, Object> caughtValues = new HashMap<>();
     rerun
         .caughtValues()

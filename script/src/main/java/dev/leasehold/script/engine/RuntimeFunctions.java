@@ -2,7 +2,6 @@ package dev.leasehold.script.engine;
 
 import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.runtime.objects.JSObject;
-import dev.leasehold.script.ScriptHost;
 import dev.leasehold.script.graal.NativeFunction;
 import dev.leasehold.script.graal.Realm;
 import dev.leasehold.script.graal.Values;
@@ -40,11 +39,14 @@ final class RuntimeFunctions {
         "now",
         _ ->
             Values.fromLong(
-                isInStep.getAsBoolean() ? steps.get().hostAccess.getTimeMillis() : loadTimeMillis));
+                isInStep.getAsBoolean() ? steps.get().getTimeMillis() : loadTimeMillis));
     realm.defineFunction(
         natives,
         "random",
-        _ -> isInStep.getAsBoolean() ? getNextRandom(steps.get()) : loadRandom.nextDouble());
+        _ ->
+            isInStep.getAsBoolean()
+                ? steps.get().getSamples().getNextRandom()
+                : loadRandom.nextDouble());
     realm.defineFunction(
         natives,
         "getSixRandomBytes",
@@ -94,18 +96,10 @@ final class RuntimeFunctions {
 
   /** Returns 48 bits. Unlike those of {@code Math.random}, they do not follow from a seed. */
   private static long observeSecureBits(Step step) {
-    return step.hostAccess.observeNumber(
-        host ->
-            (step.release.isDeterministic() ? host.nextRandomSeed() : SECURE_RANDOM.nextLong())
-                >>> 16);
-  }
-
-  private static double getNextRandom(Step step) {
-    SplittableRandom random = step.continuation.random;
-    if (random == null) {
-      random = new SplittableRandom(step.hostAccess.observeNumber(ScriptHost::nextRandomSeed));
-      step.continuation.random = random;
-    }
-    return random.nextDouble();
+    return step.getSamples()
+        .observeSecureBits(
+            host ->
+                (step.release.isDeterministic() ? host.nextRandomSeed() : SECURE_RANDOM.nextLong())
+                    >>> 16);
   }
 }

@@ -7,6 +7,7 @@ import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.AbandonedStepError;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.Invocation;
+import dev.leasehold.script.ScriptHost;
 import dev.leasehold.script.graal.Execution;
 import dev.leasehold.script.graal.Promises;
 import dev.leasehold.script.graal.ScriptErrors;
@@ -15,6 +16,7 @@ import dev.leasehold.script.graal.StepTrace;
 import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.limits.HeapUsage;
 import dev.leasehold.script.replay.FirstRun;
+import dev.leasehold.script.replay.RunHistory;
 import dev.leasehold.script.replay.StepInput;
 import dev.leasehold.script.state.InvalidValueException;
 import dev.leasehold.script.state.StateTree;
@@ -34,6 +36,9 @@ import org.slf4j.LoggerFactory;
 final class Step implements StepTrace.Observer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Step.class);
   private static final int MAX_RESULT_BYTES = 16 << 20;
+
+  /** Each rerun reloads the object, which takes no other input meanwhile. */
+  private static final int MAX_RERUN_COUNT = 100;
 
   /** The bit of {@link #getFingerprint} that says whether the step was undone. */
   static final int UNDONE_BIT = 2;
@@ -86,6 +91,9 @@ final class Step implements StepTrace.Observer {
   /** Not null if each {@code finally} had ended when the step's state proved invalid. */
   private @Nullable List<FirstRun.Change> abortedCleanupChanges;
 
+  private @Nullable StepSamples samples;
+  private @Nullable Long timeMillis;
+
   Step(
       LoggedInstance instance,
       StateTree tree,
@@ -133,6 +141,10 @@ final class Step implements StepTrace.Observer {
       release.realm.cleanups.beginStep(continuation.cleanups, createTrace(), this);
       recorder = CleanupFilter.createIfNeeded(this, transaction);
       runWatched();
+      if (rerun != null && rerun.history().runCount() > MAX_RERUN_COUNT) {
+        rerun = null;
+        abort("Undoing the failed code of one turn took more than " + MAX_RERUN_COUNT + " reruns");
+      }
     } catch (Execution.StoppedError error) {
       limitExceeded = true;
       abort(error.getMessage());
@@ -193,6 +205,35 @@ final class Step implements StepTrace.Observer {
   }
 
   @Override
+  public long getRandomPosition() {
+    return samples == null ? 0 : samples.getRandomPosition();
+  }
+
+  @Override
+  public void skipRandomValues(long position) {
+    getSamples().skipRandomValues(position);
+  }
+
+  StepSamples getSamples() {
+    if (samples == null) {
+      samples = new StepSamples(this);
+    }
+    return samples;
+  }
+
+  /** Returns the time, which is constant during a step. */
+  long getTimeMillis() {
+    if (timeMillis == null) {
+      FirstRun firstRun = StepInput.findFirstRun(input);
+      timeMillis =
+          firstRun != null
+              ? firstRun.timeMillis()
+              : getSamples().observeSample(RunHistory.Source.TIME, ScriptHost::getWallTimeMillis);
+    }
+    return timeMillis;
+  }
+
+  @Override
   public void onSegment(boolean isLateCleanup) {
     if (recorder != null || (isLateCleanup && continuation.hasSuccessfulCall)) {
       getRecorder().setRecording(isLateCleanup);
@@ -246,7 +287,7 @@ final class Step implements StepTrace.Observer {
     }
     FirstRun firstRun = StepInput.findFirstRun(input);
     if (firstRun == null && continuation.hasSuccessfulCall) {
-      firstRun = new FirstRun(hostAccess.getTimeMillis(), 0, abortedCleanupChanges);
+      firstRun = new FirstRun(getTimeMillis(), 0, abortedCleanupChanges);
     }
     return new StepInput.Cancel(requireNonNull(failure), firstRun);
   }
@@ -565,6 +606,7 @@ final class Step implements StepTrace.Observer {
 
   void setState(Object state) {
     requireWritable("Assigning ctx.state");
+    continuation.views.countWrite();
     tree.setState(transaction, continuation.views.adoptValue(state));
   }
 

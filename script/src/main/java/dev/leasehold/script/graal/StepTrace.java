@@ -42,6 +42,14 @@ public final class StepTrace {
 
     /** {@code isLateCleanup} if the segment is in a cleanup that follows a change or unwinds. */
     default void onSegment(boolean isLateCleanup) {}
+
+    /** Identifies the next random value of the step. */
+    default long getRandomPosition() {
+      return 0;
+    }
+
+    /** Advances to {@code position}, a result of {@link #getRandomPosition} in an earlier run. */
+    default void skipRandomValues(long position) {}
   }
 
   final Observer observer;
@@ -57,6 +65,10 @@ public final class StepTrace {
 
   public StepTrace(Observer observer) {
     this.observer = observer;
+  }
+
+  public long getSegmentId() {
+    return current.id;
   }
 
   /** Returns whether an ended segment outside cleanups has made a change. */
@@ -143,9 +155,12 @@ public final class StepTrace {
         .toList();
   }
 
+  /** Omits unwinding segments: a rerun has nothing more to skip there, whatever the stamp says. */
   private List<Segment> listOrdinaryChanges() {
     endSegment(0);
-    return changedSegments.stream().filter(segment -> !segment.isCleanup).toList();
+    return changedSegments.stream()
+        .filter(segment -> !segment.isCleanup && !segment.isUnwinding)
+        .toList();
   }
 
   private static void addAncestors(@Nullable Segment first, Set<Segment> segments) {

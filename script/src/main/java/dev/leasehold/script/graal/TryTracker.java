@@ -15,14 +15,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TryTracker {
   /** {@code containsOthers} if another numbered block began before this one threw. */
-  public record FailedTry(int number, Object error, boolean containsOthers, Cleanup cleanup) {
+  public record FailedTry(
+      int number, Object error, boolean containsOthers, Cleanup cleanup, long randomPosition) {
     public boolean canRecover() {
       return cleanup.canRecover();
     }
   }
 
+  /** What a block does instead of running. See {@link StepTrace.Observer#skipRandomValues}. */
+  public record Skip(Object error, long randomPosition) {}
+
   private final List<FailedTry> failedTries = new ArrayList<>();
-  private Map<Integer, Object> errorsByNumber = Map.of();
+  private Map<Integer, Skip> skipsByNumber = Map.of();
   private int tryCount;
 
   /** Null outside a step. */
@@ -30,24 +34,25 @@ public final class TryTracker {
 
   void endStep() {
     changeStamps = null;
-    if (tryCount > 0 || !errorsByNumber.isEmpty()) {
+    if (tryCount > 0 || !skipsByNumber.isEmpty()) {
       tryCount = 0;
-      errorsByNumber = Map.of();
+      skipsByNumber = Map.of();
       failedTries.clear();
     }
   }
 
-  public void skipTries(Map<Integer, Object> errors) {
-    errorsByNumber = errors;
+  public void skipTries(Map<Integer, Skip> skips) {
+    skipsByNumber = skips;
   }
 
   /** Called inside the block, before its first statement. */
   public void beginTry(Cleanup cleanup, boolean alwaysThrows) {
     cleanup.alwaysThrows = alwaysThrows;
     if (changeStamps != null) {
-      Object error = errorsByNumber.get(++tryCount);
-      if (error != null) {
-        throw Values.createThrow(error);
+      Skip skip = skipsByNumber.get(++tryCount);
+      if (skip != null) {
+        changeStamps.skipRandomValues(skip.randomPosition);
+        throw Values.createThrow(skip.error);
       }
       cleanup.tryNumber = tryCount;
       cleanup.tryChangeStamp = changeStamps.getChangeStamp();
@@ -59,7 +64,12 @@ public final class TryTracker {
     if (cleanup.tryNumber != 0
         && cleanup.tryChangeStamp != requireNonNull(changeStamps).getChangeStamp()) {
       failedTries.add(
-          new FailedTry(cleanup.tryNumber, error, tryCount > cleanup.tryNumber, cleanup));
+          new FailedTry(
+              cleanup.tryNumber,
+              error,
+              tryCount > cleanup.tryNumber,
+              cleanup,
+              requireNonNull(changeStamps).getRandomPosition()));
     }
   }
 

@@ -86,6 +86,11 @@ public final class ViewTable {
     return stamp;
   }
 
+  /** Counts a write that passes no view in {@link #computeChangeStamp}. */
+  public void countWrite() {
+    writeCount++;
+  }
+
   /** Lists the changes that have not reached the nodes yet. */
   Map<WriteRecorder.Location, @Nullable Object> listKeyChanges() {
     applyPendingWrite();

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogEntryCodec {
   private static final Codec<Failure> FAILURE_CODEC = Codec.of(Failure.class);
+  private static final Codec<RunHistory> HISTORY_CODEC = Codec.of(RunHistory.class);
+  private static final Codec<StepInput.SkippedTry> SKIPPED_TRY_CODEC =
+      Codec.of(StepInput.SkippedTry.class);
   private static final HandlerKind[] HANDLER_KINDS = HandlerKind.values();
 
   private static final int CHANGE = 0;
@@ -38,9 +41,11 @@ public final class LogEntryCodec {
   private static final int REJECT = 2;
   private static final int PLAN = 3;
   private static final int COMMIT = 4;
-  private static final int RERUN = 5;
+  private static final int FORMAT_3_RERUN = 5;
   private static final int CANCEL = 6;
-  private static final int CONTINUED_RERUN = 7;
+  private static final int FORMAT_3_CONTINUED_RERUN = 7;
+  private static final int RERUN = 8;
+  private static final int CONTINUED_RERUN = 9;
 
   private static final int NUMERIC = 0;
   private static final int IDS = 1;
@@ -201,10 +206,10 @@ public final class LogEntryCodec {
     output.writeInt(rerun.skippedTries().size());
     for (var entry : rerun.skippedTries().entrySet()) {
       output.writeInt(entry.getKey());
-      output.writeString(entry.getValue().value());
-      FAILURE_CODEC.write(output, entry.getValue().failure());
+      SKIPPED_TRY_CODEC.write(output, entry.getValue());
     }
     writeFirstRun(output, rerun.firstRun());
+    HISTORY_CODEC.write(output, rerun.history());
   }
 
   private static void writeFirstRun(ByteWriter output, @Nullable FirstRun firstRun) {
@@ -241,9 +246,9 @@ public final class LogEntryCodec {
             : null);
   }
 
-  private static StepInput readRerun(ByteReader input, int type) {
+  private static StepInput readRerun(ByteReader input, boolean isContinued, boolean isFormat3) {
     StepInput.ContinuedError error =
-        type == RERUN ? null : new StepInput.ContinuedError(input.readInt(), input.readString());
+        isContinued ? new StepInput.ContinuedError(input.readInt(), input.readString()) : null;
     StepInput original = readSimpleInput(input, input.readByte());
     Failure failure = FAILURE_CODEC.read(input);
     List<Long> segmentIds = Stream.generate(input::readLong).limit(input.readLength()).toList();
@@ -254,17 +259,30 @@ public final class LogEntryCodec {
     Map<Integer, StepInput.SkippedTry> skippedTries = new TreeMap<>();
     for (int count = input.readLength(); count > 0; count--) {
       skippedTries.put(
-          input.readInt(), new StepInput.SkippedTry(input.readString(), FAILURE_CODEC.read(input)));
+          input.readInt(),
+          isFormat3
+              ? new StepInput.SkippedTry(input.readString(), FAILURE_CODEC.read(input), 0)
+              : SKIPPED_TRY_CODEC.read(input));
     }
     return new StepInput.Rerun(
-        original, failure, segmentIds, caughtValues, error, skippedTries, readFirstRun(input));
+        original,
+        failure,
+        segmentIds,
+        caughtValues,
+        error,
+        skippedTries,
+        readFirstRun(input),
+        isFormat3 ? RunHistory.EMPTY : HISTORY_CODEC.read(input));
   }
 
   private static StepInput readInput(ByteReader input) {
     int type = input.readByte();
-    return type == RERUN || type == CONTINUED_RERUN
-        ? readRerun(input, type)
-        : readSimpleInput(input, type);
+    return switch (type) {
+      case RERUN, CONTINUED_RERUN -> readRerun(input, type == CONTINUED_RERUN, false);
+      case FORMAT_3_RERUN, FORMAT_3_CONTINUED_RERUN ->
+          readRerun(input, type == FORMAT_3_CONTINUED_RERUN, true);
+      default -> readSimpleInput(input, type);
+    };
   }
 
   private static StepInput readSimpleInput(ByteReader input, int type) {

@@ -43,7 +43,8 @@ public sealed interface StepInput {
       Map<Integer, String> caughtValues,
       @Nullable ContinuedError continuedError,
       Map<Integer, SkippedTry> skippedTries,
-      @Nullable FirstRun firstRun)
+      @Nullable FirstRun firstRun,
+      RunHistory history)
       implements StepInput {}
 
   /**
@@ -53,8 +54,12 @@ public sealed interface StepInput {
    */
   record ContinuedError(int cleanupDepth, String value) {}
 
-  /** The error that a {@code try} block throws at its start, and the failure of its original. */
-  record SkippedTry(String value, Failure failure) {}
+  /**
+   * The error that a {@code try} block throws at its start, and the failure of its original.
+   *
+   * @param randomPosition follows the random values that the block had used
+   */
+  record SkippedTry(String value, Failure failure, long randomPosition) {}
 
   /** Returns the input of the step's first run. */
   static StepInput getOriginal(StepInput input) {

@@ -154,7 +154,8 @@ final class TestObject {
   /** Saves a step and, as a worker does, runs the steps that were deferred in its place. */
   private StepResult finishStep(StepResult firstResult) {
     StepResult result = saveStep(firstResult);
-    while (instance.findDeferredHandler() != 0) {
+    for (int count = 0; instance.findDeferredHandler() != 0; count++) {
+      assertThat(count).as("deferred steps of one input").isLessThan(120);
       reload();
       result = saveStep(instance.runDeferredStep(instance.findDeferredHandler(), host));
     }

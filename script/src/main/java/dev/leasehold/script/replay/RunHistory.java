@@ -1,0 +1,27 @@
+package dev.leasehold.script.replay;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the undone runs of a step have observed, so that its rerun takes the same path.
+ *
+ * @param samples in the order of their first use
+ * @param randomPositions by segment ID, the position of that segment's first random value
+ */
+public record RunHistory(int runCount, List<Sample> samples, Map<Long, Long> randomPositions) {
+  /** Also stands for the history that format 3 did not log. */
+  public static final RunHistory EMPTY = new RunHistory(0, List.of(), Map.of());
+
+  /** A source of values that can differ between two runs with the same input and state. */
+  public enum Source {
+    TIME,
+    RANDOM_SEED,
+    SECURE_BITS,
+    OBJECT_VERSION,
+    TICK_NUMBER,
+    ELAPSED_TIME
+  }
+
+  public record Sample(Source source, long value) {}
+}
