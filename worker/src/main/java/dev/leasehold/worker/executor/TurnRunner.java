@@ -234,15 +234,22 @@ final class TurnRunner {
   /** Returns why {@code request} is not allowed, or null. */
   private static @Nullable Failure checkRequest(Activation activation, ObjectRequest request) {
     if (request instanceof ObjectRequest.Invoke invoke) {
-      return invoke.isFromPlayer()
-          ? checkPlayerAccess(activation, invoke.method(), invoke.subject())
-          : null;
+      return invoke.isFromPlayer() ? checkPlayerCall(activation, invoke) : null;
     } else if (request instanceof ObjectRequest.InvokeForGateway invoke && invoke.isHook()) {
       return checkPlayerAccess(activation, TypeManifest.EVENTS, invoke.subject());
     }
     return request instanceof ObjectRequest.RetryDeadLetter retry
         ? SessionHooks.checkRetry(activation, retry.letter())
         : null;
+  }
+
+  /** The shard delivers any call to an absent object that another input might create. */
+  private static @Nullable Failure checkPlayerCall(
+      Activation activation, ObjectRequest.Invoke invoke) {
+    Failure failure = checkPlayerAccess(activation, invoke.method(), invoke.subject());
+    return failure != null || activation.exists() || activation.objectId.equals(invoke.subject())
+        ? failure
+        : RequestFailures.createMissingObject(activation);
   }
 
   /**
