@@ -36,7 +36,7 @@ public final class TestWorlds {
         new TypeManifest(
             "orc", List.of(), List.of(), 1, 0, true, Map.of("events", PlayerAccess.ANY), List.of());
     return new WorldView(
-        new WorldSettings(version, 1, false, List.of(), eventNumberOffset, 0, 0),
+        new WorldSettings(version, 1, false, List.of(), eventNumberOffset, 0, 0, null),
         new ReleaseManifest(List.of(type)));
   }
 }

@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 public enum TickStatus {
   ON_SCHEDULE,
 
-  /** Missed ticks are running. Pausing ticks now would skip the rest of them. */
+  /** Missed ticks are running. Pausing ticks now would postpone the rest of them. */
   CATCHING_UP,
 
   /** Ticks are missing and none is late. Only later intervals show whether they are lost. */
@@ -20,7 +20,7 @@ public enum TickStatus {
 
   private static final int MAX_CATCH_UP_INTERVAL_COUNT = 15;
 
-  /** 60 s, after which the runtime skips missed ticks. */
+  /** 60 s, after which missing ticks count as lost. */
   private static final int MAX_STALL_INTERVAL_COUNT = 30;
 
   /** Calls {@code observeInterval} until ticks are on schedule or the wait has timed out. */

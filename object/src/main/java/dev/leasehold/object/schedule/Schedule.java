@@ -2,12 +2,14 @@ package dev.leasehold.object.schedule;
 
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.shard.TickClock;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** An object's durable tick schedule and timers. Times are wall-clock milliseconds. */
@@ -18,7 +20,7 @@ public final class Schedule {
   /**
    * After a longer stop, the schedule restarts. An object that is late but still ticks catches up.
    */
-  private static final long MAX_STOP_MILLIS = 60_000;
+  private static final long MAX_STOP_MILLIS = 3_600_000;
 
   /** The limit of {@link #getTimerBytes}. A snapshot writes all timers in one record. */
   public static final int MAX_TIMER_BYTES = 32 << 20;
@@ -41,6 +43,16 @@ public final class Schedule {
   private long nextTickMillis;
   private long lastTickMillis;
   private long elapsedMillis;
+
+  /**
+   * 0 unless a failed tick or a pause has followed the latest tick; see {@link #getPacingMillis}.
+   */
+  private long lastAttemptMillis;
+
+  // The state of the TickClock under which nextTickMillis was planned.
+  private long clockOffsetMillis;
+  private int clockGeneration;
+
   private int probeCount;
   private long creatorTypes;
   private long timerBytes;
@@ -74,33 +86,64 @@ public final class Schedule {
     }
   }
 
-  /**
-   * Returns the time until the next tick may run, which is not positive if it is due. Restarts the
-   * schedule if there is none, the interval or the clock has changed, or the object was stopped.
-   */
-  public long planNextTick(String objectId, int typeIntervalMillis, long nowMillis) {
-    long delayMillis = nextTickMillis - nowMillis;
-    long stopMillis = nowMillis - Math.max(nextTickMillis, lastTickMillis);
-    if (intervalMillis != typeIntervalMillis
-        || stopMillis > MAX_STOP_MILLIS
-        || delayMillis > intervalMillis + MAX_CLOCK_SKEW_MILLIS) {
-      intervalMillis = typeIntervalMillis;
-      skipDueTicks(objectId, nowMillis);
+  /** Makes {@link #planNextTick} restart the schedule, so that no tick falls due until then. */
+  public void cancelPlannedTick() {
+    hasUnwrittenTicks |= intervalMillis != 0;
+    intervalMillis = 0;
+  }
+
+  /** Postpones the planned tick, which may be late, by the pauses since it was planned. */
+  public void followClock(TickClock clock, long nowMillis) {
+    long shiftMillis = clock.computeOffsetMillis(nowMillis) - clockOffsetMillis;
+    if (shiftMillis == 0 && clock.generation() == clockGeneration) {
+      return;
     }
-    // Late ticks run at twice the normal rate at most.
-    long earliestMillis =
-        lastTickMillis > nowMillis ? nowMillis : lastTickMillis + intervalMillis / 2;
-    return Math.max(nextTickMillis, earliestMillis) - nowMillis;
+    if (clock.generation() != clockGeneration) {
+      cancelPlannedTick();
+    }
+    nextTickMillis += shiftMillis;
+    lastAttemptMillis = getPacingMillis() + shiftMillis;
+    clockOffsetMillis += shiftMillis;
+    clockGeneration = clock.generation();
+    hasUnwrittenTicks = true;
   }
 
   /**
-   * Moves the planned tick to the object's first phase after {@code nowMillis}. Phases are spread
+   * Returns the time until the next tick may run, which is not positive if it is due. Restarts the
+   * schedule if there is none, the wall clock has gone back, or the object was stopped for long. A
+   * new interval applies from the first tick that has not run.
+   */
+  public long planNextTick(String objectId, int typeIntervalMillis, long nowMillis) {
+    long pacingMillis = getPacingMillis();
+    long delayMillis = nextTickMillis - nowMillis;
+    long stopMillis = nowMillis - Math.max(nextTickMillis, pacingMillis);
+    if (intervalMillis == 0
+        || stopMillis > MAX_STOP_MILLIS
+        || delayMillis > intervalMillis + MAX_CLOCK_SKEW_MILLIS) {
+      restartTicks(objectId, typeIntervalMillis, nowMillis);
+    } else if (intervalMillis != typeIntervalMillis) {
+      restartTicks(objectId, typeIntervalMillis, Math.min(nowMillis, nextTickMillis - 1));
+    }
+    // Late ticks run at twice the normal rate at most.
+    long earliestMillis = pacingMillis > nowMillis ? nowMillis : pacingMillis + intervalMillis / 2;
+    return Math.max(nextTickMillis, earliestMillis) - nowMillis;
+  }
+
+  /** Returns the time of the latest tick, even a failed one, plus the pauses since. */
+  private long getPacingMillis() {
+    return Math.max(lastTickMillis, lastAttemptMillis);
+  }
+
+  /**
+   * Moves the planned tick to the object's first phase after {@code startMillis}. Phases are spread
    * evenly, so that ticks cause no bursts.
    */
-  public void skipDueTicks(String objectId, long nowMillis) {
-    long phaseMillis = Math.floorMod(ObjectIds.computeHash(objectId), intervalMillis);
+  private void restartTicks(String objectId, int newIntervalMillis, long startMillis) {
+    intervalMillis = newIntervalMillis;
+    long phaseMillis =
+        clockOffsetMillis + Math.floorMod(ObjectIds.computeHash(objectId), intervalMillis);
     nextTickMillis =
-        nowMillis + intervalMillis - Math.floorMod(nowMillis - phaseMillis, intervalMillis);
+        startMillis + intervalMillis - Math.floorMod(startMillis - phaseMillis, intervalMillis);
     hasUnwrittenTicks = true;
   }
 
@@ -130,7 +173,15 @@ public final class Schedule {
     }
   }
 
+  /** Records that the planned tick failed at {@code nowMillis}. Later missed ticks stay due. */
+  public void failTick(long nowMillis) {
+    lastAttemptMillis = nowMillis;
+    nextTickMillis += intervalMillis;
+    hasUnwrittenTicks = true;
+  }
+
   private void advanceTick(long timeMillis) {
+    lastAttemptMillis = 0;
     elapsedMillis = computeElapsedMillis(timeMillis);
     lastTickMillis = timeMillis;
     nextTickMillis += intervalMillis;
@@ -153,6 +204,12 @@ public final class Schedule {
 
   public @Nullable ObjectTimer getEarliestTimer() {
     return timers == null ? null : timers.byDueTime().first();
+  }
+
+  public @Nullable ObjectTimer findEarliestTimer(Predicate<ObjectTimer> filter) {
+    return timers == null
+        ? null
+        : timers.byDueTime().stream().filter(filter).findFirst().orElse(null);
   }
 
   /** Lists the timers, earliest first. */
@@ -224,7 +281,14 @@ public final class Schedule {
       // It comes last and is absolute, so it corrects a CompleteTick that had another base.
       recordChange(
           new ScheduleChange.SetTicks(
-              isStopped, intervalMillis, nextTickMillis, lastTickMillis, elapsedMillis));
+              isStopped,
+              intervalMillis,
+              nextTickMillis,
+              lastTickMillis,
+              elapsedMillis,
+              lastAttemptMillis,
+              clockOffsetMillis,
+              clockGeneration));
       hasUnwrittenTicks = false;
     }
     if (unwrittenChanges != null) {
@@ -245,6 +309,9 @@ public final class Schedule {
         nextTickMillis = ticks.nextTickMillis();
         lastTickMillis = ticks.lastTickMillis();
         elapsedMillis = ticks.elapsedMillis();
+        lastAttemptMillis = ticks.lastAttemptMillis();
+        clockOffsetMillis = ticks.clockOffsetMillis();
+        clockGeneration = ticks.clockGeneration();
       }
       case ObjectTimer timer -> {
         removeFromIndex(timer.name());

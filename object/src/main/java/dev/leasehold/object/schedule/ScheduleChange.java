@@ -1,5 +1,6 @@
 package dev.leasehold.object.schedule;
 
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
 
@@ -19,7 +20,10 @@ public sealed interface ScheduleChange
       int intervalMillis,
       long nextTickMillis,
       long lastTickMillis,
-      long elapsedMillis)
+      long elapsedMillis,
+      @Added long lastAttemptMillis,
+      @Added long clockOffsetMillis,
+      @Added int clockGeneration)
       implements ScheduleChange {}
 
   /** The usual change, in 2 or 3 bytes: the planned tick ran {@code latenessMillis} late. */

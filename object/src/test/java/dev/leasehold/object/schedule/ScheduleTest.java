@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.shard.TickClock;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -49,11 +50,22 @@ class ScheduleTest {
   }
 
   @Test
+  void catchesUpAfterAStopOfAnHour() {
+    runNextTick();
+    long firstTickMillis = nowMillis;
+    nowMillis += 3_600_000;
+    for (int index = 0; index < 3_600; index++) {
+      runNextTick();
+    }
+    assertThat(nowMillis).isEqualTo(firstTickMillis + 3_600L * INTERVAL_MILLIS);
+  }
+
+  @Test
   void restartsFromNowAfterALongStop() {
     runNextTick();
-    nowMillis += 3_600_001;
+    nowMillis += 7_200_001;
     assertThat(IntStream.range(0, 3).mapToLong(_ -> runNextTick()))
-        .containsExactly(3_602_000L, 2_000L, 2_000L);
+        .containsExactly(7_202_000L, 2_000L, 2_000L);
   }
 
   @Test
@@ -111,7 +123,7 @@ class ScheduleTest {
 
   private void applyRandomChange(Random random) {
     String timerName = "timer-" + random.nextInt(4);
-    switch (random.nextInt(8)) {
+    switch (random.nextInt(10)) {
       case 0 -> schedule.setStopped(random.nextBoolean());
       case 1 ->
           schedule.setTimer(
@@ -119,6 +131,11 @@ class ScheduleTest {
       case 2 -> schedule.removeTimer(timerName);
       case 3 -> nowMillis += random.nextInt(-20_000, 100_000);
       case 4 -> schedule.setProbeCount(random.nextInt(3));
+      case 5 -> schedule.failTick(nowMillis + Math.max(0, planNextTick()));
+      case 6 -> {
+        schedule.followClock(new TickClock(random.nextInt(2), random.nextInt(9_000), 0), nowMillis);
+        planNextTick();
+      }
       default -> runNextTick();
     }
   }

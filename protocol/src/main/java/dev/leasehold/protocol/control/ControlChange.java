@@ -42,8 +42,13 @@ public sealed interface ControlChange {
     }
   }
 
+  /** The leader sets {@code timeMillis} before it logs this. It is 0 before format version 4. */
   @Tag(2)
-  record SetTicksPaused(boolean isPaused) implements ControlChange {}
+  record SetTicksPaused(boolean isPaused, @Added long timeMillis) implements ControlChange {
+    public SetTicksPaused(boolean isPaused) {
+      this(isPaused, 0);
+    }
+  }
 
   /** {@code method} has the form {@code type.method}. */
   @Tag(3)

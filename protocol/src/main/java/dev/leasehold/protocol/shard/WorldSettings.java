@@ -3,6 +3,7 @@ package dev.leasehold.protocol.shard;
 import dev.leasehold.protocol.FormatVersions;
 import dev.leasehold.protocol.codec.Added;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings that every turn depends on. The control group copies them into each shard's log.
@@ -15,6 +16,7 @@ import java.util.List;
  * @param activatedFormatVersion 0 until the cluster first changes its format; see {@link
  *     #getFormatVersion}
  * @param importId the {@linkplain #getRestoreId restore ID} of the latest import of an export, or 0
+ * @param changedTickClock null until the first pause or restore; see {@link #getTickClock}
  */
 public record WorldSettings(
     long version,
@@ -23,13 +25,46 @@ public record WorldSettings(
     List<String> disabledMethods,
     @Added long eventNumberOffset,
     @Added int activatedFormatVersion,
-    @Added long importId) {
+    @Added long importId,
+    @Added @Nullable TickClock changedTickClock) {
   public static final WorldSettings INITIAL = new WorldSettings(0, 0, false, List.of());
 
   /** Creates the settings of a world that was never restored and has the base format. */
   public WorldSettings(
       long version, int activeRelease, boolean ticksPaused, List<String> disabledMethods) {
-    this(version, activeRelease, ticksPaused, disabledMethods, 0, 0, 0);
+    this(version, activeRelease, ticksPaused, disabledMethods, 0, 0, 0, null);
+  }
+
+  public TickClock getTickClock() {
+    return changedTickClock == null ? TickClock.INITIAL : changedTickClock;
+  }
+
+  /** Returns the next version, with the given fields. The tick clock stays as it is. */
+  public WorldSettings createNextVersion(int release, boolean isPaused, List<String> methods) {
+    return createNextVersion(release, isPaused, methods, changedTickClock);
+  }
+
+  private WorldSettings createNextVersion(
+      int release, boolean isPaused, List<String> methods, @Nullable TickClock tickClock) {
+    return new WorldSettings(
+        version + 1,
+        release,
+        isPaused,
+        methods,
+        eventNumberOffset,
+        activatedFormatVersion,
+        importId,
+        tickClock);
+  }
+
+  /** Returns the next version, which pauses or resumes ticks at {@code nowMillis}. */
+  public WorldSettings withTicksPaused(boolean isPaused, long nowMillis) {
+    TickClock tickClock = changedTickClock;
+    if (isPaused != ticksPaused) {
+      tickClock =
+          isPaused ? getTickClock().beginPause(nowMillis) : getTickClock().endPause(nowMillis);
+    }
+    return createNextVersion(activeRelease, isPaused, disabledMethods, tickClock);
   }
 
   /**
@@ -47,7 +82,7 @@ public record WorldSettings(
   /**
    * Moves all event numbers above any that were issued after a backup that is restored at {@code
    * nowMillis}. No object emits an event per microsecond, and the Unix time in microseconds is a
-   * safe integer until the year 2255.
+   * safe integer until the year 2255. The ticks between the backup and the restore do not run.
    */
   public WorldSettings withRestoreTime(long nowMillis) {
     return new WorldSettings(
@@ -57,7 +92,8 @@ public record WorldSettings(
         disabledMethods,
         createRestoreId(nowMillis),
         activatedFormatVersion,
-        importId);
+        importId,
+        getTickClock().restartSchedules());
   }
 
   /** Returns the format version that every node supports. Nothing later may be sent or stored. */

@@ -146,7 +146,7 @@ final class ControlLeader implements Leader {
         monitor.recordHeartbeat(heartbeat, session);
         responder.accept(new ControlResponse.Done());
       }
-      case ControlRequest.Change change -> proposeChange(change, responder);
+      case ControlRequest.Change change -> proposeChange(addPauseTime(change), responder);
       case ControlRequest.GetConfiguration _ ->
           log.confirmLeadership(
               () ->
@@ -181,6 +181,19 @@ final class ControlLeader implements Leader {
     return release == null
         ? ControlStateMachine.describeMissingRelease(number)
         : new ControlResponse.ReleaseFound(release);
+  }
+
+  /** Dates a pause or resumption of ticks by the store's time, which the workers follow. */
+  private ControlRequest.Change addPauseTime(ControlRequest.Change request) {
+    if (!(request.change() instanceof ControlChange.SetTicksPaused change)) {
+      return request;
+    }
+    long majorityTimeMillis = log.getMajorityTimeMillis();
+    return new ControlRequest.Change(
+        request.changeId(),
+        new ControlChange.SetTicksPaused(
+            change.isPaused(),
+            majorityTimeMillis == 0 ? loop.getTimeMillis() : majorityTimeMillis));
   }
 
   private void proposeOwnChange(ControlChange change) {

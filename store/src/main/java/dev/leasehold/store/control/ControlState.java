@@ -160,9 +160,12 @@ final class ControlState {
     return DONE;
   }
 
-  ControlResponse setTicksPaused(boolean isPaused) {
+  ControlResponse setTicksPaused(boolean isPaused, long timeMillis) {
     WorldSettings settings = configuration.settings();
-    return replaceSettings(settings.activeRelease(), isPaused, settings.disabledMethods());
+    return timeMillis == 0
+        ? replaceSettings(settings.activeRelease(), isPaused, settings.disabledMethods())
+        : replaceConfiguration(
+            settings.withTicksPaused(isPaused, timeMillis), configuration.tokenKeys());
   }
 
   ControlResponse setMethodDisabled(String method, boolean isDisabled) {
@@ -211,11 +214,11 @@ final class ControlState {
   }
 
   void skipEventNumbers(long nowMillis) {
-    WorldSettings settings = configuration.settings();
-    replaceRuntimeSettings(
-        settings.withRestoreTime(nowMillis).eventNumberOffset(),
-        settings.activatedFormatVersion(),
-        settings.importId());
+    WorldSettings restored = configuration.settings().withRestoreTime(nowMillis);
+    replaceConfiguration(
+        restored.createNextVersion(
+            restored.activeRelease(), restored.ticksPaused(), restored.disabledMethods()),
+        configuration.tokenKeys());
   }
 
   ControlResponse recordImport(long timeMillis) {
@@ -245,22 +248,15 @@ final class ControlState {
             settings.disabledMethods(),
             eventNumberOffset,
             formatVersion,
-            importId),
+            importId,
+            settings.changedTickClock()),
         configuration.tokenKeys());
   }
 
   private ControlResponse replaceSettings(
       int activeRelease, boolean ticksPaused, List<String> disabledMethods) {
-    WorldSettings settings = configuration.settings();
     return replaceConfiguration(
-        new WorldSettings(
-            settings.version() + 1,
-            activeRelease,
-            ticksPaused,
-            disabledMethods,
-            settings.eventNumberOffset(),
-            settings.activatedFormatVersion(),
-            settings.importId()),
+        configuration.settings().createNextVersion(activeRelease, ticksPaused, disabledMethods),
         configuration.tokenKeys());
   }
 

@@ -117,7 +117,8 @@ public final class ControlStateMachine implements StateMachine {
                 previousNumber,
                 findRelease(state.getConfiguration().settings().activeRelease()));
       }
-      case ControlChange.SetTicksPaused(boolean isPaused) -> state.setTicksPaused(isPaused);
+      case ControlChange.SetTicksPaused(boolean isPaused, long timeMillis) ->
+          state.setTicksPaused(isPaused, timeMillis);
       case ControlChange.SetMethodDisabled(String method, boolean isDisabled) ->
           state.setMethodDisabled(method, isDisabled);
       case ControlChange.AddTokenKey(TokenKey key) -> state.addTokenKey(key);

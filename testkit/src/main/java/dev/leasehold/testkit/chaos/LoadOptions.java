@@ -7,7 +7,8 @@ import dev.leasehold.testkit.history.WorkloadOptions;
  *
  * @param usesShortTimeouts whether some operations time out after 1 s or are never retried, which
  *     leaves attempts in the system that race with their retries
- * @param checksTickSchedule false if the test pauses ticks or stops the world for over 60 s
+ * @param checksTickSchedule false if the test pauses ticks or stops the world for longer than it
+ *     waits for ticks to catch up
  */
 public record LoadOptions(
     long seed,

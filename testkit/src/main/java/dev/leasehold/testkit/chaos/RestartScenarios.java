@@ -55,15 +55,17 @@ final class RestartScenarios {
     run.finishAndCheck();
   }
 
-  /** After a stop of over 60 s, ticks resume at the normal rate and do not catch up. */
+  /** After a stop of over 60 s, every missed tick runs, at no more than twice the normal rate. */
   static void stopForOverAMinute(ScenarioRun run) throws Exception {
-    run.startLoad(run.createMixedOptions(/* usesShortTimeouts= */ true).withoutTickScheduleCheck());
+    run.startLoad(run.createMixedOptions(/* usesShortTimeouts= */ true));
+    long killMillis = System.currentTimeMillis();
     run.killAllNodes();
     Thread.sleep(61_000);
     long restartMillis = System.currentTimeMillis();
     run.restoreAllNodes();
     run.writeAllCounters();
-    Thread.sleep(4000);
+    // The catch-up takes as long as the outage. The final check then counts each counter's ticks.
+    Thread.sleep(System.currentTimeMillis() - killMillis);
     History history = run.finishAndCheck();
     for (String counter : run.listCounterIds()) {
       List<EffectLog.Entry> ticks =
@@ -75,7 +77,7 @@ final class RestartScenarios {
           "%s ran only %d ticks after the restart".formatted(counter, ticks.size()));
       long elapsedMillis = ticks.getLast().timeMillis() - ticks.getFirst().timeMillis();
       require(
-          ticks.size() <= elapsedMillis / TestWorld.getTickIntervalMillis(counter) + 3,
+          ticks.size() <= 2 * elapsedMillis / TestWorld.getTickIntervalMillis(counter) + 3,
           "%s ran %d ticks in %d ms after the restart"
               .formatted(counter, ticks.size(), elapsedMillis));
     }

@@ -28,7 +28,7 @@ public sealed interface HistoryEvent {
    * The first event: the conditions that the run declared before it began.
    *
    * @param checksTickSchedule whether tick counts must match elapsed time; false if clocks jump or
-   *     the world stops for over 60 s
+   *     the run does not wait for ticks to catch up
    */
   record Header(
       int formatVersion,

@@ -6,7 +6,6 @@ import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
-import dev.leasehold.protocol.shard.WorldSettings;
 import dev.leasehold.testkit.simulation.SimulatedCluster;
 import dev.leasehold.testkit.simulation.SimulatedGateway;
 import dev.leasehold.testkit.simulation.VirtualClock;
@@ -38,9 +37,10 @@ final class WorldClock {
   CompletableFuture<?> advanceTime(long durationMillis, boolean skipsTicks) {
     long endMillis = clock.getTimeMillis() + durationMillis + SETTLE_MILLIS;
     return skipsTicks
-        ? setTicksPaused(true)
+        ? cluster
+            .setTicksPaused(true)
             .thenCompose(_ -> advanceTo(endMillis))
-            .thenCompose(_ -> setTicksPaused(false))
+            .thenCompose(_ -> cluster.setTicksPaused(false))
         : advanceTo(endMillis);
   }
 
@@ -162,17 +162,5 @@ final class WorldClock {
       return 0;
     }
     return header.wakeTimeMillis() == 0 ? Long.MAX_VALUE : header.wakeTimeMillis();
-  }
-
-  private CompletableFuture<Boolean> setTicksPaused(boolean isPaused) {
-    WorldSettings settings = cluster.getSettings();
-    return cluster
-        .changeSettings(
-            new WorldSettings(
-                settings.version() + 1,
-                settings.activeRelease(),
-                isPaused,
-                settings.disabledMethods()))
-        .thenApply(_ -> true);
   }
 }

@@ -238,11 +238,13 @@ public final class SimulatedCluster {
 
   public CompletableFuture<?> deployNextRelease() {
     return changeSettings(
-        new WorldSettings(
-            settings.version() + 1,
-            settings.activeRelease() + 1,
-            settings.ticksPaused(),
-            settings.disabledMethods()));
+        settings.createNextVersion(
+            settings.activeRelease() + 1, settings.ticksPaused(), settings.disabledMethods()));
+  }
+
+  public CompletableFuture<?> setTicksPaused(boolean isPaused) {
+    long storeTimeMillis = getProcess(storeNames.getFirst()).getTimeMillis();
+    return changeSettings(settings.withTicksPaused(isPaused, storeTimeMillis));
   }
 
   /**

@@ -95,11 +95,11 @@ abstract class ExecutorTestBase {
   }
 
   void changeSettings(boolean ticksPaused, List<String> disabledMethods) {
+    cluster.setTicksPaused(ticksPaused);
     WorldSettings current = cluster.getSettings();
     cluster.waitFor(
         cluster.changeSettings(
-            new WorldSettings(
-                current.version() + 1, current.activeRelease(), ticksPaused, disabledMethods)));
+            current.createNextVersion(current.activeRelease(), ticksPaused, disabledMethods)));
   }
 
   private static Map<String, String> readSources(int release) {

@@ -40,13 +40,13 @@ class TicksAndTimersTest extends ExecutorTestBase {
     List<String> ids = IntStream.range(0, 200).mapToObj(index -> "actor/" + index).toList();
     ids.stream().map(id -> submitCall(id, "startTicks", "{}")).toList().forEach(this::awaitResult);
     cluster.runFor(Duration.ofSeconds(3));
-    restartWorkers(Duration.ofSeconds(90));
+    restartWorkers(Duration.ofSeconds(3_630));
     cluster.runFor(Duration.ofSeconds(7));
     Map<Long, Integer> firstTickCounts = new HashMap<>();
     for (String id : ids) {
       List<Long> elapsed = getTickValues(id, "elapsedMs");
       int resumedIndex = elapsed.indexOf(Collections.max(elapsed));
-      assertThat(elapsed.get(resumedIndex)).isBetween(90_000L, 95_000L);
+      assertThat(elapsed.get(resumedIndex)).isBetween(3_630_000L, 3_635_000L);
       assertThat(elapsed.subList(resumedIndex + 1, elapsed.size()))
           .isNotEmpty()
           .allMatch(value -> Math.abs(value - 2_000) < 5);

@@ -3,6 +3,8 @@ package dev.leasehold.testkit.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.release.Release;
+import dev.leasehold.script.ScriptEngine;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,15 @@ abstract class ScriptedClusterTestBase {
 
   CompletableFuture<ObjectReply> submitCall(String objectId, String method, String arguments) {
     return cluster.submitCall(objectId, method, arguments.replace('\'', '"'));
+  }
+
+  final void deployScript(String script) {
+    deploySources(Map.of("scripts/box.js", script));
+  }
+
+  final void deploySources(Map<String, String> sources) {
+    world.addRelease(number -> new Release(number, sources, ScriptEngine.validate(sources)));
+    cluster.waitFor(cluster.deployNextRelease());
   }
 
   SimulatedThread getExecutorThread() {

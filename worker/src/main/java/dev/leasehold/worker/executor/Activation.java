@@ -12,6 +12,7 @@ import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.ScriptInstance;
+import dev.leasehold.script.SuspendedHandler;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +108,9 @@ final class Activation extends SchedulerEntry {
   /** True from the binding of a type with {@code onConnect} until every session has begun. */
   private boolean mayHavePendingSession;
 
-  private boolean isTickSuspended;
+  /** The handler of a tick that has neither returned nor thrown, or 0. */
+  private long suspendedTickId;
+
   private long tickNotBeforeNanos;
   private @Nullable ChainRoot exchangeRoot;
   private boolean isAwaitingShard;
@@ -156,10 +159,11 @@ final class Activation extends SchedulerEntry {
   void completeLoad(ObjectLog loadedLog) {
     checkState(log == null && !isDiscarded, "load");
     log = loadedLog;
-    isTickSuspended =
-        hasSuspendedHandlers()
-            && getScript().listHandlers().stream()
-                .anyMatch(handler -> handler.invocation().kind() == HandlerKind.TICK);
+    for (SuspendedHandler handler : getScript().listHandlers()) {
+      if (handler.invocation().kind() == HandlerKind.TICK && !handler.hasReplied()) {
+        suspendTick(handler.id());
+      }
+    }
   }
 
   /**
@@ -444,9 +448,24 @@ final class Activation extends SchedulerEntry {
     }
   }
 
-  /** Records whether the tick handler is suspended after one of its steps. */
-  void endTickStep(boolean isSuspended) {
-    isTickSuspended = isSuspended;
+  /** See {@link Schedule#planNextTick}. Requires a type with a tick function. */
+  long planNextTick(long nowMillis) {
+    Schedule schedule = getSchedule();
+    schedule.followClock(registration.getSettings().getTickClock(), nowMillis);
+    return schedule.planNextTick(
+        objectId, requireNonNull(type).manifest.tickIntervalMillis(), nowMillis);
+  }
+
+  /** Holds back further ticks until {@link #endTick} of {@code handlerId}. */
+  void suspendTick(long handlerId) {
+    suspendedTickId = handlerId;
+  }
+
+  /** Records that a tick has returned or thrown. Its unawaited operations delay no other tick. */
+  void endTick(long handlerId) {
+    if (suspendedTickId == handlerId) {
+      suspendedTickId = 0;
+    }
   }
 
   /** Records that the first step of a tick has succeeded, and returns the tick's number. */
@@ -455,7 +474,7 @@ final class Activation extends SchedulerEntry {
   }
 
   boolean hasSuspendedTick() {
-    return isTickSuspended && hasSuspendedHandlers();
+    return suspendedTickId != 0 && hasSuspendedHandlers();
   }
 
   /** Keeps ticks and timers from running before {@code timeNanos}. They catch up afterwards. */

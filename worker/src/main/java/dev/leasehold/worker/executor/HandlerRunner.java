@@ -483,8 +483,9 @@ final class HandlerRunner {
     if (result.unhandledFailure() != null) {
       reportUnhandledFailure(handler, result.unhandledFailure());
     }
-    if (handler.replyAddress() instanceof ReplyAddress.Tick) {
-      activation.endTickStep(!result.finished());
+    if (handler.replyAddress() instanceof ReplyAddress.Tick
+        && (result.hasReply() || result.finished())) {
+      activation.endTick(result.handlerId());
     }
     // After a failover, a client's query starts again instead of being replayed.
     if (context.limits().reloadsAtEveryAwait()

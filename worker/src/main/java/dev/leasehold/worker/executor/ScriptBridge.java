@@ -102,10 +102,7 @@ final class ScriptBridge implements ScriptHost {
     Activation activation = turn.getActivation();
     TypeBinding type = activation.getType();
     if (activation.isTicking() && type != null && type.hasTick() && !isFirstStepOfTick) {
-      activation
-          .getSchedule()
-          .planNextTick(
-              activation.objectId, type.manifest.tickIntervalMillis(), getWallTimeMillis());
+      activation.planNextTick(getWallTimeMillis());
     }
   }
 

@@ -602,9 +602,7 @@ final class TurnRunner {
     if (sleepDelayMillis == delayMillis) {
       endSleep(activation, requireNonNull(activation.getLog().findEarliestSleep()));
     } else if (timerDelayMillis < tickDelayMillis) {
-      runTimer(activation, requireNonNull(activation.getSchedule().getEarliestTimer()));
-    } else if (activation.registration.getSettings().ticksPaused()) {
-      activation.getSchedule().skipDueTicks(activation.objectId, clock.getWallTimeMillis());
+      runTimer(activation, requireNonNull(findNextTimer(activation)));
     } else {
       runTick(activation);
     }
@@ -613,20 +611,19 @@ final class TurnRunner {
 
   private long getTickDelayMillis(Activation activation) {
     TypeBinding type = activation.getType();
+    if (type == null || !type.hasTick()) {
+      activation.getSchedule().cancelPlannedTick();
+      return TimerWheel.NEVER;
+    }
     MigrationWait wait = activation.getMigrationWait();
     if (!activation.isTicking()
-        || type == null
-        || !type.hasTick()
+        || activation.registration.getSettings().ticksPaused()
         || !mayRunSchedule(activation)
         || activation.hasSuspendedTick()
         || (wait != null && wait.holdsTick(type.tick))) {
       return TimerWheel.NEVER;
     }
-    long delayMillis =
-        activation
-            .getSchedule()
-            .planNextTick(
-                activation.objectId, type.manifest.tickIntervalMillis(), clock.getWallTimeMillis());
+    long delayMillis = activation.planNextTick(clock.getWallTimeMillis());
     long nowNanos = clock.getNanoTime();
     long pauseNanos =
         Math.max(
@@ -642,20 +639,27 @@ final class TurnRunner {
   }
 
   private long getTimerDelayMillis(Activation activation) {
-    ObjectTimer timer = activation.getSchedule().getEarliestTimer();
+    ObjectTimer timer = findNextTimer(activation);
     // A world that is imported while ticks are paused stays as the file describes it.
     boolean isPaused =
         activation.isFreshImport() && activation.registration.getSettings().ticksPaused();
-    MigrationWait wait = activation.getMigrationWait();
-    if (timer == null
-        || isPaused
-        || (wait != null && wait.holdsMethod(timer.method()))
-        || !mayRunSchedule(activation)) {
+    if (timer == null || isPaused || !mayRunSchedule(activation)) {
       return TimerWheel.NEVER;
     }
     return applyPause(
         timer.dueTimeMillis() - clock.getWallTimeMillis(),
         activation.getTickNotBeforeNanos() - clock.getNanoTime());
+  }
+
+  /** Returns the earliest timer, apart from due ones that a waiting migration holds back. */
+  private @Nullable ObjectTimer findNextTimer(Activation activation) {
+    Schedule schedule = activation.getSchedule();
+    MigrationWait wait = activation.getMigrationWait();
+    long nowMillis = clock.getWallTimeMillis();
+    return wait == null
+        ? schedule.getEarliestTimer()
+        : schedule.findEarliestTimer(
+            timer -> timer.dueTimeMillis() > nowMillis || !wait.holdsMethod(timer.method()));
   }
 
   private boolean mayRunSchedule(Activation activation) {
@@ -675,15 +679,23 @@ final class TurnRunner {
             requireNonNull(activation.getType()).tick,
             HandlerRunner.NO_ARGUMENTS,
             ReplyAddress.TICK);
+    if (!result.hasReply()) {
+      activation.suspendTick(result.handlerId());
+    }
     if (result.failure() == null) {
       turn.consumeInput(new TurnInput.Tick(activation.advanceTickNumber()));
       schedule.completeTick(nowMillis);
       metrics.ticks.increment();
       metrics.tickLateness.record(latenessMillis, TimeUnit.MILLISECONDS);
+      turn.finish();
     } else {
-      schedule.skipDueTicks(activation.objectId, nowMillis);
+      schedule.failTick(nowMillis);
+      turn.finish();
+      if (!turn.group.hasRecord()) {
+        // The next owner would otherwise take the failed tick for a missed one.
+        turn.writeRecord(activation, 0);
+      }
     }
-    turn.finish();
   }
 
   private void runTimer(Activation activation, ObjectTimer timer) {
