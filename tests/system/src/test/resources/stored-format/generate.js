@@ -13,6 +13,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 const releases = [
   { name: "0.1.0", shardCount: 6, checkpointPhase: "checkpoint", logPhase: "tail" },
   { name: "0.2.0", shardCount: 3, checkpointPhase: "snapshot", logPhase: "log" },
+  { name: "0.3.0", shardCount: 2, checkpointPhase: "base", logPhase: "delta" },
 ];
 const formatVersion = releases.findIndex(({ name }) => name === process.argv[2]) + 1;
 assert(formatVersion > 0, "usage: node generate.js RELEASE");
@@ -86,10 +87,10 @@ async function writeOpenWork(phase) {
   const calls = sources.flatMap((source) =>
     JSON.parse(readFileSync(join(source, "suspended-calls.json"), "utf8").replaceAll("PHASE", phase)),
   );
-  calls.push({ object: `${prefix}-counter`, method: "readGate", args: {} });
+  calls.push({ object: `${prefix}-counter`, method: "readGate", args: {}, statuses: [503, 504] });
   const supportedCalls = calls.filter(({ onlyRelease = releaseName }) => onlyRelease === releaseName);
   await Promise.all(
-    supportedCalls.map((call) => callObject(call.object, call.method, call.args, call.statuses ?? [503, 504])),
+    supportedCalls.map((call) => callObject(call.object, call.method, call.args, call.statuses ?? [504])),
   );
   if (formatVersion >= 2) await answerRequest(phase, { gems: 3 });
   if (phase === checkpointPhase) runCommand("deploy", world);

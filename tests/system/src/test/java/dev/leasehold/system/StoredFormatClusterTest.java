@@ -55,7 +55,8 @@ final class StoredFormatClusterTest {
   /** In a data directory, one phase is in the checkpoints and one only in the Raft logs. */
   enum Release {
     V0_1_0("0.1.0", 6, "checkpoint", "tail"),
-    V0_2_0("0.2.0", 3, "snapshot", "log");
+    V0_2_0("0.2.0", 3, "snapshot", "log"),
+    V0_3_0("0.3.0", 2, "base", "delta");
 
     final String version;
     final int shardCount;
@@ -186,6 +187,7 @@ final class StoredFormatClusterTest {
       }
       verifySettledState(cluster, phases);
       verifyFeedEntries(client, Release.V0_2_0.checkpointPhase);
+      verifyFeedEntries(client, Release.V0_3_0.checkpointPhase);
       repairAmbiguousState(cluster);
     }
     verifyQuarantineOfImportedAmbiguousState();
@@ -284,6 +286,9 @@ final class StoredFormatClusterTest {
       verifyCallOutcomes(client, release.readSuspendedCalls(phase));
       verifyFinishedHandlers(client, phase);
     }
+    if (release.getIncludedReleases().contains(Release.V0_3_0)) {
+      discardWithheldCleanups(cluster, release.getPhases());
+    }
     verifySettledState(cluster, release.getPhases());
     if (release.getIncludedReleases().contains(Release.V0_2_0)) {
       for (String phase : release.getPhases()) {
@@ -295,6 +300,23 @@ final class StoredFormatClusterTest {
           .filteredOn(data -> data.path("kind").asText().equals("mint"))
           .map(data -> data.path("amount").asInt())
           .containsExactly(100, 100, 7);
+    }
+  }
+
+  private static void discardWithheldCleanups(LocalCluster cluster, List<String> phases)
+      throws Exception {
+    List<JsonNode> letters =
+        runCommand(cluster, "dead-letters", "list").requireJson().findParents("id");
+    for (String phase : phases) {
+      List<JsonNode> withheld =
+          letters.stream()
+              .filter(letter -> letter.toString().contains("buyer/" + phase + "-filtered"))
+              .toList();
+      assertThat(withheld).as(phase).isNotEmpty();
+      for (JsonNode letter : withheld) {
+        assertThat(letter.toString()).contains("ambiguous_cleanup");
+        runCommand(cluster, "dead-letters", "discard", letter.path("id").asText()).requireSuccess();
+      }
     }
   }
 
@@ -337,10 +359,10 @@ final class StoredFormatClusterTest {
       } else {
         assertThatThrownBy(retry::call).hasMessageContaining(call.path("reason").asText());
       }
-      for (var expected : call.path("state").properties()) {
-        assertThat(client.inspect(objectId).path("state").path(expected.getKey()))
-            .as("%s of %s", expected.getKey(), objectId)
-            .isEqualTo(expected.getValue());
+      if (call.has("state")) {
+        assertThat(client.inspect(objectId).path("state"))
+            .as(objectId)
+            .isEqualTo(call.path("state"));
       }
     }
   }
