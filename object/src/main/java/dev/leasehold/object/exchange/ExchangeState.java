@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -50,10 +51,10 @@ final class ExchangeState {
   private final Map<Long, Set<Long>> sequencesByHandler = new HashMap<>(2);
 
   /**
-   * By new object, the sequence of the creation that has not sent its {@link
+   * By new object, the sequences of the creations that have not sent their {@link
    * ExchangeMessage.Create} yet.
    */
-  private final Map<String, Long> unsentCreations = new HashMap<>(2);
+  private final Map<String, NavigableSet<Long>> unsentCreations = new HashMap<>(2);
 
   private final Map<ExchangeId, List<ExchangeMessage.Reserve>> reservations =
       new LinkedHashMap<>(2);
@@ -153,8 +154,14 @@ final class ExchangeState {
     return !unsentCreations.isEmpty();
   }
 
+  /** Returns the sequence of the latest unsent creation of {@code newObjectId}. */
   @Nullable Long findUnsentCreation(String newObjectId) {
-    return unsentCreations.get(newObjectId);
+    return findUnsentCreationBefore(newObjectId, Long.MAX_VALUE);
+  }
+
+  @Nullable Long findUnsentCreationBefore(String newObjectId, long sequence) {
+    NavigableSet<Long> sequences = unsentCreations.get(newObjectId);
+    return sequences == null ? null : sequences.lower(sequence);
   }
 
   Collection<AddHook> getPendingHooks() {
@@ -299,8 +306,11 @@ final class ExchangeState {
         Exchange exchange = getExchange(sequence);
         exchange.phase = phase;
         exchange.pendingReplyCount = pendingReplyCount;
+        // A snapshot restates only the current phase, so it may skip CREATING.
+        if (exchange.isDecided()) {
+          removeUnsentCreation(exchange);
+        }
         if (phase == Exchange.Phase.CREATING) {
-          unsentCreations.remove(exchange.getCreatedId(), sequence);
           exchange.deferredMessages.clear();
         }
       }
@@ -346,22 +356,30 @@ final class ExchangeState {
     if (previousAttempt != null) {
       exchange.deferredMessages.addAll(previousAttempt.deferredMessages);
     } else if (exchange.request.kind() == Exchange.Kind.CREATE) {
-      unsentCreations.putIfAbsent(exchange.getCreatedId(), exchange.getSequence());
+      unsentCreations
+          .computeIfAbsent(exchange.getCreatedId(), _ -> new TreeSet<>())
+          .add(exchange.getSequence());
     }
   }
 
   private void endExchange(long sequence) {
     Exchange exchange = exchanges.remove(sequence);
     if (exchange != null) {
-      if (exchange.request.kind() == Exchange.Kind.CREATE) {
-        unsentCreations.remove(exchange.getCreatedId(), sequence);
-      }
-      sequencesByHandler.computeIfPresent(
-          exchange.request.operation().handlerId(),
-          (_, sequences) -> {
-            sequences.remove(sequence);
-            return sequences.isEmpty() ? null : sequences;
-          });
+      removeUnsentCreation(exchange);
+      removeSequence(sequencesByHandler, exchange.request.operation().handlerId(), sequence);
+    }
+  }
+
+  private void removeUnsentCreation(Exchange exchange) {
+    if (exchange.request.kind() == Exchange.Kind.CREATE) {
+      removeSequence(unsentCreations, exchange.getCreatedId(), exchange.getSequence());
+    }
+  }
+
+  private static <K> void removeSequence(Map<K, ? extends Set<Long>> index, K key, long sequence) {
+    Set<Long> sequences = index.get(key);
+    if (sequences != null && sequences.remove(sequence) && sequences.isEmpty()) {
+      index.remove(key);
     }
   }
 

@@ -455,9 +455,19 @@ final class Initiator {
     state.recordChange(new EndExchange(exchange.getSequence()));
   }
 
+  /**
+   * A message waits for the latest creation that precedes it. If an earlier one is still unsent, the
+   * message then joins the end of that one's list, which keeps their order.
+   */
   private void sendDeferredMessages(Exchange exchange) {
     for (byte[] payload : exchange.deferredMessages) {
-      host.sendDeferredMessage(exchange.getCreatedId(), payload);
+      String target = exchange.getCreatedId();
+      Long earlierSequence = state.findUnsentCreationBefore(target, exchange.getSequence());
+      if (earlierSequence == null) {
+        host.sendDeferredMessage(target, payload);
+      } else {
+        state.recordChange(new ExchangeChange.DeferMessage(earlierSequence, payload));
+      }
     }
   }
 
@@ -509,6 +519,8 @@ final class Initiator {
       state.recordChange(new SetPhase(exchange.getSequence(), Phase.SETTLING, pendingCount));
       return;
     }
+    // Only a log of version 0.3.0 or earlier can have deferred messages in this phase.
+    sendDeferredMessages(exchange);
     state.recordChange(new EndExchange(exchange.getSequence()));
     String resultJson =
         switch (exchange.request.kind()) {

@@ -277,8 +277,11 @@ public final class AssetLedger implements LedgerView {
   /** Undoes the changes made since {@code savepoint}. */
   public void rollBack(int savepoint) {
     while (unwrittenChanges != null && unwrittenChanges.size() > savepoint) {
-      applyChange(
-          requireNonNull(unwrittenChanges.removeLast().inverse(), "The change has no inverse"));
+      UnwrittenChange undone = unwrittenChanges.removeLast();
+      applyChange(requireNonNull(undone.inverse(), "The change has no inverse"));
+      if (undone.change() instanceof PutItem entry) {
+        lastSequence = entry.sequence() - 1;
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package dev.leasehold.object.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.object.FieldValues;
 import dev.leasehold.object.audit.AssetAudit;
 import dev.leasehold.object.audit.AuditReport;
 import dev.leasehold.object.inventory.AssetLedger;
@@ -47,6 +48,10 @@ final class TestWorld {
     final String id;
     final Map<Hook, Predicate<String>> hooks = new EnumMap<>(Hook.class);
     final List<byte[]> log = new ArrayList<>();
+
+    /** The creations and the messages of {@link #sendMessage} that have left this object. */
+    final List<String> sentMessages = new ArrayList<>();
+
     ExchangeAgent agent;
     boolean exists;
     boolean isDestroyed;
@@ -87,10 +92,19 @@ final class TestWorld {
       }
       if (random.nextInt(5) == 0) {
         List<Object> expected = describeLedger();
+        Object expectedFields = copyFields();
         agent = loadAgent();
+        assertThat(copyFields()).isEqualTo(expectedFields);
         snapshotStartIndex = null;
         assertThat(describeLedger()).isEqualTo(expected);
       }
+    }
+
+    /** Requires that all changes are written. */
+    private Object copyFields() {
+      // This discards an idle state. Any other one includes the agent's ledger and sequence.
+      agent.writeChanges(new ByteWriter());
+      return FieldValues.copyValue(agent.getState() == null ? agent : agent.getState());
     }
 
     private List<Object> describeLedger() {
@@ -137,6 +151,9 @@ final class TestWorld {
     @Override
     public void sendStep(String target, byte[] step) {
       messageCount++;
+      if (ExchangeMessage.CODEC.decode(step) instanceof ExchangeMessage.Create(_, var holder, _)) {
+        sentMessages.add("create in " + holder);
+      }
       channels.computeIfAbsent(new Channel(id, target), _ -> new ArrayDeque<>()).add(step);
     }
 
@@ -170,7 +187,17 @@ final class TestWorld {
 
     @Override
     public void sendDeferredMessage(String target, byte[] payload) {
-      throw new UnsupportedOperationException("This world has no calls or sends");
+      sentMessages.add("message " + payload[0]);
+    }
+
+    /** Sends a message that is only listed in {@link #sentMessages}. */
+    void sendMessage(String target, int number) {
+      ByteWriter payload = new ByteWriter();
+      payload.writeByte(number);
+      if (!agent.deferUntilCreated(List.of(target), payload).isEmpty()) {
+        sendDeferredMessage(target, payload.toByteArray());
+      }
+      writeRecord();
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.leasehold.object.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.object.FieldValues;
 import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.object.schedule.ObjectTimer;
 import dev.leasehold.object.schedule.Schedule;
@@ -115,6 +116,10 @@ class ObjectLogTest {
     AssetLedger ledger = log.getExchanges().getLedger();
     return List.of(
         log.getVersion(),
+        log.getContentVersion(),
+        log.getLogBytes(),
+        FieldValues.copyValue(schedule),
+        FieldValues.copyValue(log.getExchanges()),
         schedule.listTimers().stream()
             .map(timer -> timer.name() + "@" + timer.dueTimeMillis())
             .toList(),
