@@ -456,8 +456,8 @@ final class Initiator {
   }
 
   /**
-   * A message waits for the latest creation that precedes it. If an earlier one is still unsent, the
-   * message then joins the end of that one's list, which keeps their order.
+   * A message waits for the latest creation that precedes it. If an earlier one is still unsent,
+   * the message then joins the end of that one's list, which keeps their order.
    */
   private void sendDeferredMessages(Exchange exchange) {
     for (byte[] payload : exchange.deferredMessages) {

@@ -43,7 +43,7 @@ final class HandlerReplay {
     Step step =
         new Step(instance, tree, handler, entry.input(), new HostAccess(entry.observations()));
     step.wasUndoneWhenLogged = (entry.fingerprint() & Step.UNDONE_BIT) != 0;
-    step.run();
+    tree.replayStep(entry.changes(), step::run);
     if (!step.isHandlerFinished()
         && !step.hostAccess.hasChecksumMismatch()
         && step.getFingerprint() == entry.fingerprint()

@@ -151,6 +151,10 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     if (savedLog != null && getHandlerCount() > 0) {
       tree = HandlerReplay.replayLog(this, savedLog, host);
       savedLog = null;
+      if (snapshot != null) {
+        // It began on the tree that the replayed one replaces.
+        tree.beginGeneration();
+      }
     }
   }
 

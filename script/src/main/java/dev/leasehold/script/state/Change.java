@@ -15,6 +15,9 @@ abstract class Change {
   @Nullable List<Node> addedChildren;
   long sizeDifference;
 
+  /** Whether the delta has the node's final contents, and so lacks its removed children. */
+  boolean isWrittenInFull;
+
   abstract Node getNode();
 
   abstract void undo();

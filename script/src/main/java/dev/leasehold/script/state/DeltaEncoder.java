@@ -1,7 +1,11 @@
 package dev.leasehold.script.state;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import dev.leasehold.protocol.codec.ByteWriter;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -9,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  * Encodes a transaction, before the {@link Linker} changes any parent pointer.
  *
  * <p>A delta is a sequence of {@code nodeId, operations, END} and of {@code 0, value}. It refers by
- * ID only to nodes that were attached when the transaction began. Any other node is written in
- * full, because the reader may have started from a snapshot that lacks it. The bytes depend only on
- * the logical state and on what the script did, so replay can compare them.
+ * ID to the nodes that were attached when the latest snapshot began, or were written since. Any
+ * other node is written in full, because the reader may have started from that snapshot. A replay
+ * takes this choice from the logged delta. The bytes otherwise depend only on the logical state and
+ * on what the script did, so replay can compare them.
  */
 final class DeltaEncoder extends ValueEncoder {
   /**
@@ -26,7 +31,8 @@ final class DeltaEncoder extends ValueEncoder {
   private final Linker linker;
   private final UnaryOperator<Object> importer;
   private final long firstNewId;
-  private @Nullable LongOpenHashSet rewrittenIds;
+  private final byte @Nullable [] loggedDelta;
+  private @Nullable Long2ObjectMap<Node> rewrittenNodes;
   private int depth;
 
   DeltaEncoder(StateTree tree, Linker linker, UnaryOperator<Object> importer) {
@@ -35,6 +41,7 @@ final class DeltaEncoder extends ValueEncoder {
     this.linker = linker;
     this.importer = importer;
     this.firstNewId = tree.nextNodeId;
+    this.loggedDelta = tree.replayedDelta;
   }
 
   static boolean hasNumberingMarker(byte[] delta) {
@@ -47,7 +54,7 @@ final class DeltaEncoder extends ValueEncoder {
   }
 
   byte[] toByteArray() {
-    if (rewrittenIds == null || !hasKeyListReference) {
+    if (rewrittenNodes == null || !hasKeyListReference) {
       return output.toByteArray();
     }
     byte[] delta = Arrays.copyOf(NUMBERING_MARKER, NUMBERING_MARKER.length + output.size());
@@ -55,11 +62,17 @@ final class DeltaEncoder extends ValueEncoder {
     return delta;
   }
 
+  /** Lists the nodes that were saved before this transaction, and that it wrote in full. */
+  Collection<Node> listRewrittenNodes() {
+    return rewrittenNodes == null ? List.of() : rewrittenNodes.values();
+  }
+
   void writeChange(Change change) {
     Node node = change.getNode();
     int start = output.size();
     try {
-      if (!node.isAttached()) {
+      if (isRewritten(node) || needsContents(node, /* isChange= */ true)) {
+        change.isWrittenInFull = true;
         output.writeLong(0);
         writeNode(node);
         // All values are converted and written now. Only the side effects of encode are needed.
@@ -120,10 +133,14 @@ final class DeltaEncoder extends ValueEncoder {
   private void writeNode(Node node) {
     if (!node.isSaved()) {
       assignId(node);
-    } else if (node.id >= firstNewId || node.isAttached() || !markRewritten(node)) {
+    } else if (node.id >= firstNewId
+        || isRewritten(node)
+        || !needsContents(node, /* isChange= */ false)) {
       output.writeByte(REFERENCE);
       output.writeLong(node.id);
       return;
+    } else {
+      markRewritten(node);
     }
     Linker.checkDepth(++depth);
     writeHeader(node.id, node);
@@ -145,6 +162,7 @@ final class DeltaEncoder extends ValueEncoder {
   private void assignId(Node node) {
     linker.saveLinks(node);
     node.id = tree.nextNodeId++;
+    node.loggedGeneration = tree.generation;
     if (tree.nodesById != null) {
       tree.nodesById.put(node.id, node);
     }
@@ -153,10 +171,39 @@ final class DeltaEncoder extends ValueEncoder {
     }
   }
 
-  private boolean markRewritten(Node node) {
-    if (rewrittenIds == null) {
-      rewrittenIds = new LongOpenHashSet();
+  /**
+   * Returns whether the saved {@code node} is written in full at this position.
+   *
+   * @param isChange whether a change of the node begins here, instead of a value
+   */
+  private boolean needsContents(Node node, boolean isChange) {
+    if (loggedDelta == null) {
+      return !node.isLoggedIn(tree.generation);
     }
-    return rewrittenIds.add(node.id);
+    int offset = getContentOffset(loggedDelta) + output.size();
+    int tagOffset = isChange ? offset + 1 : offset;
+    if (tagOffset >= loggedDelta.length
+        || (isChange && loggedDelta[offset] != 0)
+        || loggedDelta[tagOffset] == REFERENCE) {
+      return false;
+    }
+    // A change without effect is omitted, so the logged one may be of another node.
+    ByteWriter idBytes = new ByteWriter();
+    idBytes.writeLong(node.id);
+    int idOffset = tagOffset + 1;
+    return Arrays.equals(
+        idBytes.toByteArray(),
+        Arrays.copyOfRange(loggedDelta, idOffset, idOffset + idBytes.size()));
+  }
+
+  private boolean isRewritten(Node node) {
+    return rewrittenNodes != null && rewrittenNodes.containsKey(node.id);
+  }
+
+  private void markRewritten(Node node) {
+    if (rewrittenNodes == null) {
+      rewrittenNodes = new Long2ObjectOpenHashMap<>();
+    }
+    rewrittenNodes.put(node.id, node);
   }
 }

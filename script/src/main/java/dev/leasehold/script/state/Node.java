@@ -33,6 +33,12 @@ public abstract sealed class Node permits ObjectNode, ArrayNode, SortedMapNode, 
   @Nullable Node parent;
 
   /**
+   * The {@link StateTree#generation} in which the log last defined this node, or removed it from a
+   * node that the log had.
+   */
+  int loggedGeneration;
+
+  /**
    * If false, each child has this node as its parent and is not stale, and {@link #byteSize} and
    * {@link #height} are valid. An attached node is never stale.
    */
@@ -99,6 +105,15 @@ public abstract sealed class Node permits ObjectNode, ArrayNode, SortedMapNode, 
       top = top.parent;
     }
     return top.id == ROOT_ID;
+  }
+
+  /** Returns whether a reader that starts from the snapshot {@code generation} has this node. */
+  final boolean isLoggedIn(int generation) {
+    Node node = this;
+    while (node.loggedGeneration != generation && node.parent != null) {
+      node = node.parent;
+    }
+    return node.loggedGeneration == generation || node.id == ROOT_ID;
   }
 
   final void markStale() {

@@ -31,10 +31,16 @@ public final class StateTree {
 
   long nextNodeId = Node.ROOT_ID + 1;
 
+  /** The number of snapshots that have begun since the load. */
+  int generation;
+
   /**
    * Every node that the log has defined, detached ones included; null unless the tree is loading.
    */
   @Nullable Long2ObjectMap<Node> nodesById;
+
+  /** The logged delta of the step that is being replayed, or null. */
+  byte @Nullable [] replayedDelta;
 
   @Nullable SnapshotWriter snapshot;
   private @Nullable AmbiguousKeys ambiguousKeys;
@@ -79,6 +85,16 @@ public final class StateTree {
           }
         });
     nextNodeId = Math.max(nextNodeId, decoder.maxNodeId + 1);
+  }
+
+  /** Runs {@code step}, which prepares a transaction that should result in {@code loggedDelta}. */
+  public void replayStep(byte[] loggedDelta, Runnable step) {
+    replayedDelta = loggedDelta;
+    try {
+      step.run();
+    } finally {
+      replayedDelta = null;
+    }
   }
 
   private void loadChanges(Consumer<Transaction> reader) {
@@ -189,7 +205,13 @@ public final class StateTree {
 
   /** Begins a snapshot of the current state, abandoning an unfinished one. */
   public SnapshotWriter beginSnapshot() {
+    beginGeneration();
     snapshot = new SnapshotWriter(this);
     return snapshot;
+  }
+
+  /** Makes later deltas valid for a reader that has only the nodes that are attached now. */
+  public void beginGeneration() {
+    generation++;
   }
 }

@@ -2,6 +2,7 @@ package dev.leasehold.script.state;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
@@ -27,6 +28,7 @@ public final class Transaction {
   private List<Change> changes = NO_CHANGED_NODES;
   private final Linker linker = new Linker();
   private int insertedCount;
+  private Collection<Node> rewrittenNodes = List.of();
   public @Nullable WriteListener listener;
 
   public Transaction(StateTree tree) {
@@ -139,6 +141,7 @@ public final class Transaction {
             .prependPath("state");
       }
     }
+    rewrittenNodes = encoder.listRewrittenNodes();
     return encoder.toByteArray();
   }
 
@@ -155,9 +158,22 @@ public final class Transaction {
 
   public void commit() {
     for (int index = 0; index < changes.size(); index++) {
-      changes.get(index).finish();
+      Change change = changes.get(index);
+      change.finish();
+      if (change.removedChildren != null && !change.isWrittenInFull) {
+        markLogged(change.removedChildren);
+      }
+    }
+    if (!rewrittenNodes.isEmpty()) {
+      markLogged(rewrittenNodes);
     }
     tree.cacheState();
+  }
+
+  private void markLogged(Collection<Node> nodes) {
+    for (Node node : nodes) {
+      node.loggedGeneration = tree.generation;
+    }
   }
 
   /** Restores the state. The transaction is empty afterwards. */
@@ -165,6 +181,7 @@ public final class Transaction {
     linker.undo();
     changes.forEach(Change::undo);
     changes = NO_CHANGED_NODES;
+    rewrittenNodes = List.of();
     tree.releaseNodeIds(originalNextNodeId);
     tree.refreshCachedState();
   }
