@@ -107,9 +107,16 @@ public final class Subscription {
     }
   }
 
-  /** Withholds the events up to {@code shardNumber} that preceded the subscription. */
-  void limitReplay(long shardNumber) {
-    lastWithheldNumber = Math.min(shardNumber + numberOffset, startNumber);
+  /**
+   * Withholds the events up to the player's admission at {@code shardNumber}.
+   *
+   * @param isUninterrupted whether the player has been allowed since the subscription's start, and
+   *     cannot have missed a revocation. A later admission then only continues that access
+   */
+  void limitReplay(long shardNumber, boolean isUninterrupted) {
+    long number = shardNumber + numberOffset;
+    lastWithheldNumber =
+        Math.max(lastWithheldNumber, isUninterrupted ? Math.min(number, startNumber) : number);
   }
 
   boolean isEnded() {
@@ -172,7 +179,7 @@ public final class Subscription {
     boolean isNew = number > receivedNumber;
     checkUnseenEvents(number - 1);
     receivedNumber = Math.max(receivedNumber, number);
-    if (guard != null) {
+    if (guard != null && !(event.isSelfAllowed() && subject.equals(objectId))) {
       guard.requireRelease(event.guardRelease());
     }
     boolean isVisible =

@@ -40,6 +40,9 @@ final class SubscriptionGuard {
   /** Whether events were missed after the running check began. */
   private boolean isCheckOutdated;
 
+  /** See {@link Subscription#limitReplay}. */
+  private boolean isUninterrupted;
+
   /** The highest release that has allowed the player. */
   private int checkedRelease;
 
@@ -67,10 +70,12 @@ final class SubscriptionGuard {
     WorldView world = forwarder.getWorld();
     if (isChecking) {
       isCheckOutdated = true;
-    } else if (world.hasSubscriptionHook(subscription.objectId)
+    } else if (requiredRelease > selectedRelease
+        || world.hasSubscriptionHook(subscription.objectId)
         || world.mayAwaitMigration(subscription.objectId)) {
       beginCheck();
     }
+    isUninterrupted = subscription.isStarting() && !isChecking;
   }
 
   /** Begins a check unless {@code release} or a later one has allowed the player. */
@@ -159,9 +164,11 @@ final class SubscriptionGuard {
       beginCheck();
     } else {
       isChecking = false;
+      isUninterrupted = true;
       heldActions.forEach(Runnable::run);
       heldActions.clear();
       heldBytes = 0;
+      subscription.resume();
     }
   }
 
@@ -176,7 +183,7 @@ final class SubscriptionGuard {
     SubscriptionVerdict verdict = SubscriptionVerdict.CODEC.decode(reply.result());
     if (verdict.isAllowed()) {
       checkedRelease = Math.max(checkedRelease, verdict.release());
-      subscription.limitReplay(verdict.admissionNumber());
+      subscription.limitReplay(verdict.admissionNumber(), isUninterrupted);
     } else {
       subscription.fail(
           new ObjectReply.Failure(

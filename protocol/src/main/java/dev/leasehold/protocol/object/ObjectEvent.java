@@ -8,15 +8,16 @@ import java.util.List;
  * The payload of an event from {@code ctx.emit}; {@code data} is UTF-8 JSON. A revocation travels
  * as an event too, which orders it among the others.
  *
- * @param guardRelease the release whose {@code canSubscribe} must have allowed a player that
- *     receives the event; 0 if the object's type has no such hook
+ * @param guardRelease the release whose {@code playerAccess} and {@code canSubscribe} must have
+ *     allowed a player that receives the event; 0 if the object's type allows every player
+ * @param isSelfAllowed whether {@code guardRelease} always allows the player whose object this is
  */
 public record ObjectEvent(
     String name,
     byte[] data,
     @Added Kind kind,
     @Added List<String> subjects,
-    @Added int guardRelease) {
+    @Added int guardRelease, @Added boolean isSelfAllowed) {
   public static final Codec<ObjectEvent> CODEC = Codec.of(ObjectEvent.class);
 
   /** What {@code subjects} means. */
@@ -34,11 +35,11 @@ public record ObjectEvent(
   }
 
   public ObjectEvent(String name, byte[] data, Kind kind, List<String> subjects) {
-    this(name, data, kind, subjects, 0);
+    this(name, data, kind, subjects, 0, false);
   }
 
-  public ObjectEvent withGuardRelease(int release) {
-    return new ObjectEvent(name, data, kind, subjects, release);
+  public ObjectEvent withGuardRelease(int release, boolean allowsSelf) {
+    return new ObjectEvent(name, data, kind, subjects, release, allowsSelf);
   }
 
   public static ObjectEvent createRevocation(String subject) {

@@ -1,7 +1,6 @@
 package dev.leasehold.worker.executor;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.leasehold.protocol.release.PlayerAccess;
 import dev.leasehold.object.schedule.ObjectTimer;
 import dev.leasehold.object.schedule.Schedule;
 import dev.leasehold.protocol.object.ObjectEvent;
@@ -69,9 +68,17 @@ final class SubscriberAdmissions {
     if (event.kind() == ObjectEvent.Kind.REVOCATION) {
       event.subjects().forEach(subject -> removeSubject(activation, subject));
     }
-    return activation.hasHook(TypeManifest.CAN_SUBSCRIBE)
-        ? event.withGuardRelease(requireNonNull(activation.getType()).releaseNumber)
-        : event;
+    TypeBinding type = activation.getType();
+    if (type == null) {
+      return event.withGuardRelease(activation.getBoundReleaseNumber(), false);
+    }
+    PlayerAccess unconditionalAccess =
+        type.hasHook(TypeManifest.CAN_SUBSCRIBE)
+            ? null
+            : type.manifest.playerAccess().get(TypeManifest.EVENTS);
+    return unconditionalAccess == PlayerAccess.ANY
+        ? event
+        : event.withGuardRelease(type.releaseNumber, unconditionalAccess == PlayerAccess.SELF);
   }
 
   private static long parseNumber(ObjectTimer timer) {
