@@ -40,8 +40,8 @@ public interface ExchangeHost {
   void sendDeferredMessage(String target, byte[] payload);
 
   /**
-   * Runs the read-only plan function. If it fails, the host rejects the promise with that error and
-   * returns null.
+   * Runs the read-only plan function. If it fails or the object is quarantined, the host rejects
+   * the promise with that error and returns null.
    */
   @Nullable Legs runPlan(OperationId operation);
 
@@ -52,7 +52,10 @@ public interface ExchangeHost {
    */
   boolean runCommit(OperationId operation);
 
-  /** Returns whether the object's type defines {@code hook}. Runs no script. */
+  /**
+   * Returns whether the object's type may define {@code hook}. If the release lacks the type, that
+   * holds for every hook, and {@link #runHook} fails. Runs no script.
+   */
   boolean hasHook(Hook hook);
 
   /**

@@ -17,7 +17,8 @@ public record ObjectEvent(
     byte[] data,
     @Added Kind kind,
     @Added List<String> subjects,
-    @Added int guardRelease, @Added boolean isSelfAllowed) {
+    @Added int guardRelease,
+    @Added boolean isSelfAllowed) {
   public static final Codec<ObjectEvent> CODEC = Codec.of(ObjectEvent.class);
 
   /** What {@code subjects} means. */

@@ -93,21 +93,32 @@ final class ExchangeBridge implements ExchangeHost {
 
   @Override
   public boolean hasHook(Hook hook) {
-    return findHook(hook) != null;
+    return findHook(hook) != null || turn.getActivation().getType() == null;
   }
 
   @Override
   public @Nullable Failure runHook(Hook hook, String legJson) {
     MethodBinding function = findHook(hook);
-    if (function == null) {
-      return null;
-    }
     byte[] leg = legJson.getBytes(UTF_8);
     boolean isSettled = hook == Hook.ON_GIVEN || hook == Hook.ON_RECEIVED;
-    StepResult result =
-        handlers.startRootHandler(
-            function, leg, isSettled ? new ReplyAddress.SettlementHook(leg) : ReplyAddress.NONE);
+    ReplyAddress replyAddress =
+        isSettled ? new ReplyAddress.SettlementHook(leg) : ReplyAddress.NONE;
+    if (function == null) {
+      Failure failure = createMissingHookFailure(hook);
+      handlers.sendFailure(replyAddress, hook.getScriptName(), null, failure);
+      return failure;
+    }
+    StepResult result = handlers.startRootHandler(function, leg, replyAddress);
     return Arrays.equals(result.result(), JSON_FALSE) ? HOOK_RETURNED_FALSE : result.failure();
+  }
+
+  private Failure createMissingHookFailure(Hook hook) {
+    TypeBinding type = turn.getActivation().getType();
+    return type == null
+        ? RequestFailures.createUnknownType(turn.getActivation())
+        : RequestFailures.createNotFound(
+            "Type %s has no %s in release %d"
+                .formatted(type.manifest.name(), hook.getScriptName(), type.releaseNumber));
   }
 
   @Override

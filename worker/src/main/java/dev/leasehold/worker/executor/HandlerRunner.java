@@ -33,6 +33,7 @@ final class HandlerRunner {
   private final ExecutorContext context;
   private final TurnClock clock;
   private final Turn turn;
+  private final ReleaseCache releases;
   private final ExchangeBridge exchanges;
   private final ScriptBridge host;
   private long currentHandlerId;
@@ -47,6 +48,7 @@ final class HandlerRunner {
     this.context = context;
     this.clock = clock;
     this.turn = turn;
+    this.releases = releases;
     exchanges = new ExchangeBridge(clock, turn, chainBudget, this);
     host = new ScriptBridge(context, clock, turn, releases, chainBudget, memory, exchanges);
   }
@@ -267,6 +269,11 @@ final class HandlerRunner {
   }
 
   PlanResult runPlan(OperationId operation) {
+    // Waiting for the end of a quarantine would keep the other participants' assets reserved.
+    Failure blockingFailure = turn.getActivation().getBlockingFailure();
+    if (blockingFailure != null) {
+      return new PlanResult(null, blockingFailure);
+    }
     if (enterHandler(operation.handlerId()) == null) {
       return new PlanResult(
           null, Failure.createScriptError("The handler of the exchange has ended"));
@@ -448,11 +455,16 @@ final class HandlerRunner {
   private @Nullable MethodBinding findMethod(HandlerContext handler) {
     TypeBinding type = turn.getActivation().getType();
     if (type == null || type.releaseNumber != handler.releaseNumber()) {
+      type = releases.findType(handler.releaseNumber(), turn.getActivation().objectId);
+    }
+    if (type == null) {
       return null;
     }
-    return handler.replyAddress() instanceof ReplyAddress.Tick
-        ? type.tick
-        : type.findMethodOrQuery(handler.method());
+    MethodBinding method =
+        handler.replyAddress() instanceof ReplyAddress.Tick
+            ? type.tick
+            : type.findMethodOrQuery(handler.method());
+    return method != null ? method : type.findHook(handler.method());
   }
 
   private void completeResumedStep(HandlerContext handler, @Nullable StepResult result) {

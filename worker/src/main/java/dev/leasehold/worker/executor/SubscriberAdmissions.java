@@ -1,9 +1,9 @@
 package dev.leasehold.worker.executor;
 
-import dev.leasehold.protocol.release.PlayerAccess;
 import dev.leasehold.object.schedule.ObjectTimer;
 import dev.leasehold.object.schedule.Schedule;
 import dev.leasehold.protocol.object.ObjectEvent;
+import dev.leasehold.protocol.release.PlayerAccess;
 import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.release.TypeManifest;
 import java.util.List;
