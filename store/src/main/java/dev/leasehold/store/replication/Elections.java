@@ -1,5 +1,8 @@
 package dev.leasehold.store.replication;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.error.RaftError;
@@ -31,6 +34,10 @@ final class Elections {
   private static final int SLOW_RETRY_INTERVAL = 10;
   private static final int SPLIT_VOTE_TIMEOUT = 4;
   private static final int VOTE_TIMEOUT = 200;
+  private static final int MAX_SPLIT_VOTE_TIMEOUT = 1_000;
+
+  /** A voter syncs its pending entries, the term and the vote. One more sync is the margin. */
+  private static final int SYNCS_PER_VOTE = 4;
 
   private static final long TIE_BREAK_NANOS = 300_000_000L;
   private static final PingRequest PROBE = PingRequest.newBuilder().setSendTimestamp(0).build();
@@ -55,6 +62,11 @@ final class Elections {
   /** Whether a voter has refused this replica's latest candidacy. */
   private volatile boolean isVoteRefused;
 
+  /** Whether this replica has synced its own vote and sent the requests of its candidacy. */
+  private volatile boolean hasRequestedVotes;
+
+  private volatile @Nullable Future<?> latestStep;
+
   // Used on the transport's loop.
   private int leaderlessCheckCount;
   private int candidateCheckCount;
@@ -70,10 +82,32 @@ final class Elections {
     this.node = node;
     this.candidateRanking = candidateRanking;
     monitor = new LeaderMonitor(context.transport()::isConnected, this::sendProbe);
-    executor =
-        new SerialExecutor(
-            context.blockingExecutor(),
-            error -> LOGGER.warn("A step of an election in group {} failed", groupId, error));
+    Executor serialExecutor = new SerialExecutor(context.blockingExecutor(), this::logFailedStep);
+    executor = step -> serialExecutor.execute(() -> runStep(step));
+  }
+
+  private void runStep(Runnable step) {
+    FutureTask<Boolean> task = new FutureTask<>(step, true);
+    latestStep = task;
+    task.run();
+    if (task.state() == Future.State.FAILED) {
+      logFailedStep(task.exceptionNow());
+    }
+  }
+
+  private void logFailedStep(Throwable error) {
+    LOGGER.warn("A step of an election in group {} failed", groupId, error);
+  }
+
+  /**
+   * Call it once the JRaft node has shut down. JRaft never wakes a step that waits for a log whose
+   * write has failed.
+   */
+  void interruptStep() {
+    Future<?> step = latestStep;
+    if (step != null) {
+      step.cancel(true);
+    }
   }
 
   /** Returns the bindings with which the JRaft node must be initialized. */
@@ -127,12 +161,15 @@ final class Elections {
     }
   }
 
-  /** A refusal suggests a split vote. Doubling its timeout lets voters with slow disks answer. */
+  /** A refusal suggests a split vote. The timeout allows for voters that sync as slowly as this replica, and doubles for slower ones. */
   private void checkVoteTimeout() {
-    long timeout = isVoteRefused ? splitVoteTimeout + computeRank() : VOTE_TIMEOUT;
-    if (++candidateCheckCount > timeout) {
+    candidateCheckCount++;
+    if (!hasRequestedVotes) {
+      splitVoteTimeout = Math.clamp((long) SYNCS_PER_VOTE * candidateCheckCount, splitVoteTimeout, MAX_SPLIT_VOTE_TIMEOUT);
+    }
+    if (candidateCheckCount > splitVoteTimeout + (isVoteRefused ? computeRank() : VOTE_TIMEOUT)) {
+      splitVoteTimeout = Math.min(2 * candidateCheckCount, MAX_SPLIT_VOTE_TIMEOUT);
       candidateCheckCount = 0;
-      splitVoteTimeout = Math.min(2 * splitVoteTimeout, VOTE_TIMEOUT);
       voteTimer.expireTimeout(executor);
     }
   }
@@ -170,6 +207,7 @@ final class Elections {
 
   void sendVoteRequest(String peerName, RequestVoteRequest request, Consumer<Message> callback) {
     isVoteRefused = false;
+    hasRequestedVotes = !request.getPreVote();
     Consumer<Message> responseHandler =
         response -> executor.execute(() -> callback.accept(filterResponse(request, response)));
     if (isEligible(request)) {

@@ -35,13 +35,19 @@ final class ReplayHandover {
 
   void checkReplay(long term, long lastIndex) {
     long nowNanos = System.nanoTime();
-    if (node.getNodeState() != State.STATE_LEADER || leadership.getLastStartedTerm() >= term) {
+    if (node.getNodeState() != State.STATE_LEADER || leadership.getLastStartedTerm() >= term || isWaitingForCommit(lastIndex)) {
       waitStartNanos = nowNanos;
     } else if (nowNanos - waitStartNanos > DELAY_NANOS) {
       leadership
           .findBestSuccessor(peer -> hasWholeLog(peer, lastIndex))
           .ifPresent(name -> requestElection(name, term));
     }
+  }
+
+  /** Such a leader waits for the disks, as any successor would. */
+  private boolean isWaitingForCommit(long lastIndex) {
+    long commitIndex = node.getLastCommittedIndex();
+    return commitIndex < lastIndex && node.getLastAppliedLogIndex() >= commitIndex;
   }
 
   private boolean hasWholeLog(NodeStatus peer, long lastIndex) {

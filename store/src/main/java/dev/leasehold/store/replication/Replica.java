@@ -399,6 +399,7 @@ public final class Replica implements AutoCloseable {
     } catch (InterruptedException error) {
       Thread.currentThread().interrupt();
     }
+    elections.interruptStep();
     release.join();
     try {
       RecoveryReport report = completeReport(files.createReport(), LogPosition.NONE);

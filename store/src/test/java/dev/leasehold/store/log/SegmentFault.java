@@ -1,5 +1,7 @@
 package dev.leasehold.store.log;
 
+import java.io.Closeable;
+import java.io.RandomAccessFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.store.storage.DurableFiles;
@@ -54,10 +56,11 @@ public final class SegmentFault {
     Files.write(segment, drainPipe(), StandardOpenOption.WRITE);
   }
 
-  /** Lets the stalled append fail with ENOSPC. */
-  public void failWrites() throws IOException {
+  /** Lets the append fail with ENOSPC, whether or not it has reached the pipe. Close the result after that failure. */
+  public Closeable failWrites() throws IOException {
     replaceSegment(Files.createSymbolicLink(pipe.resolveSibling("full"), Path.of("/dev/full")));
-    drainPipe();
+    // On Linux, opening a pipe for both reading and writing never blocks.
+    return new RandomAccessFile(pipe.toFile(), "rw");
   }
 
   private byte[] drainPipe() throws IOException {

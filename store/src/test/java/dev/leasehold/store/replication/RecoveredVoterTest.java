@@ -1,5 +1,11 @@
 package dev.leasehold.store.replication;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+import dev.leasehold.store.peer.ReplicaStatus;
+import dev.leasehold.transport.machine.Polling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
@@ -52,6 +58,8 @@ class RecoveredVoterTest {
   private final Map<String, String> addresses = new TreeMap<>();
   private final Map<String, Long> lastIndexes = new ConcurrentHashMap<>(Map.of("a", 10L, "c", 5L));
   private final List<Message> raftRequests = new CopyOnWriteArrayList<>();
+  private volatile BiConsumer<Message, Consumer<Message>> raftHandler = (_, _) -> {};
+  private volatile List<ReplicaStatus> peerReplicas = List.of();
 
   private PeerTransport startPeer(String name) {
     PeerTransport transport =
@@ -72,7 +80,7 @@ class RecoveredVoterTest {
                     0,
                     Reachability.NONE,
                     List.of(),
-                    List.of());
+                    peerReplicas);
               }
 
               @Override
@@ -93,6 +101,7 @@ class RecoveredVoterTest {
                       BytesValue.of(ByteString.copyFrom(RecoveryReport.CODEC.encode(report))));
                 } else if (!(request instanceof PingRequest)) {
                   raftRequests.add(request);
+raftHandler.accept(request, responder);
                 }
               }
             });
@@ -185,6 +194,68 @@ class RecoveredVoterTest {
         message -> message instanceof AppendEntriesResponse append && append.getSuccess());
   }
 
+  private static SegmentFault stallLogAfterFirstEntry(PeerTransport leader, Path directory) throws Exception {
+      Path logDirectory = directory.resolve("groups/shard-0/log");
+      while (!sendAppend(leader, 0, 10).get()
+          || SegmentFault.findPreparedSegment(logDirectory).isEmpty()) {
+        Thread.sleep(50);
+      }
+      return new SegmentFault(SegmentFault.findPreparedSegment(logDirectory).orElseThrow(), directory);
+  }
+
+  private static boolean isAnyThreadWaitingForLog() {
+    return Thread.getAllStackTraces().values().stream()
+        .flatMap(Arrays::stream)
+        .anyMatch(frame -> frame.getMethodName().equals("getLastLogId"));
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void releasesThreadOfVoteThatWaitsForFailedWrite(@TempDir Path directory) throws Exception {
+    try (loop;
+        StoreNode _ = startNode(directory, new CopyOnWriteArrayList<>())) {
+      startPeer("a");
+      PeerTransport leader = startPeer("c");
+      SegmentFault fault = stallLogAfterFirstEntry(leader, directory);
+      sendAppend(leader, 1, SegmentFault.SEGMENT_FILLING_BYTES);
+      assertThat(sendAppend(leader, 2, 0).get()).as("b has entry 2 in memory").isTrue();
+      Polling.awaitCondition("an election waits for the log", () -> isAnyThreadWaitingForLog());
+
+try (var _ = fault.failWrites()) { assertThat(Polling.waitUntil(Duration.ofSeconds(15), Duration.ofMillis(50), () -> !isAnyThreadWaitingForLog())).isTrue();}
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void winsAndKeepsLeadershipWithVotersThatSyncSlowly(@TempDir Path directory) throws Exception {
+    CompletableFuture<Long> firstLeaderTerm = new CompletableFuture<>();
+    raftHandler =
+        (request, responder) -> {
+          if (request instanceof RequestVoteRequest vote) {
+            long term = vote.getPreVote() ? vote.getTerm() - 1 : vote.getTerm();
+            loop.schedule(
+                vote.getPreVote() ? 0 : TimeUnit.MILLISECONDS.toNanos(4_500),
+                () -> responder.accept(RequestVoteResponse.newBuilder().setTerm(term).setGranted(true).build()));
+          } else if (request instanceof AppendEntriesRequest append && append.getEntriesCount() == 0) {
+            // The leader's first entry stays unacknowledged.
+            peerReplicas = List.of(new ReplicaStatus(0, append.getTerm(), false, 0, false, 2, List.of()));
+            firstLeaderTerm.complete(append.getTerm());
+            responder.accept(AppendEntriesResponse.newBuilder().setTerm(append.getTerm()).setSuccess(append.getPrevLogIndex() <= 1).setLastLogIndex(1).build());
+          }
+        };
+    try (loop;
+        StoreNode _ = startNode(directory, new CopyOnWriteArrayList<>())) {
+      startPeer("a");
+      PeerTransport leader = startPeer("c");
+      Polling.awaitCondition("b has the longest log", () -> sendAppend(leader, 0, 10).get());
+
+      assertThat(firstLeaderTerm).succeedsWithin(Duration.ofSeconds(25));
+      Thread.sleep(2_000);
+      assertThat(raftRequests).noneMatch(TimeoutNowRequest.class::isInstance);
+    }
+  }
+
   @Test
   @EnabledOnOs(OS.LINUX)
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -195,20 +266,14 @@ class RecoveredVoterTest {
       startPeer("a");
       PeerTransport leader = startPeer("c");
       Path logDirectory = directory.resolve("groups/shard-0/log");
-      while (!sendAppend(leader, 0, 10).get()
-          || SegmentFault.findPreparedSegment(logDirectory).isEmpty()) {
-        Thread.sleep(50);
-      }
-      SegmentFault fault =
-          new SegmentFault(SegmentFault.findPreparedSegment(logDirectory).orElseThrow(), directory);
+      SegmentFault fault = stallLogAfterFirstEntry(leader, directory);
 
       CompletableFuture<Boolean> original =
           sendAppend(leader, 1, SegmentFault.SEGMENT_FILLING_BYTES);
       CompletableFuture<Boolean> resent = sendAppend(leader, 1, SegmentFault.SEGMENT_FILLING_BYTES);
       assertThat(sendAppend(leader, 2, 0).get()).as("b has entry 2 in memory").isTrue();
-      fault.failWrites();
-
-      assertThat(List.of(original.get(), resent.get())).containsExactly(false, false);
+try (var _ = fault.failWrites()) {
+      assertThat(List.of(original.get(), resent.get())).containsExactly(false, false);}
 
       while (node.getGroupIds().contains(0)) {
         Thread.sleep(10);
