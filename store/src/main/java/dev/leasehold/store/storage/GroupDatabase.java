@@ -56,7 +56,7 @@ public final class GroupDatabase implements AutoCloseable {
           Files.copy(file, copy);
         }
       }
-      requireCurrentFile(snapshotDirectory);
+      verifyManifest(snapshotDirectory);
     }
     Options options = sharedOptions.createOptions().setCreateIfMissing(snapshotDirectory == null);
     try {
@@ -71,7 +71,7 @@ public final class GroupDatabase implements AutoCloseable {
   /** Reads one value of a snapshot without writing a file, so that it works on a full disk. */
   public static byte @Nullable [] readSnapshotValue(
       Path snapshotDirectory, byte[] key, DatabaseOptions sharedOptions) throws IOException {
-    requireCurrentFile(snapshotDirectory);
+    verifyManifest(snapshotDirectory);
     try (Options options = sharedOptions.createOptions();
         RocksDB database = RocksDB.openReadOnly(options, snapshotDirectory.toString())) {
       return database.get(key);
@@ -80,9 +80,14 @@ public final class GroupDatabase implements AutoCloseable {
     }
   }
 
-  private static void requireCurrentFile(Path snapshotDirectory) throws CorruptDataException {
+  private static void verifyManifest(Path snapshotDirectory) throws IOException {
     if (Files.notExists(snapshotDirectory.resolve("CURRENT"))) {
       throw new CorruptDataException(snapshotDirectory + " has no CURRENT file");
+    }
+    for (Path file : DurableFiles.listDirectory(snapshotDirectory)) {
+      if (file.getFileName().toString().startsWith("MANIFEST-")) {
+        ManifestChecksums.verifyRecords(file);
+      }
     }
   }
 

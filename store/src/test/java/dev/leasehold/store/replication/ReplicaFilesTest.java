@@ -1,5 +1,7 @@
 package dev.leasehold.store.replication;
 
+import java.util.Arrays;
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +32,34 @@ class ReplicaFilesTest {
       for (int offset = 0; offset < original.length; offset++) {
         byte[] damaged = original.clone();
         damaged[offset] = (byte) ~damaged[offset];
+        Files.write(file, damaged);
+        assertThatThrownBy(
+                () -> new ReplicaFiles(directory, options, Runnable::run, _ -> {}).close(),
+                "offset %d",
+                offset)
+            .isInstanceOf(CorruptDataException.class);
+      }
+    }
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void reportsAnyDamagedByteOfManifestAsCorruption(@TempDir Path directory) throws IOException {
+    try (DatabaseOptions options = new DatabaseOptions()) {
+      // The table's key range makes the manifest longer than two blocks.
+      byte[] key = new byte[70_000];
+      Arrays.fill(key, (byte) 1);
+      ReplicaFiles.seedReplica(directory, List.of("a"), options, state -> state.put(key, key));
+      new ReplicaFiles(directory, options, Runnable::run, _ -> {}).close();
+      Path snapshot = directory.resolve("snapshots/snapshot_1");
+      Path file = snapshot.resolve(Files.readString(snapshot.resolve("CURRENT")).strip());
+      byte[] original = Files.readAllBytes(file);
+      for (int offset = original.length - 1; offset >= 0; offset--) {
+        if (original[offset] == 1 && offset % 1000 != 0) {
+          continue;
+        }
+        byte[] damaged = original.clone();
+        damaged[offset] ^= 4;
         Files.write(file, damaged);
         assertThatThrownBy(
                 () -> new ReplicaFiles(directory, options, Runnable::run, _ -> {}).close(),
