@@ -1,5 +1,7 @@
 package dev.leasehold.store.replication;
 
+import com.alipay.sofa.jraft.rpc.RpcContext;
+import com.alipay.sofa.jraft.rpc.Connection;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
@@ -156,20 +158,29 @@ final class RaftEndpoint {
         done -> node.handleAppendEntriesRequest(regulator.throttleCommitIndex(request), done));
   }
 
+  /** {@link RpcRequestClosure} passes on only the first response. JRaft logs the address. */
+  private record RequestContext(Consumer<Message> responder) implements RpcContext {
+    @Override
+    public void sendResponse(Object response) {
+      responder.accept((Message) response);
+    }
+
+    @Override
+    public Connection getConnection() {
+      throw new UnsupportedOperationException("PeerTransport owns the connections");
+    }
+
+    @Override
+    public String getRemoteAddress() {
+      return "a store node";
+    }
+  }
+
   /** Runs a JRaft handler, which either returns its response or passes it to the closure later. */
   private void invokeHandler(
       Consumer<Message> responder, Function<RpcRequestClosure, @Nullable Message> handler) {
     RpcRequestClosure done =
-        new RpcRequestClosure(null) {
-          private final AtomicBoolean hasResponded = new AtomicBoolean();
-
-          @Override
-          public void sendResponse(Message response) {
-            if (hasResponded.compareAndSet(false, true)) {
-              responder.accept(response);
-            }
-          }
-        };
+        new RpcRequestClosure(new RequestContext(responder));
     try {
       Message response = handler.apply(done);
       if (response != null) {
