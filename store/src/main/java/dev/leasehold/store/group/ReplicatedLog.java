@@ -32,6 +32,11 @@ public interface ReplicatedLog {
    */
   long getMajorityTimeMillis();
 
+  /** Returns that time with its uncertainty, which is 0 if the log can read every clock. */
+  default StoreTime getStoreTime() {
+    return new StoreTime(getMajorityTimeMillis(), 0);
+  }
+
   /** Asks another replica to take over. Does nothing if there is none. */
   void transferLeadership();
 

@@ -1,5 +1,6 @@
 package dev.leasehold.store.replication;
 
+import dev.leasehold.store.group.StoreTime;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.Task;
@@ -208,7 +209,12 @@ final class LeaderLog implements ReplicatedLog {
 
   @Override
   public long getMajorityTimeMillis() {
-    return leadership.getMajorityTimeMillis();
+    return getStoreTime().earliestMillis();
+  }
+
+  @Override
+  public StoreTime getStoreTime() {
+    return leadership.getStoreTime();
   }
 
   @Override

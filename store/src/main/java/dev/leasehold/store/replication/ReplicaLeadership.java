@@ -1,5 +1,6 @@
 package dev.leasehold.store.replication;
 
+import dev.leasehold.store.group.StoreTime;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
@@ -199,7 +200,7 @@ public final class ReplicaLeadership {
     }
   }
 
-  long getMajorityTimeMillis() {
+  StoreTime getStoreTime() {
     List<PeerId> voters = node.getCurrentConf().getPeers();
     long[] times = new long[voters.size()];
     for (int index = 0; index < times.length; index++) {
@@ -211,8 +212,7 @@ public final class ReplicaLeadership {
         times[index] = status.timeMillis();
       }
     }
-    Arrays.sort(times);
-    return times[(times.length - 1) / 2];
+return StoreTime.computeMedian(times);
   }
 
   List<String> getVoters() {

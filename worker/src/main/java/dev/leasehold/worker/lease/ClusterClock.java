@@ -39,16 +39,18 @@ public final class ClusterClock {
         : storeTimeMillis;
   }
 
-  void addSample(long storeTimeMillis, long nowNanos) {
+  /** A time within {@code uncertaintyMillis} after {@code storeTimeMillis} is not corrected. */
+  void addSample(long storeTimeMillis, long uncertaintyMillis, long localTimeMillis, long nowNanos) {
     if (storeTimeMillis == 0) {
       return;
     }
+    long sampleMillis = Math.clamp(correctTime(localTimeMillis, nowNanos), storeTimeMillis, storeTimeMillis + uncertaintyMillis);
     if (windowOffsetMillis == UNKNOWN || nowNanos - windowStartNanos > WINDOW_NANOS) {
       previousWindowOffsetMillis = windowOffsetMillis;
       windowOffsetMillis = UNKNOWN;
       windowStartNanos = nowNanos;
     }
-    windowOffsetMillis = Math.max(windowOffsetMillis, storeTimeMillis - nowNanos / 1_000_000);
+    windowOffsetMillis = Math.max(windowOffsetMillis, sampleMillis - nowNanos / 1_000_000);
     offsetMillis = Math.max(windowOffsetMillis, previousWindowOffsetMillis);
   }
 }

@@ -2,12 +2,16 @@ package dev.leasehold.worker.lease;
 
 /** The lease of one registration. The lease loop extends it, and any thread may read it. */
 public final class RegistrationLease {
+  /** Twice the CPU time after which the longest turn, a migration, is ended by force. */
+  private static final long MAX_STALL_NANOS = 45_000_000_000L;
+
   private final int shardId;
   private final long registrationId;
   private final Runnable onRenewed;
   private volatile long deadlineNanos;
   private volatile int loadPermille;
   private volatile boolean isConfirmed;
+  private volatile long progressNanos;
 
   /** The renewals sent on the current link since the last reply. Only the lease loop uses it. */
   int unansweredRenewalCount;
@@ -20,6 +24,7 @@ public final class RegistrationLease {
     this.shardId = shardId;
     this.registrationId = registrationId;
     this.deadlineNanos = nowNanos;
+    this.progressNanos = nowNanos;
     this.onRenewed = onRenewed;
   }
 
@@ -39,6 +44,15 @@ public final class RegistrationLease {
   /** Sets the executor's load, which the next renewal reports. */
   public void setLoadPermille(int loadPermille) {
     this.loadPermille = loadPermille;
+  }
+
+  /** Records that the executor's loop is running tasks. */
+  public void recordProgress(long nowNanos) {
+    progressNanos = nowNanos;
+  }
+
+  boolean isExecutorStalled(long nowNanos) {
+    return nowNanos - progressNanos > MAX_STALL_NANOS;
   }
 
   int getShardId() {

@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.leader;
 
+import dev.leasehold.store.group.StoreTime;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.store.group.Leader;
 import dev.leasehold.store.group.ReplicatedLog;
@@ -64,7 +65,7 @@ final class LeaseMonitor {
   private boolean hasTransferredLeadership;
 
   /** Permits leases of {@code leaseNanos} that end by {@code endNanos}. */
-  private record Confirmation(long endNanos, long leaseNanos, long storeTimeMillis) {}
+  private record Confirmation(long endNanos, long leaseNanos, long storeTimeMillis, long timeUncertaintyMillis) {}
 
   LeaseMonitor(
       LeaderTerm term,
@@ -136,7 +137,7 @@ final class LeaseMonitor {
     if (!renewedIds.isEmpty()) {
       link.sendUnordered(
           new WorkerMessage.Renewed(
-              renewedIds, renewal.sendTimeNanos(), durationNanos, latest.storeTimeMillis()));
+              renewedIds, renewal.sendTimeNanos(), durationNanos, latest.storeTimeMillis(), latest.timeUncertaintyMillis()));
     }
     return renewal.withExecutors(unknown);
   }
@@ -189,12 +190,13 @@ final class LeaseMonitor {
         term.bindToTerm(
             () -> {
               openRoundCount--;
+StoreTime time = log.getStoreTime();
               confirmation =
                   new Confirmation(
                       startNanos + HANDOVER_NANOS,
                       Math.max(
                           WorkerMessage.MIN_LEASE_NANOS, countWorkers() * LEASE_NANOS_PER_WORKER),
-                      log.getMajorityTimeMillis());
+                      time.earliestMillis(), time.uncertaintyMillis());
               callback.run();
             }));
   }
