@@ -78,6 +78,10 @@ public final class NettyNetwork implements Network {
     this.proxyAddresses = Map.copyOf(proxyAddresses);
     this.credentials = credentials;
     this.allowPlaintext = allowPlaintext;
+    // Without either, every connection is on the loopback interface and uncompressed.
+    if (credentials.hasTls() || allowPlaintext) {
+      StreamCompression.loadLibrary();
+    }
   }
 
   /** Returns a network whose connections are to the service {@code serviceId}. */

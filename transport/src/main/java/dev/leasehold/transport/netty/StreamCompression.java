@@ -1,5 +1,6 @@
 package dev.leasehold.transport.netty;
 
+import com.github.luben.zstd.util.Native;
 import com.github.luben.zstd.EndDirective;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
@@ -51,6 +52,17 @@ final class StreamCompression extends ChannelDuplexHandler {
   StreamCompression(boolean keepsHistory, BooleanSupplier isClosed) {
     this.isClosed = isClosed;
     ownCompressor = keepsHistory ? createCompressor() : null;
+  }
+
+  /** Loads the native library, which is unpacked into the temporary directory. */
+  static void loadLibrary() {
+    try {
+      Native.load();
+    } catch (LinkageError error) {
+      throw new IllegalStateException(
+          "cannot load the compression library; java.io.tmpdir (%s) must be writable and allow execution: %s"
+              .formatted(System.getProperty("java.io.tmpdir"), error.getMessage()), error);
+    }
   }
 
   private static ZstdCompressCtx createCompressor() {
