@@ -1,5 +1,6 @@
 package dev.leasehold.server;
 
+import dev.leasehold.server.logging.LogConfigurator;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -11,7 +12,10 @@ import org.slf4j.LoggerFactory;
 /** The lifetime of a process that runs one node. */
 public final class NodeProcesses {
   /** A node that has not drained by then exits anyway, and its work fails over. */
-  static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
+  static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(17);
+
+  /** With the flush of the log, the process exits within 20 s of the signal. */
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(18);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcesses.class);
 
@@ -23,8 +27,24 @@ public final class NodeProcesses {
    */
   public static void runUntilSignal(Supplier<CompletableFuture<?>> drain, AutoCloseable node)
       throws InterruptedException {
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(drain, node), "shutdown"));
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> stopWithinTimeout(drain, node), "shutdown"));
     new CountDownLatch(1).await();
+  }
+
+  private static void stopWithinTimeout(Supplier<CompletableFuture<?>> drain, AutoCloseable node) {
+    try {
+      if (!Thread.ofPlatform()
+          .name("drain")
+          .start(() -> stopNode(drain, node))
+          .join(STOP_TIMEOUT)) {
+        LOGGER.warn(
+            "Exiting, because the node has not stopped within {} s", STOP_TIMEOUT.toSeconds());
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    LogConfigurator.flushAndStop();
   }
 
   private static void stopNode(Supplier<CompletableFuture<?>> drain, AutoCloseable node) {

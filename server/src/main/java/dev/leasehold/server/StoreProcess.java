@@ -11,6 +11,7 @@ import dev.leasehold.protocol.control.NodeInfo;
 import dev.leasehold.protocol.control.NodeResult;
 import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.protocol.control.NodeStatistics;
+import dev.leasehold.server.logging.LogConfigurator;
 import dev.leasehold.store.StoreNode;
 import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.transport.ClusterRouter;
@@ -123,6 +124,7 @@ public final class StoreProcess implements NodeAgent, AutoCloseable {
   private static void haltProcess(Throwable error) {
     try {
       LOGGER.error("The store node stops after a fatal error", error);
+      LogConfigurator.flushAndStop();
     } finally {
       Runtime.getRuntime().halt(1);
     }

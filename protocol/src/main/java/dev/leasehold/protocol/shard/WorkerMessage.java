@@ -78,11 +78,16 @@ public sealed interface WorkerMessage extends Message {
   /**
    * Leader to lease loop: these leases are valid for {@code durationNanos} from the send time.
    * {@code storeTimeMillis} is a wall-clock time that a majority of the replicas has reached, or 0.
-   * Depending on the clocks of silent replicas, the store's time is up to {@code timeUncertaintyMillis} later.
+   * Depending on the clocks of silent replicas, the store's time is up to {@code
+   * timeUncertaintyMillis} later.
    */
   @Tag(14)
   record Renewed(
-      List<Long> registrationIds, long sendTimeNanos, long durationNanos, long storeTimeMillis, @Added long timeUncertaintyMillis)
+      List<Long> registrationIds,
+      long sendTimeNanos,
+      long durationNanos,
+      long storeTimeMillis,
+      @Added long timeUncertaintyMillis)
       implements WorkerMessage {}
 
   /**

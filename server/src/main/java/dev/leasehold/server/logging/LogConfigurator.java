@@ -2,12 +2,14 @@ package dev.leasehold.server.logging;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.PatternLayout;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.Appender;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.Layout;
 import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
@@ -20,24 +22,40 @@ import org.slf4j.LoggerFactory;
  * levels. Logback finds this class as a service.
  */
 public final class LogConfigurator extends ContextAwareBase implements Configurator {
+  static final int FLUSH_TIMEOUT_MILLIS = 1_000;
+  private static final int MAX_QUEUED_LINE_COUNT = 2_048;
+
   @Override
   public ExecutionStatus configure(LoggerContext context) {
     PatternLayout layout = new PatternLayout();
     layout.setPattern("%d{HH:mm:ss.SSS} %level %logger{0}: %msg %kvp%n");
-    applyLayout(context, layout, Level.WARN);
+    applyAppender(context, createConsoleAppender(context, layout), Level.WARN);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 
-  /** Switches this process to a node's format. */
+  /**
+   * Switches this process to a node's format. While standard error blocks, lines are queued and
+   * then dropped, so that no loop waits for it.
+   */
   public static void useJsonLines(String nodeName) {
-    applyLayout(
-        (LoggerContext) LoggerFactory.getILoggerFactory(),
-        new JsonLineLayout(nodeName),
-        Level.INFO);
+    var context = (LoggerContext) LoggerFactory.getILoggerFactory();
+    AsyncAppender queue = new AsyncAppender();
+    queue.setContext(context);
+    queue.setQueueSize(MAX_QUEUED_LINE_COUNT);
+    queue.setNeverBlock(true);
+    queue.setMaxFlushTime(FLUSH_TIMEOUT_MILLIS);
+    queue.addAppender(createConsoleAppender(context, new JsonLineLayout(nodeName)));
+    queue.start();
+    applyAppender(context, queue, Level.INFO);
   }
 
-  private static void applyLayout(
-      LoggerContext context, Layout<ILoggingEvent> layout, Level defaultLevel) {
+  /** Ends logging before an exit. Waits up to a second for queued lines to be written. */
+  public static void flushAndStop() {
+    ((LoggerContext) LoggerFactory.getILoggerFactory()).stop();
+  }
+
+  private static Appender<ILoggingEvent> createConsoleAppender(
+      LoggerContext context, Layout<ILoggingEvent> layout) {
     layout.setContext(context);
     layout.start();
     LayoutWrappingEncoder<ILoggingEvent> encoder = new LayoutWrappingEncoder<>();
@@ -49,7 +67,11 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     appender.setTarget("System.err");
     appender.setEncoder(encoder);
     appender.start();
+    return appender;
+  }
 
+  private static void applyAppender(
+      LoggerContext context, Appender<ILoggingEvent> appender, Level defaultLevel) {
     Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
     root.detachAndStopAllAppenders();
     root.addAppender(appender);

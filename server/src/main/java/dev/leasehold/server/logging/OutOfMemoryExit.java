@@ -6,6 +6,8 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.IThrowableProxy;
 import ch.qos.logback.core.UnsynchronizedAppenderBase;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +24,8 @@ public final class OutOfMemoryExit extends UnsynchronizedAppenderBase<ILoggingEv
   private static final byte[] MESSAGE =
       "Terminating due to java.lang.OutOfMemoryError\n".getBytes(UTF_8);
 
+  private static final Semaphore EXIT_REQUESTS = new Semaphore(0);
+
   private OutOfMemoryExit() {}
 
   /** Call it after the log's format has been chosen. */
@@ -36,6 +40,11 @@ public final class OutOfMemoryExit extends UnsynchronizedAppenderBase<ILoggingEv
     root.detachAppender(console);
     root.addAppender(exit);
     root.addAppender(console);
+    // A full heap has no room for a new thread.
+    Thread.ofPlatform()
+        .name("out-of-memory-exit")
+        .daemon()
+        .start(OutOfMemoryExit::haltAfterTimeout);
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, error) -> {
           if (error instanceof OutOfMemoryError) {
@@ -58,7 +67,15 @@ public final class OutOfMemoryExit extends UnsynchronizedAppenderBase<ILoggingEv
     }
   }
 
+  /** Ends the process if writing the message blocks. */
+  private static void haltAfterTimeout() {
+    EXIT_REQUESTS.acquireUninterruptibly();
+    LockSupport.parkNanos(LogConfigurator.FLUSH_TIMEOUT_MILLIS * 1_000_000L);
+    Runtime.getRuntime().halt(EXIT_STATUS);
+  }
+
   private static void haltProcess() {
+    EXIT_REQUESTS.release();
     System.err.write(MESSAGE, 0, MESSAGE.length);
     Runtime.getRuntime().halt(EXIT_STATUS);
   }

@@ -1,8 +1,5 @@
 package dev.leasehold.store.replication;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.error.RaftError;
@@ -15,8 +12,11 @@ import com.google.protobuf.Message;
 import dev.leasehold.store.peer.PeerTransport;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -161,11 +161,18 @@ final class Elections {
     }
   }
 
-  /** A refusal suggests a split vote. The timeout allows for voters that sync as slowly as this replica, and doubles for slower ones. */
+  /**
+   * A refusal suggests a split vote. The timeout allows for voters that sync as slowly as this
+   * replica, and doubles for slower ones.
+   */
   private void checkVoteTimeout() {
     candidateCheckCount++;
     if (!hasRequestedVotes) {
-      splitVoteTimeout = Math.clamp((long) SYNCS_PER_VOTE * candidateCheckCount, splitVoteTimeout, MAX_SPLIT_VOTE_TIMEOUT);
+      splitVoteTimeout =
+          Math.clamp(
+              (long) SYNCS_PER_VOTE * candidateCheckCount,
+              splitVoteTimeout,
+              MAX_SPLIT_VOTE_TIMEOUT);
     }
     if (candidateCheckCount > splitVoteTimeout + (isVoteRefused ? computeRank() : VOTE_TIMEOUT)) {
       splitVoteTimeout = Math.min(2 * candidateCheckCount, MAX_SPLIT_VOTE_TIMEOUT);

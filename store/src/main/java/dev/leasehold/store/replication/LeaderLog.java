@@ -1,6 +1,5 @@
 package dev.leasehold.store.replication;
 
-import dev.leasehold.store.group.StoreTime;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.Task;
@@ -9,6 +8,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.group.StoreTime;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;

@@ -1,9 +1,9 @@
 package dev.leasehold.store.replication;
 
-import com.alipay.sofa.jraft.rpc.RpcContext;
-import com.alipay.sofa.jraft.rpc.Connection;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.Connection;
+import com.alipay.sofa.jraft.rpc.RpcContext;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
@@ -16,7 +16,6 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.FileService;
 import com.google.protobuf.Message;
 import dev.leasehold.store.peer.PeerTransport;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -179,8 +178,7 @@ final class RaftEndpoint {
   /** Runs a JRaft handler, which either returns its response or passes it to the closure later. */
   private void invokeHandler(
       Consumer<Message> responder, Function<RpcRequestClosure, @Nullable Message> handler) {
-    RpcRequestClosure done =
-        new RpcRequestClosure(new RequestContext(responder));
+    RpcRequestClosure done = new RpcRequestClosure(new RequestContext(responder));
     try {
       Message response = handler.apply(done);
       if (response != null) {

@@ -35,7 +35,9 @@ final class ReplayHandover {
 
   void checkReplay(long term, long lastIndex) {
     long nowNanos = System.nanoTime();
-    if (node.getNodeState() != State.STATE_LEADER || leadership.getLastStartedTerm() >= term || isWaitingForCommit(lastIndex)) {
+    if (node.getNodeState() != State.STATE_LEADER
+        || leadership.getLastStartedTerm() >= term
+        || isWaitingForCommit(lastIndex)) {
       waitStartNanos = nowNanos;
     } else if (nowNanos - waitStartNanos > DELAY_NANOS) {
       leadership

@@ -1,14 +1,13 @@
 package dev.leasehold.store.replication;
 
-import dev.leasehold.store.group.StoreTime;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import dev.leasehold.store.group.GroupHost;
+import dev.leasehold.store.group.StoreTime;
 import dev.leasehold.store.peer.PeerMessage;
 import dev.leasehold.store.peer.ReplicaStatus;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -212,7 +211,7 @@ public final class ReplicaLeadership {
         times[index] = status.timeMillis();
       }
     }
-return StoreTime.computeMedian(times);
+    return StoreTime.computeMedian(times);
   }
 
   List<String> getVoters() {

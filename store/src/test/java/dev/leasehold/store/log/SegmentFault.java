@@ -1,13 +1,13 @@
 package dev.leasehold.store.log;
 
-import java.io.Closeable;
-import java.io.RandomAccessFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.store.storage.DurableFiles;
+import java.io.Closeable;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -56,7 +56,10 @@ public final class SegmentFault {
     Files.write(segment, drainPipe(), StandardOpenOption.WRITE);
   }
 
-  /** Lets the append fail with ENOSPC, whether or not it has reached the pipe. Close the result after that failure. */
+  /**
+   * Lets the append fail with ENOSPC, whether or not it has reached the pipe. Close the result
+   * after that failure.
+   */
   public Closeable failWrites() throws IOException {
     replaceSegment(Files.createSymbolicLink(pipe.resolveSibling("full"), Path.of("/dev/full")));
     // On Linux, opening a pipe for both reading and writing never blocks.

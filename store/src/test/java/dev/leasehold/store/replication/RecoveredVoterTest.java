@@ -1,11 +1,5 @@
 package dev.leasehold.store.replication;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
-import java.time.Duration;
-import java.util.Arrays;
-import java.util.function.BiConsumer;
-import dev.leasehold.store.peer.ReplicaStatus;
-import dev.leasehold.transport.machine.Polling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
@@ -16,6 +10,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.PingRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
@@ -26,6 +21,8 @@ import dev.leasehold.store.log.SegmentFault;
 import dev.leasehold.store.peer.PeerMessage;
 import dev.leasehold.store.peer.PeerTransport;
 import dev.leasehold.store.peer.Reachability;
+import dev.leasehold.store.peer.ReplicaStatus;
+import dev.leasehold.transport.machine.Polling;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -34,6 +31,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -41,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -101,7 +101,7 @@ class RecoveredVoterTest {
                       BytesValue.of(ByteString.copyFrom(RecoveryReport.CODEC.encode(report))));
                 } else if (!(request instanceof PingRequest)) {
                   raftRequests.add(request);
-raftHandler.accept(request, responder);
+                  raftHandler.accept(request, responder);
                 }
               }
             });
@@ -194,13 +194,15 @@ raftHandler.accept(request, responder);
         message -> message instanceof AppendEntriesResponse append && append.getSuccess());
   }
 
-  private static SegmentFault stallLogAfterFirstEntry(PeerTransport leader, Path directory) throws Exception {
-      Path logDirectory = directory.resolve("groups/shard-0/log");
-      while (!sendAppend(leader, 0, 10).get()
-          || SegmentFault.findPreparedSegment(logDirectory).isEmpty()) {
-        Thread.sleep(50);
-      }
-      return new SegmentFault(SegmentFault.findPreparedSegment(logDirectory).orElseThrow(), directory);
+  private static SegmentFault stallLogAfterFirstEntry(PeerTransport leader, Path directory)
+      throws Exception {
+    Path logDirectory = directory.resolve("groups/shard-0/log");
+    while (!sendAppend(leader, 0, 10).get()
+        || SegmentFault.findPreparedSegment(logDirectory).isEmpty()) {
+      Thread.sleep(50);
+    }
+    return new SegmentFault(
+        SegmentFault.findPreparedSegment(logDirectory).orElseThrow(), directory);
   }
 
   private static boolean isAnyThreadWaitingForLog() {
@@ -222,7 +224,14 @@ raftHandler.accept(request, responder);
       assertThat(sendAppend(leader, 2, 0).get()).as("b has entry 2 in memory").isTrue();
       Polling.awaitCondition("an election waits for the log", () -> isAnyThreadWaitingForLog());
 
-try (var _ = fault.failWrites()) { assertThat(Polling.waitUntil(Duration.ofSeconds(15), Duration.ofMillis(50), () -> !isAnyThreadWaitingForLog())).isTrue();}
+      try (var _ = fault.failWrites()) {
+        assertThat(
+                Polling.waitUntil(
+                    Duration.ofSeconds(15),
+                    Duration.ofMillis(50),
+                    () -> !isAnyThreadWaitingForLog()))
+            .isTrue();
+      }
     }
   }
 
@@ -236,12 +245,21 @@ try (var _ = fault.failWrites()) { assertThat(Polling.waitUntil(Duration.ofSecon
             long term = vote.getPreVote() ? vote.getTerm() - 1 : vote.getTerm();
             loop.schedule(
                 vote.getPreVote() ? 0 : TimeUnit.MILLISECONDS.toNanos(4_500),
-                () -> responder.accept(RequestVoteResponse.newBuilder().setTerm(term).setGranted(true).build()));
-          } else if (request instanceof AppendEntriesRequest append && append.getEntriesCount() == 0) {
+                () ->
+                    responder.accept(
+                        RequestVoteResponse.newBuilder().setTerm(term).setGranted(true).build()));
+          } else if (request instanceof AppendEntriesRequest append
+              && append.getEntriesCount() == 0) {
             // The leader's first entry stays unacknowledged.
-            peerReplicas = List.of(new ReplicaStatus(0, append.getTerm(), false, 0, false, 2, List.of()));
+            peerReplicas =
+                List.of(new ReplicaStatus(0, append.getTerm(), false, 0, false, 2, List.of()));
             firstLeaderTerm.complete(append.getTerm());
-            responder.accept(AppendEntriesResponse.newBuilder().setTerm(append.getTerm()).setSuccess(append.getPrevLogIndex() <= 1).setLastLogIndex(1).build());
+            responder.accept(
+                AppendEntriesResponse.newBuilder()
+                    .setTerm(append.getTerm())
+                    .setSuccess(append.getPrevLogIndex() <= 1)
+                    .setLastLogIndex(1)
+                    .build());
           }
         };
     try (loop;
@@ -272,8 +290,9 @@ try (var _ = fault.failWrites()) { assertThat(Polling.waitUntil(Duration.ofSecon
           sendAppend(leader, 1, SegmentFault.SEGMENT_FILLING_BYTES);
       CompletableFuture<Boolean> resent = sendAppend(leader, 1, SegmentFault.SEGMENT_FILLING_BYTES);
       assertThat(sendAppend(leader, 2, 0).get()).as("b has entry 2 in memory").isTrue();
-try (var _ = fault.failWrites()) {
-      assertThat(List.of(original.get(), resent.get())).containsExactly(false, false);}
+      try (var _ = fault.failWrites()) {
+        assertThat(List.of(original.get(), resent.get())).containsExactly(false, false);
+      }
 
       while (node.getGroupIds().contains(0)) {
         Thread.sleep(10);

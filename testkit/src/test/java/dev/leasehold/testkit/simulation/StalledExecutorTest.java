@@ -1,10 +1,10 @@
 package dev.leasehold.testkit.simulation;
 
-import java.util.List;
-import dev.leasehold.protocol.shard.ShardRequest;
-import dev.leasehold.protocol.shard.ShardResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** An executor keeps its leases through the longest turn, but not while it is stuck. */
@@ -38,6 +38,8 @@ class StalledExecutorTest extends ScriptedClusterTestBase {
 
   private List<Long> listRegistrationIds() {
     var status = (ShardResponse.Status) cluster.sendRequest(0, new ShardRequest.GetStatus());
-    return status.registrations().stream().map(ShardResponse.RegistrationStatus::registrationId).toList();
+    return status.registrations().stream()
+        .map(ShardResponse.RegistrationStatus::registrationId)
+        .toList();
   }
 }

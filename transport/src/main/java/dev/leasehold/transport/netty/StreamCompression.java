@@ -1,9 +1,9 @@
 package dev.leasehold.transport.netty;
 
-import com.github.luben.zstd.util.Native;
 import com.github.luben.zstd.EndDirective;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.util.Native;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -61,7 +61,8 @@ final class StreamCompression extends ChannelDuplexHandler {
     } catch (LinkageError error) {
       throw new IllegalStateException(
           "cannot load the compression library; java.io.tmpdir (%s) must be writable and allow execution: %s"
-              .formatted(System.getProperty("java.io.tmpdir"), error.getMessage()), error);
+              .formatted(System.getProperty("java.io.tmpdir"), error.getMessage()),
+          error);
     }
   }
 

@@ -260,7 +260,7 @@ public final class ObjectExecutor implements AutoCloseable {
       tickingCount += registration.getActivations().getTickingCount();
       RegistrationLease lease = registration.getLease();
       if (lease != null) {
-lease.recordProgress(nowNanos);
+        lease.recordProgress(nowNanos);
         // A hot object counts twice, so that shards move other objects away before its queue grows.
         lease.setLoadPermille(loadPermille + (int) (hotLoad * 1000));
         if (releases.isLoaded(getActiveRelease())) {

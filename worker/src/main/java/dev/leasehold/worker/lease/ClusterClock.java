@@ -40,11 +40,16 @@ public final class ClusterClock {
   }
 
   /** A time within {@code uncertaintyMillis} after {@code storeTimeMillis} is not corrected. */
-  void addSample(long storeTimeMillis, long uncertaintyMillis, long localTimeMillis, long nowNanos) {
+  void addSample(
+      long storeTimeMillis, long uncertaintyMillis, long localTimeMillis, long nowNanos) {
     if (storeTimeMillis == 0) {
       return;
     }
-    long sampleMillis = Math.clamp(correctTime(localTimeMillis, nowNanos), storeTimeMillis, storeTimeMillis + uncertaintyMillis);
+    long sampleMillis =
+        Math.clamp(
+            correctTime(localTimeMillis, nowNanos),
+            storeTimeMillis,
+            storeTimeMillis + uncertaintyMillis);
     if (windowOffsetMillis == UNKNOWN || nowNanos - windowStartNanos > WINDOW_NANOS) {
       previousWindowOffsetMillis = windowOffsetMillis;
       windowOffsetMillis = UNKNOWN;

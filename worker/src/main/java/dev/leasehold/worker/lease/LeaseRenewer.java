@@ -108,7 +108,8 @@ public final class LeaseRenewer implements AutoCloseable {
     }
     List<WorkerMessage.ExecutorLoad> executors = new ArrayList<>();
     for (RegistrationLease lease : leases) {
-      if (lease.unansweredRenewalCount < MAX_UNANSWERED_RENEWALS && !lease.isExecutorStalled(loop.getNanoTime())) {
+      if (lease.unansweredRenewalCount < MAX_UNANSWERED_RENEWALS
+          && !lease.isExecutorStalled(loop.getNanoTime())) {
         lease.unansweredRenewalCount++;
         executors.add(
             new WorkerMessage.ExecutorLoad(lease.getRegistrationId(), lease.getLoadPermille()));
@@ -122,7 +123,11 @@ public final class LeaseRenewer implements AutoCloseable {
   }
 
   private void extendLeases(int shardId, WorkerMessage.Renewed renewed) {
-    clock.addSample(renewed.storeTimeMillis(), renewed.timeUncertaintyMillis(), loop.getTimeMillis(), loop.getNanoTime());
+    clock.addSample(
+        renewed.storeTimeMillis(),
+        renewed.timeUncertaintyMillis(),
+        loop.getTimeMillis(),
+        loop.getNanoTime());
     durationNanos = renewed.durationNanos();
     roundTripNanos =
         Math.clamp(

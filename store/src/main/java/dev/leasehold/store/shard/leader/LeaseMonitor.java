@@ -1,9 +1,9 @@
 package dev.leasehold.store.shard.leader;
 
-import dev.leasehold.store.group.StoreTime;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.store.group.Leader;
 import dev.leasehold.store.group.ReplicatedLog;
+import dev.leasehold.store.group.StoreTime;
 import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.Registration;
 import dev.leasehold.store.shard.state.ShardState;
@@ -65,7 +65,8 @@ final class LeaseMonitor {
   private boolean hasTransferredLeadership;
 
   /** Permits leases of {@code leaseNanos} that end by {@code endNanos}. */
-  private record Confirmation(long endNanos, long leaseNanos, long storeTimeMillis, long timeUncertaintyMillis) {}
+  private record Confirmation(
+      long endNanos, long leaseNanos, long storeTimeMillis, long timeUncertaintyMillis) {}
 
   LeaseMonitor(
       LeaderTerm term,
@@ -137,7 +138,11 @@ final class LeaseMonitor {
     if (!renewedIds.isEmpty()) {
       link.sendUnordered(
           new WorkerMessage.Renewed(
-              renewedIds, renewal.sendTimeNanos(), durationNanos, latest.storeTimeMillis(), latest.timeUncertaintyMillis()));
+              renewedIds,
+              renewal.sendTimeNanos(),
+              durationNanos,
+              latest.storeTimeMillis(),
+              latest.timeUncertaintyMillis()));
     }
     return renewal.withExecutors(unknown);
   }
@@ -190,13 +195,14 @@ final class LeaseMonitor {
         term.bindToTerm(
             () -> {
               openRoundCount--;
-StoreTime time = log.getStoreTime();
+              StoreTime time = log.getStoreTime();
               confirmation =
                   new Confirmation(
                       startNanos + HANDOVER_NANOS,
                       Math.max(
                           WorkerMessage.MIN_LEASE_NANOS, countWorkers() * LEASE_NANOS_PER_WORKER),
-                      time.earliestMillis(), time.uncertaintyMillis());
+                      time.earliestMillis(),
+                      time.uncertaintyMillis());
               callback.run();
             }));
   }
