@@ -130,12 +130,12 @@ public final class CallStatistics {
       long endNanos) {
     ErrorCode code = reply instanceof ObjectReply.Failure failure ? failure.code() : null;
     boolean isError = TracedTurn.isError(code);
-    boolean isFromWorker =
-        code == null || code == ErrorCode.REFUSED || code == ErrorCode.SCRIPT_ERROR;
+    boolean wasForwarded =
+        code == null || code == ErrorCode.REFUSED || code == ErrorCode.SCRIPT_ERROR || code == ErrorCode.OUTCOME_UNKNOWN;
     String name = ObjectIds.getType(objectId) + "." + method;
-    // Only a worker's reply proves that the function exists, so invented names take no memory.
+    // Only calls of existing functions are forwarded, so invented names take no memory.
     FunctionStatistics function =
-        isFromWorker
+        wasForwarded
             ? functions.computeIfAbsent(name, _ -> new FunctionStatistics())
             : isError ? functions.get(name) : null;
     double latencyMillis = (endNanos - startNanos) / 1e6;
