@@ -131,7 +131,10 @@ public final class CallStatistics {
     ErrorCode code = reply instanceof ObjectReply.Failure failure ? failure.code() : null;
     boolean isError = TracedTurn.isError(code);
     boolean wasForwarded =
-        code == null || code == ErrorCode.REFUSED || code == ErrorCode.SCRIPT_ERROR || code == ErrorCode.OUTCOME_UNKNOWN;
+        code == null
+            || code == ErrorCode.REFUSED
+            || code == ErrorCode.SCRIPT_ERROR
+            || code == ErrorCode.OUTCOME_UNKNOWN;
     String name = ObjectIds.getType(objectId) + "." + method;
     // Only calls of existing functions are forwarded, so invented names take no memory.
     FunctionStatistics function =
