@@ -55,6 +55,11 @@ public final class ExchangeAgent {
     createInitiator(host).startExchange(operation, Exchange.Kind.PLAN);
   }
 
+  /** Like {@link #startExchange}, but the plan first runs in a later turn. */
+  public void postponeExchange(ExchangeHost host, OperationId operation) {
+    createInitiator(host).postponeExchange(operation);
+  }
+
   /**
    * Begins {@code ctx.create}. The opaque {@code initRequest} reaches {@link
    * ExchangeHost#initObject} of {@code newObjectId}.

@@ -71,6 +71,15 @@ final class Initiator {
     }
   }
 
+  /** Records an attempt without legs, which can be aborted, and sends itself the retry. */
+  void postponeExchange(OperationId operation) {
+    Exchange.Request request = createRequest(operation, Kind.PLAN, new byte[0]);
+    long sequence = request.id().sequence();
+    state.recordChange(new BeginAttempt(request, 1, 0, Plans.NO_LEGS));
+    state.recordChange(new SetPhase(sequence, Phase.RELEASED, 0));
+    participant.sendStep(objectId, new ExchangeMessage.Retry(sequence, 1));
+  }
+
   void startCreate(
       OperationId operation, String item, @Nullable String holder, byte[] initRequest) {
     Failure failure = Plans.validateCreation(item, holder);

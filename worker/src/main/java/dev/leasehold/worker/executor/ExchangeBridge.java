@@ -1,5 +1,6 @@
 package dev.leasehold.worker.executor;
 
+import dev.leasehold.object.exchange.ExchangeAgent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -242,24 +243,35 @@ final class ExchangeBridge implements ExchangeHost {
   @Override
   public void resolveOperation(OperationId operation, String resultJson) {
     byte[] result = resultJson.getBytes(UTF_8);
-    if (turn.getActivation().canResumeHandlers()) {
-      turn.defer(() -> handlers.resolveOperation(operation, result));
-    } else {
-      postponeResponse(new ObjectMessage.Result(operation, result));
-    }
+    deliverResponse(new ObjectMessage.Result(operation, result), () -> handlers.resolveOperation(operation, result));
   }
 
   @Override
   public void rejectOperation(OperationId operation, Failure failure) {
+    deliverResponse(new ObjectMessage.Rejection(operation, failure), () -> handlers.rejectOperation(operation, failure));
+  }
+
+  /** Runs {@code resumption} in this turn if that is possible, or else postpones {@code response}. */
+  private void deliverResponse(ObjectMessage response, Runnable resumption) {
     if (turn.getActivation().canResumeHandlers()) {
-      turn.defer(() -> handlers.rejectOperation(operation, failure));
+      deferStep(resumption, () -> postponeResponse(response));
     } else {
-      postponeResponse(new ObjectMessage.Rejection(operation, failure));
+      postponeResponse(response);
     }
   }
 
+  /** Begins {@code ctx.exchange} after the current step. */
+  void startExchange(OperationId operation) {
+    ExchangeAgent agent = turn.getActivation().getLog().getExchanges();
+    deferStep(() -> agent.startExchange(this, operation), () -> agent.postponeExchange(this, operation));
+  }
+
+  private void deferStep(Runnable step, Runnable postponement) {
+    turn.defer(() -> (turn.admitDeferredStep() ? step : postponement).run());
+  }
+
   /**
-   * Keeps a response durable during a quarantine or lock, as a message that the mailbox holds back.
+   * Keeps a response for a later turn, as a message to this object. The mailbox holds it back during a quarantine or lock.
    */
   void postponeResponse(ObjectMessage response) {
     turn.sendMessage(List.of(turn.getActivation().objectId), response);

@@ -309,8 +309,7 @@ final class ScriptBridge implements ScriptHost {
 
   @Override
   public void exchange(long handlerId, int operationIndex) {
-    turn.defer(
-        () -> getAgent().startExchange(exchanges, new OperationId(handlerId, operationIndex)));
+    exchanges.startExchange(new OperationId(handlerId, operationIndex));
   }
 
   @Override

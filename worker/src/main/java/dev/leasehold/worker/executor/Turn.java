@@ -18,6 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class Turn {
   private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
 
+  /** One exchange and its response always run in the turn that causes them. */
+  private static final int MIN_DEFERRED_STEP_COUNT = 2;
+
+  // A turn that has reached one of these limits admits no further step.
+  private static final int MAX_DEFERRED_STEP_COUNT = 256;
+  private static final long MAX_NANOS = 10_000_000;
+
   final TurnHistory history;
   final TurnGroup group = new TurnGroup();
   private final TurnClock clock;
@@ -31,6 +38,7 @@ final class Turn {
   private @Nullable MethodBinding chargedMethod;
   private @Nullable ChainRoot root;
   private int initialStatusFlags;
+  private int deferredStepCount;
   private double hotLoad;
 
   Turn(TurnClock clock, TurnHistory history, WorkerMetrics metrics) {
@@ -56,6 +64,7 @@ final class Turn {
     activation = target;
     history.beginTurn();
     root = null;
+    deferredStepCount = 0;
     initialStatusFlags = target.getStatusFlags();
   }
 
@@ -102,6 +111,15 @@ final class Turn {
   /** Runs {@code action} in this turn, after the current step and the actions before it. */
   void defer(Runnable action) {
     deferredActions.addLast(action);
+  }
+
+  /**
+   * Returns whether a deferred action may run script in this turn. If not, no later one may either.
+   * The limits of scripts apply to each step alone, and each step can defer further ones.
+   */
+  boolean admitDeferredStep() {
+    return ++deferredStepCount <= MIN_DEFERRED_STEP_COUNT
+        || (deferredStepCount <= MAX_DEFERRED_STEP_COUNT && clock.measureElapsedNanos() < MAX_NANOS);
   }
 
   void sendMessage(List<String> targets, ObjectMessage message) {

@@ -29,6 +29,11 @@ final class TurnClock {
     return nanoTime;
   }
 
+  /** Returns the time since {@link #refresh}. */
+  long measureElapsedNanos() {
+    return loop.getNanoTime() - nanoTime;
+  }
+
   /** Returns the monotonic time since the executor started. */
   long getUptimeMillis() {
     return (nanoTime - originNanos) / NANOS_PER_MILLI;
