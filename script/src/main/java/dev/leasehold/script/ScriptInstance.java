@@ -142,10 +142,10 @@ public interface ScriptInstance {
   PlanResult runPlan(long handlerId, int operationIndex, ScriptHost host);
 
   /**
-   * Runs the {@code commit} callback, if any, of the latest plan. Returns null on success. After a
-   * failure, the worker aborts the exchange and calls {@link #reject}.
+   * Runs the {@code commit} callback, if any, of the latest plan. After a failure, the worker
+   * aborts the exchange and calls {@link #reject}.
    */
-  @Nullable Failure runCommit(long handlerId, int operationIndex, ScriptHost host);
+  PlanResult runCommit(long handlerId, int operationIndex, ScriptHost host);
 
   /** Ends a handler without running script code. Returns null if it is gone. Needs no release. */
   @Nullable StepResult cancelHandler(long handlerId, Failure failure);

@@ -409,22 +409,21 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   }
 
   @Override
-  public @Nullable Failure runCommit(long handlerId, int operationIndex, ScriptHost host) {
+  public PlanResult runCommit(long handlerId, int operationIndex, ScriptHost host) {
     return runExchangeCallback(
-            handlerId, operationIndex, new StepInput.Commit(operationIndex), host)
-        .failure();
+        handlerId, operationIndex, new StepInput.Commit(operationIndex), host);
   }
 
   private PlanResult runExchangeCallback(
       long handlerId, int operationIndex, StepInput input, ScriptHost host) {
     Handler handler = findWaitingHandler(handlerId, operationIndex, host);
     if (handler == null || !handler.deferredInputs.isEmpty()) {
-      return new PlanResult(
-          null, Failure.createScriptError("The handler that began the exchange has ended"));
+      return PlanResult.createFailed(
+          Failure.createScriptError("The handler that began the exchange has ended"));
     }
     Failure stopReason = handler.findStopReason();
     if (stopReason != null) {
-      return new PlanResult(null, stopReason);
+      return PlanResult.createFailed(stopReason);
     }
     Step step = runStep(handler, input, host);
     if (!step.aborted) {
@@ -434,7 +433,7 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
       handler.stop(requireNonNull(step.failure));
       appendEntry(new LogEntry.Stop(handlerId, step.failure));
     }
-    return new PlanResult(step.legs, step.failure);
+    return new PlanResult(step.legs, step.failure, step.limitExceeded);
   }
 
   private Step runStep(Handler handler, StepInput input, ScriptHost host) {

@@ -124,7 +124,8 @@ final class TestObject {
       Failure failure =
           plan.failure() != null
               ? plan.failure()
-              : saveStep(instance.runCommit(operation.handlerId(), operation.index(), host));
+              : saveStep(
+                  instance.runCommit(operation.handlerId(), operation.index(), host).failure());
       if (failure != null) {
         return finishStep(instance.reject(operation.handlerId(), operation.index(), failure, host));
       }

@@ -118,10 +118,7 @@ final class ActivationDriver implements Scheduler.Tasks {
       Activation failed = findFailedActivation(activation);
       clock.refresh();
       MethodBinding method = turn.getChargedMethod();
-      if (method != null) {
-        method.overruns.chargeOverrun(
-            failed.objectId, OverrunBudget.ABANDONMENT_TOKEN_COUNT, clock.getNanoTime());
-      }
+      handlers.chargeOverrun(OverrunBudget.ABANDONMENT_TOKEN_COUNT);
       containFailure(
           failed,
           String.valueOf(error.getMessage()),

@@ -1,9 +1,9 @@
 package dev.leasehold.worker.executor;
 
-import dev.leasehold.object.exchange.ExchangeAgent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.object.exchange.ExchangeAgent;
 import dev.leasehold.object.exchange.ExchangeHost;
 import dev.leasehold.object.exchange.Hook;
 import dev.leasehold.object.exchange.OperationId;
@@ -243,15 +243,21 @@ final class ExchangeBridge implements ExchangeHost {
   @Override
   public void resolveOperation(OperationId operation, String resultJson) {
     byte[] result = resultJson.getBytes(UTF_8);
-    deliverResponse(new ObjectMessage.Result(operation, result), () -> handlers.resolveOperation(operation, result));
+    deliverResponse(
+        new ObjectMessage.Result(operation, result),
+        () -> handlers.resolveOperation(operation, result));
   }
 
   @Override
   public void rejectOperation(OperationId operation, Failure failure) {
-    deliverResponse(new ObjectMessage.Rejection(operation, failure), () -> handlers.rejectOperation(operation, failure));
+    deliverResponse(
+        new ObjectMessage.Rejection(operation, failure),
+        () -> handlers.rejectOperation(operation, failure));
   }
 
-  /** Runs {@code resumption} in this turn if that is possible, or else postpones {@code response}. */
+  /**
+   * Runs {@code resumption} in this turn if that is possible, or else postpones {@code response}.
+   */
   private void deliverResponse(ObjectMessage response, Runnable resumption) {
     if (turn.getActivation().canResumeHandlers()) {
       deferStep(resumption, () -> postponeResponse(response));
@@ -263,7 +269,8 @@ final class ExchangeBridge implements ExchangeHost {
   /** Begins {@code ctx.exchange} after the current step. */
   void startExchange(OperationId operation) {
     ExchangeAgent agent = turn.getActivation().getLog().getExchanges();
-    deferStep(() -> agent.startExchange(this, operation), () -> agent.postponeExchange(this, operation));
+    deferStep(
+        () -> agent.startExchange(this, operation), () -> agent.postponeExchange(this, operation));
   }
 
   private void deferStep(Runnable step, Runnable postponement) {
@@ -271,7 +278,8 @@ final class ExchangeBridge implements ExchangeHost {
   }
 
   /**
-   * Keeps a response for a later turn, as a message to this object. The mailbox holds it back during a quarantine or lock.
+   * Keeps a response for a later turn, as a message to this object. The mailbox holds it back
+   * during a quarantine or lock.
    */
   void postponeResponse(ObjectMessage response) {
     turn.sendMessage(List.of(turn.getActivation().objectId), response);

@@ -132,7 +132,8 @@ final class HandlerRunner {
     turn.chargeTo(method);
     turn.history.setHandler(chain.callId(), method.name, type.releaseNumber);
     StepResult result;
-    Failure failure = method.overruns.checkBudget(activation.objectId, clock.getNanoTime());
+    Failure failure =
+        method.overruns.checkBudget(activation.objectId, chain.player(), clock.getNanoTime());
     if (failure != null) {
       result = StepResult.createFailed(failure);
     } else {
@@ -149,7 +150,7 @@ final class HandlerRunner {
               ? script.startUnloggedQuery(
                   type.scripts, invocation, UnloggedQueries.toHandlerId(query.deliveryId()), host)
               : script.start(type.scripts, invocation, host);
-      chargeIfOverrun(method, result);
+      chargeIfOverrun(result.limitExceeded());
     }
     completeStep(handler, result);
     return result;
@@ -176,11 +177,11 @@ final class HandlerRunner {
     currentHandlerId = 0;
     turn.chargeTo(hook);
     chargeIfOverrun(
-        hook,
         activation
             .getScript()
             .previewHook(
-                type.scripts, new Invocation(hook.kind, hook.name, arguments, null, null), host));
+                type.scripts, new Invocation(hook.kind, hook.name, arguments, null, null), host)
+            .limitExceeded());
   }
 
   /** Creates the object by running {@code init}. Returns null on success. */
@@ -272,22 +273,26 @@ final class HandlerRunner {
     // Waiting for the end of a quarantine would keep the other participants' assets reserved.
     Failure blockingFailure = turn.getActivation().getBlockingFailure();
     if (blockingFailure != null) {
-      return new PlanResult(null, blockingFailure);
+      return PlanResult.createFailed(blockingFailure);
     }
     if (enterHandler(operation.handlerId()) == null) {
-      return new PlanResult(
-          null, Failure.createScriptError("The handler of the exchange has ended"));
+      return PlanResult.createFailed(
+          Failure.createScriptError("The handler of the exchange has ended"));
     }
     host.markPlan();
-    return turn.getActivation().getScript().runPlan(operation.handlerId(), operation.index(), host);
+    PlanResult result =
+        turn.getActivation().getScript().runPlan(operation.handlerId(), operation.index(), host);
+    chargeIfOverrun(result.limitExceeded());
+    return result;
   }
 
   @Nullable Failure runCommit(OperationId operation) {
     enterHandler(operation.handlerId());
-    Failure failure =
+    PlanResult result =
         turn.getActivation().getScript().runCommit(operation.handlerId(), operation.index(), host);
+    chargeIfOverrun(result.limitExceeded());
     host.endStep();
-    return failure;
+    return result.failure();
   }
 
   /**
@@ -471,14 +476,25 @@ final class HandlerRunner {
     if (result == null) {
       return;
     }
-    chargeIfOverrun(findMethod(handler), result);
+    chargeIfOverrun(result.limitExceeded());
     completeStep(handler, result);
   }
 
-  private void chargeIfOverrun(@Nullable MethodBinding method, StepResult result) {
-    if (method != null && result.limitExceeded()) {
+  private void chargeIfOverrun(boolean limitExceeded) {
+    if (limitExceeded) {
+      chargeOverrun(1);
+    }
+  }
+
+  /** Charges the function, object and player of the step that ran last in the current turn. */
+  void chargeOverrun(int tokenCount) {
+    MethodBinding method = turn.getChargedMethod();
+    if (method != null) {
       method.overruns.chargeOverrun(
-          turn.getActivation().objectId, 1, context.getLoop().getNanoTime());
+          turn.getActivation().objectId,
+          host.getPlayer(),
+          tokenCount,
+          context.getLoop().getNanoTime());
     }
   }
 

@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * <p>An overrun takes a token from the object's bucket and from the function's, and the function
  * runs only while both have one. The object's bucket is smaller and refills more slowly, so one
  * object cannot empty the function's.
+ *
+ * <p>In a chain that a player began, the player has a bucket like an object's. One player can empty
+ * neither of the others: the function's pays only while the player's has a token, and the object's
+ * only while the player's is full.
  */
 final class OverrunBudget {
   private static final long SECOND_NANOS = 1_000_000_000L;
@@ -34,6 +38,7 @@ final class OverrunBudget {
   private final String functionName;
   private final int functionCapacity;
   private final Map<String, TokenBucket> objectBuckets = new HashMap<>();
+  private final Map<String, TokenBucket> playerBuckets = new HashMap<>();
 
   /** Null until the first overrun. */
   private @Nullable TokenBucket functionBucket;
@@ -43,15 +48,28 @@ final class OverrunBudget {
     functionCapacity = kind == HandlerKind.TICK ? TICK_CAPACITY : CALL_CAPACITY;
   }
 
-  void chargeOverrun(String objectId, int tokenCount, long nowNanos) {
+  void chargeOverrun(String objectId, @Nullable String player, int tokenCount, long nowNanos) {
     if (functionBucket == null) {
       functionBucket = new TokenBucket(functionCapacity, FUNCTION_NANOS_PER_TOKEN, nowNanos);
     }
-    functionBucket.consumeTokens(tokenCount, nowNanos);
-    objectBuckets.values().removeIf(bucket -> bucket.getRefillNanos(nowNanos) == 0);
-    objectBuckets
+    TokenBucket playerBucket = player == null ? null : playerBuckets.get(player);
+    if (playerBucket == null || playerBucket.getWaitNanos(nowNanos) == 0) {
+      functionBucket.consumeTokens(tokenCount, nowNanos);
+    }
+    if (playerBucket == null || playerBucket.getRefillNanos(nowNanos) == 0) {
+      chargeBucket(objectBuckets, objectId, tokenCount, nowNanos);
+    }
+    if (player != null) {
+      chargeBucket(playerBuckets, player, tokenCount, nowNanos);
+    }
+  }
+
+  private static void chargeBucket(
+      Map<String, TokenBucket> buckets, String key, int tokenCount, long nowNanos) {
+    buckets.values().removeIf(bucket -> bucket.getRefillNanos(nowNanos) == 0);
+    buckets
         .computeIfAbsent(
-            objectId, _ -> new TokenBucket(OBJECT_CAPACITY, OBJECT_NANOS_PER_TOKEN, nowNanos))
+            key, _ -> new TokenBucket(OBJECT_CAPACITY, OBJECT_NANOS_PER_TOKEN, nowNanos))
         .consumeTokens(tokenCount, nowNanos);
   }
 
@@ -60,15 +78,22 @@ final class OverrunBudget {
     if (functionBucket == null) {
       return 0;
     }
-    TokenBucket objectBucket = objectBuckets.get(objectId);
     return Math.max(
         functionBucket.getWaitNanos(nowNanos),
-        objectBucket == null ? 0 : objectBucket.getWaitNanos(nowNanos));
+        getBucketWaitNanos(objectBuckets, objectId, nowNanos));
   }
 
-  /** Returns why the function may not run on the object, or null. */
-  @Nullable Failure checkBudget(String objectId, long nowNanos) {
-    long waitNanos = getWaitNanos(objectId, nowNanos);
+  private static long getBucketWaitNanos(
+      Map<String, TokenBucket> buckets, @Nullable String key, long nowNanos) {
+    TokenBucket bucket = key == null ? null : buckets.get(key);
+    return bucket == null ? 0 : bucket.getWaitNanos(nowNanos);
+  }
+
+  /** Returns why the function may not run on the object for {@code player}, or null. */
+  @Nullable Failure checkBudget(String objectId, @Nullable String player, long nowNanos) {
+    long waitNanos =
+        Math.max(
+            getWaitNanos(objectId, nowNanos), getBucketWaitNanos(playerBuckets, player, nowNanos));
     return waitNanos == 0
         ? null
         : Failure.createScriptError(

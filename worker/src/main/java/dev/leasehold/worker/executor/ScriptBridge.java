@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class ScriptBridge implements ScriptHost {
   private static final HandlerContext NO_HANDLER =
       new HandlerContext(
-          ReplyAddress.NONE, "", 0, new Chain(0, null, 0, 0, 0, CreatorTypes.NONE), 0, null);
+          ReplyAddress.NONE, "", 0, new Chain(0, null, 0, 0, 0, CreatorTypes.NONE, null), 0, null);
   private static final long TIMER_BACKOFF_NANOS = 10_000_000_000L;
 
   private final ExecutorContext context;
@@ -76,6 +76,11 @@ final class ScriptBridge implements ScriptHost {
     this.isFirstStepOfTick = isFirstStepOfTick;
     messageCount = 0;
     isPlan = false;
+  }
+
+  /** See {@link Chain#player}. */
+  @Nullable String getPlayer() {
+    return handler.chain().player();
   }
 
   /** Marks the current step as an exchange's plan. */

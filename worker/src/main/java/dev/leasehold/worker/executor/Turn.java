@@ -119,7 +119,8 @@ final class Turn {
    */
   boolean admitDeferredStep() {
     return ++deferredStepCount <= MIN_DEFERRED_STEP_COUNT
-        || (deferredStepCount <= MAX_DEFERRED_STEP_COUNT && clock.measureElapsedNanos() < MAX_NANOS);
+        || (deferredStepCount <= MAX_DEFERRED_STEP_COUNT
+            && clock.measureElapsedNanos() < MAX_NANOS);
   }
 
   void sendMessage(List<String> targets, ObjectMessage message) {

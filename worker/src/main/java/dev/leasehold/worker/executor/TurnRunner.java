@@ -215,7 +215,7 @@ final class TurnRunner {
       @Nullable String caller,
       @Nullable String callId) {
     turn.setRoot(new ChainRoot("", ChainRoot.hashMethod(name)));
-    Chain chain = handlers.createChain(callId);
+    Chain chain = handlers.createChain(callId).withPlayer(findPlayer(input.request()));
     MethodBinding method = findFunction(name, isHook);
     // A missing method is reported as such, but a missing hook does not lift the access rules.
     Failure failure =
@@ -229,6 +229,14 @@ final class TurnRunner {
     } else {
       turn.replyToRead(input.deliveryId(), failure.withRetrySafe(input.call() != null));
     }
+  }
+
+  private static @Nullable String findPlayer(ObjectRequest request) {
+    return switch (request) {
+      case ObjectRequest.Invoke invoke when invoke.isFromPlayer() -> invoke.subject();
+      case ObjectRequest.InvokeForGateway invoke when invoke.isHook() -> invoke.subject();
+      default -> null;
+    };
   }
 
   /** Returns why {@code request} is not allowed, or null. */
@@ -307,7 +315,7 @@ final class TurnRunner {
       boolean queryOnly,
       Chain chain) {
     Activation activation = turn.getActivation();
-    Failure failure = checkInvocation(activation, name, method, queryOnly);
+    Failure failure = checkInvocation(activation, name, method, queryOnly, chain);
     if (failure == null) {
       failure = chainBudget.checkLimits(chain);
     }
@@ -318,7 +326,11 @@ final class TurnRunner {
   }
 
   private @Nullable Failure checkInvocation(
-      Activation activation, String name, @Nullable MethodBinding method, boolean queryOnly) {
+      Activation activation,
+      String name,
+      @Nullable MethodBinding method,
+      boolean queryOnly,
+      Chain chain) {
     TypeBinding type = activation.getType();
     if (activation.getBlockingFailure() != null) {
       return activation.getBlockingFailure();
@@ -358,7 +370,7 @@ final class TurnRunner {
       return RequestFailures.createRefusal(
           "method_disabled", method.qualifiedName + " is disabled by an operator");
     }
-    return method.overruns.checkBudget(activation.objectId, clock.getNanoTime());
+    return method.overruns.checkBudget(activation.objectId, chain.player(), clock.getNanoTime());
   }
 
   private static boolean runsScript(ObjectRequest request) {

@@ -13,7 +13,7 @@ class MailboxTest {
   @Test
   void commandYieldsToEightLaterRequestsAndOvertakesNone() {
     List<Input> arrivals = new ArrayList<>();
-    Chain chain = new Chain(0, null, 1, 0, 1, CreatorTypes.NONE);
+    Chain chain = new Chain(0, null, 1, 0, 1, CreatorTypes.NONE, null);
     var request = new ObjectMessage.Request("add", new byte[0], null, false, 1, chain);
     for (int index = 0; index < 40; index++) {
       arrivals.add(

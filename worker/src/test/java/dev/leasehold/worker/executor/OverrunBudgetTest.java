@@ -17,13 +17,23 @@ class OverrunBudgetTest {
     OverrunBudget budget = new OverrunBudget("orc.hit", kind);
     int overrunCount = 0;
     for (long nowNanos = 0; nowNanos < 400 * SECOND; nowNanos += SECOND / 10) {
-      if (budget.checkBudget("orc/bad", nowNanos) == null) {
-        budget.chargeOverrun("orc/bad", 1, nowNanos);
+      if (budget.checkBudget("orc/bad", null, nowNanos) == null) {
+        budget.chargeOverrun("orc/bad", null, 1, nowNanos);
         overrunCount++;
       }
-      assertThat(budget.checkBudget("orc/good", nowNanos)).isNull();
+      assertThat(budget.checkBudget("orc/good", null, nowNanos)).isNull();
     }
     assertThat(overrunCount).isEqualTo(2 + 400 / 60);
+  }
+
+  @Test
+  void overrunsOfResumedHandlersOfOnePlayerDoNotAffectOthers() {
+    OverrunBudget budget = new OverrunBudget("orc.hit", HandlerKind.METHOD);
+    for (int index = 0; index < 50; index++) {
+      budget.chargeOverrun("orc/" + index % 5, "player/eve", 1, 0);
+    }
+    assertThat(budget.checkBudget("orc/0", "player/ann", 0)).isNull();
+    assertThat(budget.checkBudget("orc/9", "player/eve", 600 * SECOND)).isNotNull();
   }
 
   @Test
@@ -31,9 +41,9 @@ class OverrunBudgetTest {
     OverrunBudget budget = new OverrunBudget("orc.hit", HandlerKind.METHOD);
     for (int index = 0; index < 10; index++) {
       assertThat(budget.getWaitNanos("orc/good", 0)).isZero();
-      budget.chargeOverrun("orc/" + index, 1, 0);
+      budget.chargeOverrun("orc/" + index, null, 1, 0);
     }
-    assertThat(budget.checkBudget("orc/good", 0).message()).contains("orc.hit", "for 4 s");
+    assertThat(budget.checkBudget("orc/good", null, 0).message()).contains("orc.hit", "for 4 s");
   }
 
   @ParameterizedTest
@@ -45,7 +55,7 @@ class OverrunBudgetTest {
     for (long nowNanos = 0; nowNanos < 400 * SECOND; nowNanos += SECOND) {
       String objectId = "orc/" + stalledSeconds;
       if (budget.getWaitNanos(objectId, nowNanos) == 0) {
-        budget.chargeOverrun(objectId, overrunSeconds, nowNanos + SECOND);
+        budget.chargeOverrun(objectId, null, overrunSeconds, nowNanos + SECOND);
         stalledSeconds += overrunSeconds;
       }
     }
