@@ -3,6 +3,7 @@ package dev.leasehold.store;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.control.ControlStateMachine;
 import dev.leasehold.store.group.GroupHost;
+import dev.leasehold.store.group.OutputBudget;
 import dev.leasehold.store.group.StateMachine;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.group.StoreServer;
@@ -136,6 +137,7 @@ public final class StoreNode implements AutoCloseable {
       MeterRegistry meterRegistry,
       StateMachineFactory factory) {
     List<GroupHost> hosts = new ArrayList<>();
+    OutputBudget outputBudget = new OutputBudget(Runtime.getRuntime().maxMemory());
     for (int groupId : config.listGroupIds()) {
       NettyEventLoop loop = resources.getGroupLoop(groupId);
       ShardContext context =
@@ -148,7 +150,9 @@ public final class StoreNode implements AutoCloseable {
               meterRegistry,
               Runtime.getRuntime().maxMemory() / config.shardCount(),
               coordinator.getDiskSpace()::isLow,
-              coordinator.getDiskSpace()::getFreeBytes);
+              coordinator.getDiskSpace()::getFreeBytes,
+              directory::isDataLossAccepted,
+              outputBudget);
       hosts.add(
           new GroupHost(
               groupId,

@@ -10,6 +10,14 @@ public interface Connection {
   /** Holds one turn that replaces the largest permitted state. */
   int MAX_FRAME_BYTES = 160 << 20;
 
+  /** Throws an {@link IllegalArgumentException} if no connection can send {@code frame}. */
+  static void checkFrameSize(byte[] frame) {
+    if (frame.length > MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException(
+          "frame has " + frame.length + " bytes; the limit is " + MAX_FRAME_BYTES);
+    }
+  }
+
   /**
    * Queues {@code frame}, which the caller must not modify afterwards. Does nothing once the
    * connection is closed.

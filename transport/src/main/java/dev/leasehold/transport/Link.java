@@ -25,7 +25,7 @@ public interface Link {
     return null;
   }
 
-  /** See {@link Connection#getUnsentBytes}. Returns 0 except at a leader's end. */
+  /** See {@link Connection#getUnsentBytes}. */
   default long getUnsentBytes() {
     return 0;
   }
@@ -49,6 +49,11 @@ public interface Link {
       @Override
       public void requestFrame(FrameSource source) {
         connection.requestFrame(source);
+      }
+
+      @Override
+      public long getUnsentBytes() {
+        return connection.getUnsentBytes();
       }
 
       @Override

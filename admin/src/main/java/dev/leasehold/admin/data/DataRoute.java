@@ -19,6 +19,8 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
   /** Asks for what follows the key or UTF-8 object ID {@code after}. An empty page is the last. */
   public record PageRequest(long cutId, int groupId, byte[] after) {}
 
+  public record LogRequest(int shardId, ShardRequest.ContinueLog continuation) {}
+
   /** {@code names} have the form {@code type.method}. A runtime file stores this record. */
   public record DisabledMethods(List<String> names) {}
 
@@ -46,6 +48,8 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
       defineRoute("release-cut", Cut.class, ShardResponse.Done.class);
   public static final DataRoute<PageRequest, ShardResponse.ImagePage> READ_OBJECTS =
       defineRoute("read-objects", PageRequest.class, ShardResponse.ImagePage.class);
+  public static final DataRoute<LogRequest, ShardResponse.ImagePage> CONTINUE_LOG =
+      defineRoute("continue-log", LogRequest.class, ShardResponse.ImagePage.class);
   public static final DataRoute<PageRequest, ShardResponse.EntryPage> READ_ENTRIES =
       defineRoute("read-entries", PageRequest.class, ShardResponse.EntryPage.class);
 

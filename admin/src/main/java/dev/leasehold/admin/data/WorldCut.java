@@ -40,12 +40,7 @@ final class WorldCut implements AutoCloseable {
     /** Moves to the next object, or returns false after the last one. */
     boolean moveNext() throws IOException, InterruptedException {
       if (!page.hasNext()) {
-        page =
-            client
-                .sendRequest(
-                    DataRoute.READ_OBJECTS, new DataRoute.PageRequest(cut.id(), shardId, key))
-                .objects()
-                .iterator();
+        page = readPage().objects().iterator();
       }
       if (!page.hasNext()) {
         return false;
@@ -53,6 +48,20 @@ final class WorldCut implements AutoCloseable {
       current = page.next();
       key = current.header().objectId().getBytes(UTF_8);
       return true;
+    }
+
+    private ShardResponse.ImagePage readPage() throws IOException, InterruptedException {
+      ShardResponse.ImagePage images =
+          client.sendRequest(
+              DataRoute.READ_OBJECTS, new DataRoute.PageRequest(cut.id(), shardId, key));
+      while (!images.isComplete()) {
+        images =
+            images.appendSegments(
+                client.sendRequest(
+                    DataRoute.CONTINUE_LOG,
+                    new DataRoute.LogRequest(shardId, images.createContinuation())));
+      }
+      return images;
     }
 
     ObjectImage getCurrent() {

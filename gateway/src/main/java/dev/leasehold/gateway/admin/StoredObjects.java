@@ -80,13 +80,18 @@ final class StoredObjects {
     if (remainingIds.isEmpty()) {
       return List.of();
     }
-    List<ObjectImage> images =
-        cluster
-            .queryShard(
-                shardId,
-                new ShardRequest.ReadObjects(List.copyOf(remainingIds)),
-                ShardResponse.ImagePage.class)
-            .objects();
+    ShardResponse.ImagePage page =
+        cluster.queryShard(
+            shardId,
+            new ShardRequest.ReadObjects(List.copyOf(remainingIds)),
+            ShardResponse.ImagePage.class);
+    while (!page.isComplete()) {
+      page =
+          page.appendSegments(
+              cluster.queryShard(
+                  shardId, page.createContinuation(), ShardResponse.ImagePage.class));
+    }
+    List<ObjectImage> images = page.objects();
     remainingIds.subList(0, images.size()).clear();
     return images;
   }

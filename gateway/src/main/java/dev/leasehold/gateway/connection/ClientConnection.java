@@ -54,6 +54,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   private long inputBytes;
   private int unflushedBytes;
   private boolean isFlushScheduled;
+  private boolean isOutputExempt;
   private int silentSeconds;
   private int writeStallSeconds;
 
@@ -107,6 +108,14 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
     recordGrowth(byteCount + WRITE_OVERHEAD_BYTES);
     return written;
+  }
+
+  /**
+   * Sets whether the unsent output is left out of the loop's budget. The timeout for a client that
+   * does not read still applies.
+   */
+  public void setOutputExempt(boolean isExempt) {
+    isOutputExempt = isExempt;
   }
 
   /** Counts the memory that decoded input takes beyond its size on the wire. */
@@ -167,7 +176,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   long getBufferedBytes() {
-    return inputBytes + getUnsentBytes();
+    return inputBytes + (isOutputExempt ? 0 : getUnsentBytes());
   }
 
   void flushOutput() {

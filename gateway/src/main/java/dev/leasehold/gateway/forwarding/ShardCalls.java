@@ -178,8 +178,12 @@ final class ShardCalls {
     if (call == null) {
       return;
     }
-    call.finishAttempt();
     Verdict verdict = response.verdict();
+    if (verdict == Verdict.REPLY_DISCARDED) {
+      call.abandonAttempt();
+    } else {
+      call.finishAttempt();
+    }
     long nowNanos = loop.getNanoTime();
     if (call.isLiteralLookup()
         && (verdict == Verdict.NOT_FOUND || verdict == Verdict.CALL_ID_EXPIRED)) {
@@ -193,10 +197,15 @@ final class ShardCalls {
         ObjectReply reply = ObjectReply.CODEC.decode(response.reply());
         answerWithResends(call, answered -> answered.sendWorkerReply(reply));
       }
-      case OVERLOADED -> {
+      case OVERLOADED, REPLY_DISCARDED -> {
         limit.recordAnswer(call, /* isRefusal= */ true, nowNanos);
         ObjectReply.Failure failure =
-            call.createFailure(ErrorCode.OVERLOADED, "too many calls are waiting", null);
+            call.createFailure(
+                ErrorCode.OVERLOADED,
+                verdict == Verdict.OVERLOADED
+                    ? "too many calls are waiting"
+                    : "too many large results are waiting",
+                null);
         answerWithResends(call, answered -> answered.sendFailure(failure));
       }
       case NOT_FOUND -> failCall(call, call.createNotFoundFailure());

@@ -118,6 +118,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           if (keepAlive && result.isSuccess()) {
             state = new Idle();
             waitSeconds = 0;
+            connection.setOutputExempt(false);
             if (!input.isEmpty()) {
               // Not called directly, because the endpoint that responded may still be on the stack.
               connection.getChannel().eventLoop().execute(this::processInput);

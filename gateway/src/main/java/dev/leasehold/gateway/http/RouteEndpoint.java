@@ -77,11 +77,12 @@ public final class RouteEndpoint {
     try {
       RouteResponse response = route.handler().handle(request);
       loop.execute(
-          () ->
-              exchange.sendResponse(
-                  response.status(),
-                  response.contentType(),
-                  Unpooled.wrappedBuffer(response.body())));
+          () -> {
+            // One value of a backup can be as large as a state, and so exceed the whole budget.
+            exchange.getConnection().setOutputExempt(route.adminOnly());
+            exchange.sendResponse(
+                response.status(), response.contentType(), Unpooled.wrappedBuffer(response.body()));
+          });
     } catch (Throwable error) {
       if (exchange.getConnection().getChannel().isActive()) {
         ApiException problem = convertError(route, error);

@@ -4,6 +4,7 @@ import dev.leasehold.protocol.auth.TokenKey;
 import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Tag;
 import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.shard.WorldSettings;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -72,4 +73,11 @@ public sealed interface ControlChange {
   /** Raises the world's restore ID, because consumers may have read past an imported export. */
   @Tag(30)
   record RecordImport(long timeMillis) implements ControlChange {}
+
+  /**
+   * Continues from a shard's {@code settings} if they are newer than the control group's, which has
+   * then lost entries. Each lost release becomes a copy of the active one.
+   */
+  @Tag(61)
+  record AdoptSettings(WorldSettings settings, long timeMillis) implements ControlChange {}
 }

@@ -23,9 +23,10 @@ public sealed interface GatewayMessage extends Message {
   }
 
   /**
-   * Every verdict but {@link #REPLY} means that this attempt was not executed. It says nothing
-   * about an attempt on an earlier link, so after one of those the gateway reports {@link
-   * #OVERLOADED} and {@link #UNAVAILABLE} as {@code outcome_unknown}, or retries.
+   * Every verdict but {@link #REPLY} and {@link #REPLY_DISCARDED} means that this attempt was not
+   * executed. It says nothing about an attempt on an earlier link, so after one of those the
+   * gateway reports {@link #OVERLOADED} and {@link #UNAVAILABLE} as {@code outcome_unknown}, or
+   * retries.
    */
   enum Verdict {
     REPLY,
@@ -35,7 +36,9 @@ public sealed interface GatewayMessage extends Message {
     CALL_ID_CONFLICT,
     CALL_ID_EXPIRED,
     /** The shard has newer settings than those from which the gateway chose the mode. */
-    STALE_SETTINGS
+    STALE_SETTINGS,
+    /** The request has a reply, for which the leader has no memory now. A saved one stays saved. */
+    REPLY_DISCARDED
   }
 
   /**

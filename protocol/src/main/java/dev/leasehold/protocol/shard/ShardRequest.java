@@ -174,4 +174,11 @@ public sealed interface ShardRequest {
    */
   @Tag(31)
   record ReadObjects(List<String> objectIds) implements ShardRequest {}
+
+  /**
+   * Reads on in the last log of a {@link ShardResponse.ImagePage}, of which the caller has {@code
+   * segmentCount} segments with {@code byteCount} bytes. Answered with a page of the next segments.
+   */
+  @Tag(61)
+  record ContinueLog(long readId, int segmentCount, long byteCount) implements ShardRequest {}
 }

@@ -4,6 +4,7 @@ import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -76,12 +77,36 @@ public sealed interface ShardResponse {
   @Tag(6)
   record EntryPage(List<StorageEntry> entries) implements ShardResponse {}
 
+  /** {@code openReadId} is 0 unless the log of the last object is incomplete. */
   @Tag(7)
-  record ImagePage(List<ObjectImage> objects) implements ShardResponse {}
+  record ImagePage(List<ObjectImage> objects, @Added long openReadId) implements ShardResponse {
+
+    public boolean isComplete() {
+      return openReadId == 0;
+    }
+
+    public ShardRequest.ContinueLog createContinuation() {
+      return new ShardRequest.ContinueLog(
+          openReadId, objects.getLast().log().size(), objects.getLast().countLogBytes());
+    }
+
+    /** Returns this page with the segments of {@code next}, the answer to its continuation. */
+    public ImagePage appendSegments(ImagePage next) {
+      List<ObjectImage> merged = new ArrayList<>(objects);
+      List<byte[]> log = new ArrayList<>(merged.removeLast().log());
+      log.addAll(next.objects.getFirst().log());
+      merged.add(new ObjectImage(objects.getLast().header(), log));
+      return new ImagePage(merged, next.openReadId);
+    }
+  }
 
   /** The last page has an empty {@code lastKey}. Any page may have no records. */
   @Tag(8)
   record RuntimeRecordPage(List<RuntimeRecord> records, byte[] lastKey) implements ShardResponse {}
+
+  /** Answers {@link ShardRequest.SetSettings} if the shard has a higher settings version. */
+  @Tag(61)
+  record NewerSettings(WorldSettings settings) implements ShardResponse {}
 
   @Tag(30)
   record ForwardedControlResponse(byte[] body) implements ShardResponse {}

@@ -68,6 +68,10 @@ final class CutRoutes {
                 readShard(
                     page.groupId(),
                     new ShardRequest.ReadCutRuntimeRecords(page.cutId(), page.after())));
+    DataRoutes.addBinaryRoute(
+        routes,
+        DataRoute.CONTINUE_LOG,
+        log -> (ShardResponse.ImagePage) readShard(log.shardId(), log.continuation()));
     DataRoutes.addBinaryRoute(routes, DataRoute.READ_ENTRIES, this::readEntries);
   }
 

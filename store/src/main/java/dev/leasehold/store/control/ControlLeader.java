@@ -62,7 +62,12 @@ final class ControlLeader implements Leader {
     this.log = log;
     this.router = router;
     this.loop = router.getLoop();
-    this.publisher = new SettingsPublisher(router, shardCount);
+    this.publisher =
+        new SettingsPublisher(
+            router,
+            shardCount,
+            newer ->
+                proposeOwnChange(new ControlChange.AdoptSettings(newer, loop.getTimeMillis())));
     this.monitor = new NodeMonitor(router, machine.getNodes(), sessions);
     this.relay = new CommandRelay(loop);
     this.graceDeadlineNanos = loop.getNanoTime() + HEARTBEAT_GRACE_PERIOD.toNanos();
@@ -123,6 +128,7 @@ final class ControlLeader implements Leader {
     switch (request.change()) {
       case ControlChange.ActivateRelease _,
           ControlChange.ActivateFormat _,
+          ControlChange.AdoptSettings _,
           ControlChange.RecordImport _,
           ControlChange.SetTicksPaused _,
           ControlChange.SetMethodDisabled _ ->

@@ -229,6 +229,13 @@ final class ControlState {
         settings.createRestoreId(timeMillis));
   }
 
+  /** Keeps the active release, which the caller must have activated. */
+  ControlResponse adoptSettings(WorldSettings adopted) {
+    int activeRelease = configuration.settings().activeRelease();
+    replaceConfiguration(adopted, configuration.tokenKeys());
+    return replaceSettings(activeRelease, adopted.ticksPaused(), adopted.disabledMethods());
+  }
+
   ControlResponse activateFormat(int version) {
     WorldSettings settings = configuration.settings();
     return replaceRuntimeSettings(

@@ -9,6 +9,7 @@ import dev.leasehold.protocol.control.ControlResponse;
 import dev.leasehold.protocol.control.NodeInfo;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.protocol.shard.WorldSettings;
 import dev.leasehold.store.group.Checkpoint;
 import dev.leasehold.store.group.Leader;
 import dev.leasehold.store.group.ReplicatedLog;
@@ -125,12 +126,35 @@ public final class ControlStateMachine implements StateMachine {
       case ControlChange.RemoveTokenKey(String keyId) -> state.removeTokenKey(keyId);
       case ControlChange.RecordImport(long timeMillis) -> state.recordImport(timeMillis);
       case ControlChange.ActivateFormat(int version) -> state.activateFormat(version);
+      case ControlChange.AdoptSettings adopt -> adoptSettings(adopt);
       case ControlChange.UpdateNodes update -> {
         update.removedNames().forEach(nodes::remove);
         update.nodes().forEach(node -> nodes.put(node.name(), node));
         yield new ControlResponse.Done();
       }
     };
+  }
+
+  private ControlResponse adoptSettings(ControlChange.AdoptSettings adopt) {
+    WorldSettings own = state.getConfiguration().settings();
+    if (adopt.settings().version() <= own.version()) {
+      return new ControlResponse.Done();
+    }
+    // Objects name the releases that they ran on, and a shard rejects the records of a lower one.
+    Release substitute =
+        findRelease(own.activeRelease() > 0 ? own.activeRelease() : state.getReleaseCount());
+    for (int count = adopt.settings().activeRelease() - state.getReleaseCount();
+        count > 0 && substitute != null;
+        count--) {
+      applyChange(
+          new ControlChange.AddRelease(
+              substitute,
+              adopt.timeMillis(),
+              "Copy of release " + substitute.number() + " that replaces a lost release"));
+    }
+    applyChange(
+        new ControlChange.ActivateRelease(adopt.settings().activeRelease(), own.activeRelease()));
+    return state.adoptSettings(adopt.settings());
   }
 
   @Override

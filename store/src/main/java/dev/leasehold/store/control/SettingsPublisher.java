@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.function.Consumer;
 
 /** Copies the world settings into every shard's log, and retries until each has committed them. */
 final class SettingsPublisher {
@@ -18,11 +19,14 @@ final class SettingsPublisher {
 
   private final ClusterRouter router;
   private final long[] committedVersions;
+  private final Consumer<WorldSettings> newerSettingsListener;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private WorldSettings settings = WorldSettings.INITIAL;
   private boolean isStopped;
 
-  SettingsPublisher(ClusterRouter router, int shardCount) {
+  SettingsPublisher(
+      ClusterRouter router, int shardCount, Consumer<WorldSettings> newerSettingsListener) {
+    this.newerSettingsListener = newerSettingsListener;
     this.router = router;
     this.committedVersions = new long[shardCount];
   }
@@ -59,6 +63,11 @@ final class SettingsPublisher {
                 committedVersions[shardId] = Math.max(committedVersions[shardId], sent.version());
                 releaseWaiters();
               } else {
+                if (response instanceof ShardResponse.NewerSettings(WorldSettings newer)
+                    && newer.version() > settings.version()
+                    && !isStopped) {
+                  newerSettingsListener.accept(newer);
+                }
                 router.getLoop().schedule(RETRY_DELAY.toNanos(), () -> sendSettings(shardId, sent));
               }
             });

@@ -193,7 +193,7 @@ public final class DataDirectory implements AutoCloseable {
     return lostNames;
   }
 
-  boolean isDataLossAccepted() {
+  public boolean isDataLossAccepted() {
     return isDataLossAccepted;
   }
 

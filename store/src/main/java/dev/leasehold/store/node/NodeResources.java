@@ -50,8 +50,17 @@ public final class NodeResources implements AutoCloseable {
             fatalErrorHandler.accept(error);
           }
         };
+    Consumer<Throwable> clientErrorHandler =
+        error -> {
+          if (error instanceof RuntimeException) {
+            // These loops change no replicated state, and the transport has closed the connection.
+            LOGGER.error("A client's connection failed", error);
+          } else {
+            fatalErrorHandler.accept(error);
+          }
+        };
     peerLoop = new NettyEventLoop("store-peers", fatalErrorHandler);
-    leaseLoop = new NettyEventLoop("store-leases", fatalErrorHandler);
+    leaseLoop = new NettyEventLoop("store-leases", clientErrorHandler);
     for (int index = 0; index < Math.min(processorCount, shardCount); index++) {
       groupLoops.add(new NettyEventLoop("store-group-" + index, errorHandler));
     }
@@ -62,7 +71,7 @@ public final class NodeResources implements AutoCloseable {
             .mapToObj(
                 index ->
                     new NettyEventLoop(
-                        "store-clients-" + index, CLIENT_WAKE_UP_INTERVAL, fatalErrorHandler))
+                        "store-clients-" + index, CLIENT_WAKE_UP_INTERVAL, clientErrorHandler))
             .toList();
     blockingExecutor =
         new ThreadPoolExecutor(

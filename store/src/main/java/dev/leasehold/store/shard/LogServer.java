@@ -2,13 +2,17 @@ package dev.leasehold.store.shard;
 
 import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.ReplicaMessage;
+import dev.leasehold.store.group.OutputBudget;
+import dev.leasehold.store.group.SendWindow;
 import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.store.shard.state.ObjectKeys;
 import dev.leasehold.store.shard.state.ObjectLogs;
 import dev.leasehold.store.shard.state.ObjectTable;
 import dev.leasehold.store.shard.state.StoredObject;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Link;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -32,11 +36,13 @@ final class LogServer {
   private final EventLoop loop;
   private final Executor backgroundExecutor;
   private final ObjectTable objects;
+  private final OutputBudget budget;
   private boolean isClosed;
 
-  LogServer(EventLoop loop, Executor backgroundExecutor, ObjectTable objects) {
-    this.loop = loop;
-    this.backgroundExecutor = backgroundExecutor;
+  LogServer(ShardContext context, ObjectTable objects) {
+    loop = context.loop();
+    backgroundExecutor = context.backgroundExecutor();
+    budget = context.outputBudget();
     this.objects = objects;
   }
 
@@ -79,39 +85,20 @@ final class LogServer {
         selected.add(object);
       }
       if (isCurrent) {
-        List<ObjectLogs.PartialImage> images = objects.readPartialImages(selected);
-        StorageView view = objects.getView().retain();
-        backgroundExecutor.execute(() -> runOrRefuse(() -> sendImages(images, view)));
+        startTransfer(selected);
       } else {
         loop.schedule(POLL_INTERVAL_NANOS, () -> runOrRefuse(() -> copyTails(keys)));
       }
       selected.forEach(objects::evictIfUnused);
     }
 
-    /** Closes {@code view}. */
-    private void sendImages(List<ObjectLogs.PartialImage> images, StorageView view) {
-      List<ObjectImage> frame = new ArrayList<>();
-      long frameBytes = 0;
-      try (view) {
-        for (ObjectLogs.PartialImage partial : images) {
-          ObjectImage image = partial.readImage(view);
-          long imageBytes = image.countLogBytes();
-          if (frameBytes + imageBytes > MAX_FRAME_BYTES && !frame.isEmpty()) {
-            client.send(new ReplicaMessage.Logs(request.requestId(), frame, /* isLast= */ false));
-            frame.clear();
-            frameBytes = 0;
-          }
-          frameBytes += imageBytes;
-          if (imageBytes > MAX_FRAME_BYTES) {
-            for (byte[] segment : image.log()) {
-              client.send(new ReplicaMessage.LogPrefix(request.requestId(), segment));
-            }
-            image = new ObjectImage(image.header(), List.of());
-          }
-          frame.add(image);
-        }
+    private void startTransfer(List<StoredObject> selected) {
+      if (budget.canCopyLogs(selected.stream().mapToLong(StoredObject::getLogLength).sum())) {
+        new Transfer(request.requestId(), client, objects.readPartialImages(selected))
+            .requestNextFrame();
+      } else {
+        client.send(new ReplicaMessage.Refusal(request.requestId()));
       }
-      client.send(new ReplicaMessage.Logs(request.requestId(), frame, /* isLast= */ true));
     }
 
     /** Another replica may be able to read what this one cannot. */
@@ -122,6 +109,95 @@ final class LogServer {
         LOGGER.error("Cannot read the logs of {} objects", request.logs().size(), error);
         client.send(new ReplicaMessage.Refusal(request.requestId()));
       }
+    }
+  }
+
+  /** Sends logs one frame at a time. Its steps alternate between the loop and a reader thread. */
+  private final class Transfer {
+    private final long requestId;
+    private final Link client;
+    private final ArrayDeque<ObjectLogs.PartialImage> images;
+    private final StorageView view = objects.getView().retain();
+    private final SendWindow window;
+    private final long copiedBytes;
+
+    // The part of the first image that was sent.
+    private int sentSegmentCount;
+    private long sentBytes;
+
+    Transfer(long requestId, Link client, List<ObjectLogs.PartialImage> images) {
+      this.requestId = requestId;
+      this.client = client;
+      this.images = new ArrayDeque<>(images);
+      window = new SendWindow(budget, client, loop, this::requestNextFrame);
+      copiedBytes = images.stream().mapToLong(ObjectLogs.PartialImage::countTailBytes).sum();
+      budget.adjustCopiedLogBytes(copiedBytes);
+    }
+
+    void requestNextFrame() {
+      long remainingBytes =
+          images.stream().mapToLong(ObjectLogs.PartialImage::countLogBytes).sum() - sentBytes;
+      if (isClosed) {
+        client.send(new ReplicaMessage.Refusal(requestId));
+        releaseImages();
+      } else if (window.tryReserveBytes(Math.min(remainingBytes, MAX_FRAME_BYTES))) {
+        backgroundExecutor.execute(this::sendFrame);
+      }
+    }
+
+    private void sendFrame() {
+      try {
+        if (!images.isEmpty() && images.getFirst().countLogBytes() > MAX_FRAME_BYTES) {
+          sendSegments();
+        } else {
+          sendWholeImages();
+        }
+      } catch (RuntimeException error) {
+        LOGGER.error("Cannot read the logs of {} objects", images.size(), error);
+        client.send(new ReplicaMessage.Refusal(requestId));
+        images.clear();
+      }
+      loop.execute(this::finishFrame);
+    }
+
+    private void sendSegments() {
+      ObjectImage part =
+          images.getFirst().readSegments(view, sentSegmentCount, sentBytes, MAX_FRAME_BYTES);
+      part.log().forEach(segment -> client.send(new ReplicaMessage.LogPrefix(requestId, segment)));
+      sentSegmentCount += part.log().size();
+      sentBytes += part.countLogBytes();
+      if (sentBytes == images.getFirst().countLogBytes()) {
+        images.removeFirst();
+        sentSegmentCount = 0;
+        sentBytes = 0;
+        client.send(
+            new ReplicaMessage.Logs(
+                requestId, List.of(new ObjectImage(part.header(), List.of())), images.isEmpty()));
+      }
+    }
+
+    private void sendWholeImages() {
+      List<ObjectImage> frame = new ArrayList<>();
+      long freeBytes = MAX_FRAME_BYTES;
+      while (!images.isEmpty() && images.getFirst().countLogBytes() <= freeBytes) {
+        frame.add(images.removeFirst().readImage(view));
+        freeBytes -= frame.getLast().countLogBytes();
+      }
+      client.send(new ReplicaMessage.Logs(requestId, frame, images.isEmpty()));
+    }
+
+    private void finishFrame() {
+      window.markSent();
+      if (images.isEmpty()) {
+        releaseImages();
+      } else {
+        requestNextFrame();
+      }
+    }
+
+    private void releaseImages() {
+      view.close();
+      budget.adjustCopiedLogBytes(-copiedBytes);
     }
   }
 }

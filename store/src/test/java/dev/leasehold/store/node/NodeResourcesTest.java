@@ -8,6 +8,24 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class NodeResourcesTest {
+  @Test
+  void exceptionOnAClientLoopIsNotFatal() {
+    CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
+    try (NodeResources resources = new NodeResources(1, fatalError::complete)) {
+      var loop = resources.getClientLoops().getFirst();
+      loop.execute(
+          () -> {
+            throw new IllegalArgumentException("invalid request");
+          });
+      loop.execute(
+          () -> {
+            throw new LinkageError("broken runtime");
+          });
+      assertThat(fatalError.orTimeout(10, TimeUnit.SECONDS).join())
+          .isInstanceOf(LinkageError.class);
+    }
+  }
+
   /** Elections run on this executor, and one of them can block for good on a failed disk. */
   @Test
   void runsBlockingTasksWhileOthersAreBlocked() throws InterruptedException {

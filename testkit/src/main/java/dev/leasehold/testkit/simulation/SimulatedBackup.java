@@ -106,7 +106,7 @@ final class SimulatedBackup {
       for (int targetId = 0; targetId < states.size(); targetId++) {
         Outbox outbox = source.outboxes[targetId];
         long receivedEnd = states.get(targetId).getReceivedEnd(sourceId);
-        if (receivedEnd < outbox.getTrimmedCount() || receivedEnd > outbox.getSentCount()) {
+        if (receivedEnd < outbox.getTrimmedCount() || receivedEnd > outbox.getNextSequence()) {
           throw new IllegalStateException(
               "In the backup, shard %d has received %d messages of shard %d; expected %d to %d"
                   .formatted(
@@ -114,7 +114,7 @@ final class SimulatedBackup {
                       receivedEnd,
                       sourceId,
                       outbox.getTrimmedCount(),
-                      outbox.getSentCount()));
+                      outbox.getNextSequence()));
         }
       }
     }

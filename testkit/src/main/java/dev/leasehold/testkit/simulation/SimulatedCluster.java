@@ -18,6 +18,7 @@ import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.protocol.shard.WorldSettings;
 import dev.leasehold.store.group.GroupHost;
+import dev.leasehold.store.group.OutputBudget;
 import dev.leasehold.store.group.StateMachine;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.group.StoreServer;
@@ -88,6 +89,9 @@ public final class SimulatedCluster {
   /** The free space that each store node reports. */
   long freeDiskBytes = Long.MAX_VALUE;
 
+  /** Whether the store nodes run as after {@code node recover}. */
+  boolean isDataLossAccepted;
+
   /**
    * The cluster's size and limits.
    *
@@ -151,6 +155,7 @@ public final class SimulatedCluster {
     SimulatedCluster restored =
         new SimulatedCluster(random.nextLong(), world, options, scheduler.getNanoTime());
     restored.callCount = callCount;
+    restored.isDataLossAccepted = isDataLossAccepted;
     long nowMillis = operatorRouter.getLoop().getTimeMillis();
     for (int shardId = 0; shardId < backup.size(); shardId++) {
       List<ShardResponse.StorageEntry> entries = new ArrayList<>();
@@ -445,6 +450,7 @@ public final class SimulatedCluster {
     StoreServer server = new StoreServer(process, "simulation", shards.size(), storeNames);
     servers.put(process.name, server);
     FrameClock clock = new FrameClock(process::getNanoTime);
+    OutputBudget outputBudget = new OutputBudget(LARGE_HEAP_BYTES);
     for (int shardId = 0; shardId < shards.size(); shardId++) {
       ShardContext context =
           new ShardContext(
@@ -458,7 +464,9 @@ public final class SimulatedCluster {
               process.meters,
               options.shardHeapBytes().applyAsLong(random),
               () -> isDiskSpaceLow,
-              () -> freeDiskBytes);
+              () -> freeDiskBytes,
+              () -> isDataLossAccepted,
+              outputBudget);
       GroupHost host =
           new GroupHost(shardId, context.loop(), view -> createShard(process.name, context, view));
       shards.get(shardId).startReplica(process.name, host);

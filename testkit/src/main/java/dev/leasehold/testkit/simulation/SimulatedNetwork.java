@@ -59,6 +59,13 @@ final class SimulatedNetwork implements Network {
     return sentBytes.getOrDefault(nodeName, 0L);
   }
 
+  long getUnsentBytes(String nodeName) {
+    return endpoints.stream()
+        .filter(endpoint -> endpoint.process.name.equals(nodeName))
+        .mapToLong(Endpoint::getUnsentBytes)
+        .sum();
+  }
+
   /** Returns a one-way latency; about one in a thousand is far above the usual maximum. */
   long drawLatencyNanos() {
     return random.nextLong(50_000, maxLatencyNanos * (random.nextInt(1000) == 0 ? 30 : 1));
@@ -157,6 +164,7 @@ final class SimulatedNetwork implements Network {
 
     @Override
     public void send(byte[] frame) {
+      Connection.checkFrameSize(frame);
       if (!isClosed) {
         traceHash = (traceHash * 31 + scheduler.getNanoTime()) * 31 + Arrays.hashCode(frame);
         sentBytes.merge(process.name, (long) frame.length, Long::sum);
@@ -173,7 +181,7 @@ final class SimulatedNetwork implements Network {
 
     @Override
     public long getUnsentBytes() {
-      return unreadBytes;
+      return isClosed ? 0 : unreadBytes;
     }
 
     @Override

@@ -20,8 +20,10 @@ import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.protocol.shard.WorldSettings;
 import dev.leasehold.store.control.ControlStateMachine;
 import dev.leasehold.store.group.GroupHost;
+import dev.leasehold.store.group.OutputBudget;
 import dev.leasehold.store.group.StoreServer;
 import dev.leasehold.store.shard.Shard;
 import dev.leasehold.store.shard.leader.ShardContext;
@@ -84,6 +86,36 @@ class ControlGroupTest {
           .containsEntry("scripts/orc.js", "// version " + number);
     }
     assertThat(awaitResult(client.fetchConfiguration()).tokenKeys()).hasSize(1);
+  }
+
+  @Test
+  void continuesFromTheSettingsOfAShardAfterLosingEntries() {
+    awaitResult(client.applyChange(createAddition("orc", 1)));
+    awaitResult(client.applyChange(new ControlChange.ActivateRelease(1)));
+    var lost = new WorldSettings(50, 3, true, List.of("orc.hit"));
+    awaitResult(
+        client
+            .getRouter()
+            .sendShardRequest(0, new ShardRequest.SetSettings(lost), Duration.ofSeconds(20)));
+    groups.get(Frame.CONTROL_GROUP_ID).deposeLeader(100 * Scheduler.MILLISECOND);
+    scheduler.runFor(5 * Scheduler.SECOND);
+
+    WorldSettings settings = awaitResult(client.fetchConfiguration()).settings();
+    assertThat(settings).isEqualTo(new WorldSettings(51, 3, true, List.of("orc.hit")));
+    for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
+      var status =
+          (ShardResponse.Status)
+              awaitResult(
+                  client
+                      .getRouter()
+                      .sendShardRequest(
+                          shardId, new ShardRequest.GetStatus(), Duration.ofSeconds(20)));
+      assertThat(status.settings()).isEqualTo(settings);
+    }
+    assertThat(awaitResult(client.fetchRelease(3)).sources())
+        .containsEntry("scripts/orc.js", "// version 1");
+    assertThat(awaitResult(client.applyChange(createAddition("orc", 2))))
+        .isEqualTo(new ControlResponse.ReleaseAdded(4));
   }
 
   @Test
@@ -283,7 +315,9 @@ class ControlGroupTest {
                                   new SimpleMeterRegistry(),
                                   1L << 31,
                                   () -> false,
-                                  () -> Long.MAX_VALUE),
+                                  () -> Long.MAX_VALUE,
+                                  () -> false,
+                                  new OutputBudget(1L << 31)),
                               view));
           group.startReplica(name, host);
           server.addGroup(host);

@@ -431,7 +431,7 @@ class MutationTest {
                     var turn = dev.leasehold.protocol.shard.TurnRecord.CODEC.read(input);
                     long number = state.objects.load(turn.objectId()).getEventCount();
                     for (byte[] event : turn.events()) {
-                      subscriber.sendEvent(new GatewayMessage.Event(turn.objectId(), ++number, event));
+                      subscriber.sendEvent(new GatewayMessage.Event(turn.objectId(), ++number, event), 1);
                     }
                   }
                   """));

@@ -19,10 +19,7 @@ final class FrameBuffer {
   }
 
   void addMessage(long streamId, byte[] message) {
-    if (message.length > Connection.MAX_FRAME_BYTES) {
-      throw new IllegalArgumentException(
-          "message has " + message.length + " bytes; the limit is " + Connection.MAX_FRAME_BYTES);
-    }
+    Connection.checkFrameSize(message);
     addOperation(streamId, FrameHeader.MESSAGE);
     messages.add(message);
     byteCount += message.length;

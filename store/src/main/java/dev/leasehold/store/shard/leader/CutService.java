@@ -1,11 +1,11 @@
 package dev.leasehold.store.shard.leader;
 
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.shard.state.ObjectLogs;
 import dev.leasehold.store.shard.state.RuntimeRecordReader;
 import dev.leasehold.store.shard.state.StorageKeys;
 import dev.leasehold.store.shard.state.StoredObject;
@@ -28,6 +28,7 @@ final class CutService {
   private final LeaderTerm term;
   private final ReplicatedLog log;
   private final ChannelReceiver receiver;
+  private final ImageReader images;
   private final Map<Long, Cut> cuts = new HashMap<>();
 
   private static final class Cut {
@@ -37,7 +38,8 @@ final class CutService {
     final CompletableFuture<StorageView> view = new CompletableFuture<>();
   }
 
-  CutService(LeaderTerm term, ReplicatedLog log, ChannelReceiver receiver) {
+  CutService(LeaderTerm term, ReplicatedLog log, ChannelReceiver receiver, ImageReader images) {
+    this.images = images;
     this.term = term;
     this.log = log;
     this.receiver = receiver;
@@ -131,25 +133,27 @@ final class CutService {
     byte[] fromKey =
         StorageKeys.getSuccessor(
             StorageKeys.encodeObjectKey(StorageKeys.HEADER, request.afterObjectId()));
-    readCut(
+    useView(
         request.cutId(),
         callback,
-        view -> {
-          List<ObjectImage> images = new ArrayList<>();
-          long[] byteCount = {0};
-          view.scan(
-              fromKey,
-              StorageKeys.getEndKey(StorageKeys.HEADER),
-              (_, value) -> {
-                StoredObject.Row row = StoredObject.Row.CODEC.decode(value);
-                if (row.header().flags() != 0) {
-                  images.add(row.readImage(view));
-                  byteCount[0] += value.length + row.logLength();
-                }
-                return byteCount[0] < PAGE_BYTES;
-              });
-          return new ShardResponse.ImagePage(images);
+        view -> images.readPage(view, retained -> selectImages(retained, fromKey), callback));
+  }
+
+  private static List<ObjectLogs.PartialImage> selectImages(StorageView view, byte[] fromKey) {
+    List<ObjectLogs.PartialImage> selected = new ArrayList<>();
+    long[] byteCount = {0};
+    view.scan(
+        fromKey,
+        StorageKeys.getEndKey(StorageKeys.HEADER),
+        (_, value) -> {
+          StoredObject.Row row = StoredObject.Row.CODEC.decode(value);
+          if (row.header().flags() != 0) {
+            selected.add(row.toPartialImage());
+            byteCount[0] += value.length + row.logLength();
+          }
+          return byteCount[0] < ImageReader.PAGE_BYTES;
         });
+    return selected;
   }
 
   void readRuntimeRecords(
@@ -163,6 +167,11 @@ final class CutService {
 
   private void readCut(
       long cutId, Consumer<ShardResponse> callback, Function<StorageView, ShardResponse> reader) {
+    useView(cutId, callback, view -> term.readInBackground(view, reader, callback));
+  }
+
+  /** Passes the cut's view to {@code action}, or a failure to {@code callback}. */
+  private void useView(long cutId, Consumer<ShardResponse> callback, Consumer<StorageView> action) {
     Cut cut = cuts.get(cutId);
     if (cut == null || cut.isHolding) {
       callback.accept(createFailure(cutId));
@@ -172,7 +181,7 @@ final class CutService {
     cut.view.thenAccept(
         view -> {
           if (cuts.containsKey(cutId)) {
-            term.readInBackground(view, reader, callback);
+            action.accept(view);
           } else {
             callback.accept(createFailure(cutId));
           }

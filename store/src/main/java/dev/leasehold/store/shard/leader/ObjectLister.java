@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.leader;
 
+import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ShardRequest;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ObjectLister {
   private static final int MAX_PAGE_SIZE = 100_000;
-  private static final int IMAGE_PAGE_BYTES = 1 << 20;
+
   private static final int HANDLES_PER_STEP = 4_096;
   private static final int SUMMARIES_PER_STEP = 256;
 
@@ -158,21 +159,26 @@ final class ObjectLister {
   }
 
   static void readObjects(
-      LeaderTerm term, ObjectTable objects, ObjectKeys keys, Consumer<ShardResponse> callback) {
+      ImageReader reader, ObjectTable objects, ObjectKeys keys, Consumer<ShardResponse> callback) {
     List<ObjectLogs.PartialImage> images = new ArrayList<>();
     long byteCount = 0;
-    while (images.size() < keys.size() && byteCount < IMAGE_PAGE_BYTES) {
+    while (images.size() < keys.size() && byteCount < ImageReader.PAGE_BYTES) {
       StoredObject object = objects.load(keys, images.size());
+      if (!reader.canCopyLog(object.getLogLength())) {
+        callback.accept(
+            new ShardResponse.Failure(
+                ErrorCode.OVERLOADED,
+                "The log of "
+                    + object.id
+                    + " cannot be read until other reads of large logs have ended"));
+        objects.evictIfUnused(object);
+        return;
+      }
       images.addAll(objects.readPartialImages(List.of(object)));
       byteCount += object.getLogLength();
       objects.evictIfUnused(object);
     }
-    term.readInBackground(
-        objects.getView(),
-        view ->
-            new ShardResponse.ImagePage(
-                images.stream().map(image -> image.readImage(view)).toList()),
-        callback);
+    reader.readPage(objects.getView(), _ -> images, callback);
   }
 
   private static ShardResponse.ObjectSummary createSummary(StoredObject object) {

@@ -2,6 +2,7 @@ package dev.leasehold.store.shard.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.store.group.OutputBudget;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Link;
 import java.util.ArrayList;
@@ -29,6 +30,8 @@ final class OutboundQueue extends LeaderTerm.BufferedOutput {
 
   private final Consumer<OutboundQueue> requestFlush;
   private final Reader reader;
+  private final OutputBudget budget;
+  private boolean isClosed;
   private Chunk lastChunk = new Chunk();
   private long addedCount;
 
@@ -38,13 +41,21 @@ final class OutboundQueue extends LeaderTerm.BufferedOutput {
     @Nullable Chunk next;
   }
 
-  OutboundQueue(EventLoop socketLoop, Consumer<OutboundQueue> requestFlush) {
+  OutboundQueue(EventLoop socketLoop, OutputBudget budget, Consumer<OutboundQueue> requestFlush) {
+    this.budget = budget;
     this.requestFlush = requestFlush;
     reader = new Reader(socketLoop, lastChunk);
   }
 
   LinkWriter createWriter(Link link) {
-    return new LinkWriter(link, reader::takeItems);
+    return new LinkWriter(link, reader.loop, budget, reader::takeItems, () -> reader.isClosed);
+  }
+
+  /** Makes the writers discard their items, and so return them to the budget. */
+  void close() {
+    isClosed = true;
+    reader.isClosed = true;
+    flush();
   }
 
   void addItem(LinkWriter writer, Object item, long number, int index) {
@@ -58,7 +69,11 @@ final class OutboundQueue extends LeaderTerm.BufferedOutput {
       lastChunk = new Chunk();
       chunk.next = lastChunk;
     }
-    requestFlush.accept(this);
+    if (isClosed) {
+      flush();
+    } else {
+      requestFlush.accept(this);
+    }
   }
 
   /** Lets the socket thread take the items that were added so far. */
@@ -74,6 +89,7 @@ final class OutboundQueue extends LeaderTerm.BufferedOutput {
     private final AtomicBoolean isScheduled = new AtomicBoolean();
     private final Runnable pollTask = this::pollItems;
     private volatile long publishedCount;
+    private volatile boolean isClosed;
     private Chunk firstChunk;
     private long takenCount;
     private long polledCount;

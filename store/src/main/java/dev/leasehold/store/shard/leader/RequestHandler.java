@@ -34,6 +34,7 @@ final class RequestHandler {
   private final WorkerSessions sessions;
   private final CallDispatcher calls;
   private final CutService cuts;
+  private final ImageReader images;
   private final Backpressure backpressure;
   private final ClusterRouter router;
 
@@ -46,6 +47,7 @@ final class RequestHandler {
       WorkerSessions sessions,
       CallDispatcher calls,
       CutService cuts,
+      ImageReader images,
       Backpressure backpressure,
       ClusterRouter router) {
     this.router = router;
@@ -58,6 +60,7 @@ final class RequestHandler {
     this.placement = placement;
     this.sessions = sessions;
     this.cuts = cuts;
+    this.images = images;
   }
 
   void handleRequest(ShardRequest request, Consumer<ShardResponse> callback) {
@@ -69,7 +72,8 @@ final class RequestHandler {
       case ShardRequest.ReadObjects read ->
           readObjects(
               read.objectIds(),
-              keys -> ObjectLister.readObjects(term, state.objects, keys, callback));
+              keys -> ObjectLister.readObjects(images, state.objects, keys, callback));
+      case ShardRequest.ContinueLog read -> images.continueLog(read, callback);
       case ShardRequest.FindObjects find ->
           readObjects(
               find.objectIds(),

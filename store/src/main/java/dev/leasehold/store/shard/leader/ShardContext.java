@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.leader;
 
+import dev.leasehold.store.group.OutputBudget;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -16,6 +17,9 @@ import java.util.function.Supplier;
  * @param routerFactory creates an unstarted router on {@code loop}; each leader term uses one for
  *     its channels
  * @param freeDiskBytes returns the latest measurement of the node's data disk
+ * @param isDataLossAccepted returns whether an operator lets the node continue from logs that may
+ *     lack committed entries
+ * @param outputBudget shared by all shards of the node
  */
 public record ShardContext(
     int shardId,
@@ -26,4 +30,6 @@ public record ShardContext(
     MeterRegistry meterRegistry,
     long heapBytes,
     BooleanSupplier isDiskSpaceLow,
-    LongSupplier freeDiskBytes) {}
+    LongSupplier freeDiskBytes,
+    BooleanSupplier isDataLossAccepted,
+    OutputBudget outputBudget) {}

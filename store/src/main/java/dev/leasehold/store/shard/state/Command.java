@@ -44,9 +44,25 @@ public sealed interface Command {
   @Tag(20)
   record Version1ResentBatch(Version1Batch batch, long settingsVersion) implements Command {}
 
-  /** Adds the messages of another shard that were not received before. */
+  /**
+   * Adds the messages of another shard that were not received before. A source sends in order, so
+   * the numbers that it has skipped never arrive. {@code skipsGaps} is false only in entries of
+   * formats 1 to 3.
+   */
   @Tag(60)
-  record Receive(int sourceShardId, List<ChannelMessage.Chunk> chunks) implements Command {}
+  record Receive(int sourceShardId, List<ChannelMessage.Chunk> chunks, @Added boolean skipsGaps)
+      implements Command {
+    public Receive(int sourceShardId, List<ChannelMessage.Chunk> chunks) {
+      this(sourceShardId, chunks, true);
+    }
+  }
+
+  /**
+   * Moves the sequence numbers of all outboxes above those of any lost entries. Other shards may
+   * have received those numbers, and would discard new messages with them as duplicates.
+   */
+  @Tag(61)
+  record SkipSequences(long timeMillis) implements Command {}
 
   @Tag(13)
   record Version2Receive(int sourceShardId, List<Version2Envelope> envelopes) implements Command {}

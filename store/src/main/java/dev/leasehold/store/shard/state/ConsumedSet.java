@@ -26,6 +26,10 @@ public final class ConsumedSet {
     return end;
   }
 
+  void raiseEnd(long sequence) {
+    end = Math.max(end, sequence);
+  }
+
   public boolean contains(long sequence) {
     return sequence < end && (missingWords.get(sequence >>> 6) & (1L << sequence)) == 0;
   }

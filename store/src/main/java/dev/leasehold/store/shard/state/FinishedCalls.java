@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The calls that finished between two checkpoints. Each is a key fragment in an arena, whose tag is
@@ -48,16 +47,17 @@ final class FinishedCalls {
     insertEntry(((long) call.hashCode() << Integer.SIZE) | size());
   }
 
-  CallTable.@Nullable SavedCall findCall(Arena arena, StoredCallKey call) {
+  /** Returns {@link Arena#NO_POSITION} if {@code call} is not here. */
+  long findReplyPosition(Arena arena, StoredCallKey call) {
     for (int slot = call.hashCode(); getEntry(slot) != 0; slot++) {
       if ((int) (getEntry(slot) >> Integer.SIZE) == call.hashCode()) {
         Arena.Fragment key = arena.read(keyPositions.getLong((int) getEntry(slot) - 1));
         if (Arrays.equals(key.data(), call.bytes)) {
-          return readCall(arena, key);
+          return key.tag();
         }
       }
     }
-    return null;
+    return Arena.NO_POSITION;
   }
 
   long getEntry(int slot) {
@@ -69,8 +69,8 @@ final class FinishedCalls {
     return keyPositions.longStream().mapToObj(arena::read);
   }
 
-  static CallTable.SavedCall readCall(Arena arena, Arena.Fragment key) {
-    Arena.Fragment reply = arena.read(key.tag());
+  static CallTable.SavedCall readCall(Arena arena, long replyPosition) {
+    Arena.Fragment reply = arena.read(replyPosition);
     return new CallTable.SavedCall(reply.tag(), reply.data());
   }
 

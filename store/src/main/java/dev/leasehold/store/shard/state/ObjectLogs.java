@@ -16,27 +16,49 @@ public final class ObjectLogs {
    */
   public record PartialImage(
       ObjectHeader header, long firstSegment, long storedLength, List<byte[]> tail) {
+    public long countTailBytes() {
+      return new ObjectImage(header, tail).countLogBytes();
+    }
+
+    public long countLogBytes() {
+      return storedLength + countTailBytes();
+    }
+
     public ObjectImage readImage(StorageView view) {
+      return readSegments(view, 0, 0, Long.MAX_VALUE);
+    }
+
+    /**
+     * Reads the segments that follow the first {@code skippedCount}, which have {@code
+     * skippedBytes}, up to the one with which the result reaches {@code maxBytes}.
+     */
+    public ObjectImage readSegments(
+        StorageView view, int skippedCount, long skippedBytes, long maxBytes) {
       List<byte[]> log = new ArrayList<>();
-      long remaining = storedLength;
-      while (remaining > 0) {
+
+      long offset = Math.min(skippedBytes, storedLength);
+      while (offset < storedLength && offset - skippedBytes < maxBytes) {
+        long number = firstSegment + skippedCount + log.size();
         byte[] segment =
-            view.get(
-                StorageKeys.encodeNumberedKey(
-                    StorageKeys.SEGMENT, header.objectId(), firstSegment + log.size()));
-        if (segment == null || segment.length > remaining) {
+            view.get(StorageKeys.encodeNumberedKey(StorageKeys.SEGMENT, header.objectId(), number));
+        if (segment == null || segment.length > storedLength - offset) {
           throw new IllegalStateException(
               "Segment "
-                  + (firstSegment + log.size())
+                  + number
                   + " of "
                   + header.objectId()
                   + " does not match the remaining length "
-                  + remaining);
+                  + (storedLength - offset));
         }
         log.add(segment);
-        remaining -= segment.length;
+        offset += segment.length;
       }
-      log.addAll(tail);
+      for (byte[] segment : tail) {
+        if (offset >= skippedBytes && offset - skippedBytes < maxBytes) {
+          log.add(segment);
+        }
+        offset += segment.length;
+      }
       return new ObjectImage(header, log);
     }
   }

@@ -23,6 +23,15 @@ public final class Outbox {
   private static final int BYTES_PER_TARGET = 128;
   private static final int FULL_CHUNK_BYTES = 8 << 10;
 
+  /** More messages than lost log entries can have sent. */
+  private static final long MIN_SKIPPED_COUNT = 1L << 34;
+
+  /** So high that the time overtakes a skip of {@link #MIN_SKIPPED_COUNT} within 17 s. */
+  private static final long SEQUENCES_PER_MILLISECOND = 1 << 20;
+
+  /** In the year 2109. It keeps a wrong clock from using up the sequence numbers. */
+  private static final long MAX_TIME_MILLIS = 1L << 42;
+
   private final int targetShardId;
   private final OverlayTable table;
   private final long maxRecentBytes;
@@ -32,6 +41,10 @@ public final class Outbox {
   private long recentBytes;
   private long storedCount;
   private long storedBytes;
+
+  // The sequence numbers that no message has: all of them, and those from trimmedSequence on.
+  private long skippedCount;
+  private long untrimmedSkippedCount;
 
   // The chunk that has not ended.
   private ByteWriter openSends = new ByteWriter();
@@ -47,8 +60,10 @@ public final class Outbox {
       @Added long trimmedSequence,
       @Added long storedCount,
       @Added long storedBytes,
-      @Added List<ChannelMessage.Chunk> recentChunks) {
-    static final Row EMPTY = new Row(0, List.of(), 0, 0, 0, List.of());
+      @Added List<ChannelMessage.Chunk> recentChunks,
+      @Added long skippedCount,
+      @Added long untrimmedSkippedCount) {
+    static final Row EMPTY = new Row(0, List.of(), 0, 0, 0, List.of(), 0, 0);
   }
 
   Outbox(int targetShardId, Row row, OverlayTable table, long maxRecentBytes) {
@@ -58,13 +73,15 @@ public final class Outbox {
     nextSequence = row.nextSequence();
     storedCount = row.storedCount();
     storedBytes = row.storedBytes();
+    skippedCount = row.skippedCount();
+    untrimmedSkippedCount = row.untrimmedSkippedCount();
     Stream.concat(
             row.recentEnvelopes().stream().map(Version2Envelope::toChunk),
             row.recentChunks().stream())
         .forEach(chunk -> addRecent(ChunkParser.measureChunk(chunk)));
     // Format 1 has no trimmedSequence, and stores no envelope.
     trimmedSequence =
-        storedCount > 0
+        storedCount > 0 || skippedCount > 0
             ? row.trimmedSequence()
             : recent.isEmpty() ? nextSequence : recent.firstKey();
   }
@@ -80,19 +97,26 @@ public final class Outbox {
         trimmedSequence,
         storedCount,
         storedBytes,
-        recent.values().stream().map(Entry::chunk).toList());
+        recent.values().stream().map(Entry::chunk).toList(),
+        skippedCount,
+        untrimmedSkippedCount);
   }
 
   public long getTrimmedCount() {
     return trimmedSequence;
   }
 
-  public long getSentCount() {
+  /** Returns the number above those of all sent messages. */
+  public long getNextSequence() {
     return nextSequence;
   }
 
+  public long getSentCount() {
+    return nextSequence - skippedCount;
+  }
+
   long getMessageCount() {
-    return nextSequence - trimmedSequence;
+    return nextSequence - trimmedSequence - untrimmedSkippedCount;
   }
 
   public long getStoredBytes() {
@@ -150,11 +174,26 @@ public final class Outbox {
     observer.onChunkSent(targetShardId, chunk);
   }
 
+  /**
+   * See {@link Command.SkipSequences}. {@code timeMillis} matters only if the lost entries include
+   * an earlier skip.
+   */
+  void skipSequences(long timeMillis, ShardObserver observer) {
+    endChunk(observer);
+    long timeSequence = Math.min(timeMillis, MAX_TIME_MILLIS) * SEQUENCES_PER_MILLISECOND;
+    long count = Math.max(MIN_SKIPPED_COUNT, timeSequence - nextSequence);
+    nextSequence += count;
+    skippedCount += count;
+    untrimmedSkippedCount += count;
+  }
+
   /** Removes the chunks that end at or before {@code endSequence}. */
   void trim(long endSequence) {
     List<Entry> trimmed = new ArrayList<>();
     scanChunks(0, entry -> entry.endSequence() <= endSequence && trimmed.add(entry));
     for (Entry entry : trimmed) {
+      untrimmedSkippedCount -=
+          Math.min(untrimmedSkippedCount, entry.chunk().firstSequence() - trimmedSequence);
       trimmedSequence = entry.endSequence();
       if (recent.remove(entry.chunk().firstSequence()) != null) {
         recentBytes -= entry.estimatedBytes();
@@ -167,6 +206,7 @@ public final class Outbox {
     if (recent.isEmpty() && storedCount == 0) {
       // Format 1 trimmed out of order, so its last chunk can end before nextSequence.
       trimmedSequence = nextSequence - openMessageCount;
+      untrimmedSkippedCount = 0;
     }
   }
 

@@ -10,6 +10,7 @@ import dev.leasehold.protocol.shard.GatewayMessage.Results;
 import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.protocol.shard.WorkerMessage;
+import dev.leasehold.store.group.OutputBudget;
 import dev.leasehold.transport.FrameSource;
 import dev.leasehold.transport.Link;
 import dev.leasehold.transport.netty.NettyEventLoop;
@@ -53,14 +54,15 @@ class LinkWriterTest {
         }
       };
   private final InlineLoop inlineLoop = new InlineLoop();
-  private OutboundQueue queue = new OutboundQueue(inlineLoop, _ -> {});
+  private final OutputBudget budget = new OutputBudget(256 << 20);
+  private OutboundQueue queue = new OutboundQueue(inlineLoop, budget, _ -> {});
   private ClientLink link = new ClientLink(socketLink, queue);
 
   @Test
   void passesEveryItemInOrderToAnotherThread() throws Exception {
     try (NettyEventLoop loop = new NettyEventLoop("socket")) {
       socketThread = loop;
-      queue = new OutboundQueue(loop, _ -> {});
+      queue = new OutboundQueue(loop, budget, _ -> {});
       link = new ClientLink(socketLink, queue);
       for (int id = 1; id <= 210_000; id++) {
         link.sendDelivery(
@@ -150,10 +152,40 @@ class LinkWriterTest {
     queue.flush();
     writeFrame();
     assertThat(isClosed).isFalse();
-    link.sendEvent(new GatewayMessage.Event("box/1", 1, new byte[1]));
+    link.sendEvent(new GatewayMessage.Event("box/1", 1, new byte[1]), 1);
     queue.flush();
     writeFrame();
     assertThat(isClosed).isTrue();
+  }
+
+  @Test
+  void returnsItsBudgetWhenTheTermEnds() {
+    unsentBytes = Long.MAX_VALUE / 2;
+    IntStream.range(0, 20).forEach(id -> sendResponse(id, 4 << 20));
+    queue.flush();
+    writeFrame();
+    sendResponse(20, 100);
+    assertThat(budget.getFreeQueueBytes()).isBetween(0L, budget.getMaxBytes() - (4 << 20));
+    queue.close();
+    sendResponse(21, 100);
+    unsentBytes = 0;
+    while (!inlineLoop.timers.isEmpty() || !frameTasks.isEmpty()) {
+      (frameTasks.isEmpty() ? inlineLoop.timers : frameTasks).removeFirst().run();
+    }
+    assertThat(budget.getFreeQueueBytes()).isEqualTo(budget.getMaxBytes());
+  }
+
+  @Test
+  void messageThatCannotBeSentClosesOnlyItsConnection() {
+    sendListener =
+        () -> {
+          throw new IllegalArgumentException("frame is too large");
+        };
+    link.send(new WorkerMessage.ChannelOutage(1));
+    link.send(new WorkerMessage.ChannelOutage(2));
+    queue.flush();
+    assertThat(isClosed).isTrue();
+    assertThat(sent).hasSize(1);
   }
 
   private void sendResponse(long requestId, int byteCount) {

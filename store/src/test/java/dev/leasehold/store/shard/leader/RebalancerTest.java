@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.protocol.shard.WorkerMessage;
+import dev.leasehold.store.group.OutputBudget;
 import dev.leasehold.store.shard.state.Registration;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +44,7 @@ class RebalancerTest {
               1,
               new ClientLink(
                   message -> messagesByLoad.put(load, message),
-                  new OutboundQueue(new InlineLoop(), OutboundQueue::flush)),
+                  new OutboundQueue(new InlineLoop(), new OutputBudget(0), OutboundQueue::flush)),
               registration);
       session.loadPermille = load;
       session.acquiringCount = 100;

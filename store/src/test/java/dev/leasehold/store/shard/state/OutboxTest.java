@@ -6,6 +6,7 @@ import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.protocol.shard.TurnRecord;
+import dev.leasehold.store.group.OutputBudget;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.shard.Shard;
 import dev.leasehold.store.shard.leader.ShardContext;
@@ -51,7 +52,9 @@ class OutboxTest {
             null,
             1L << 30,
             () -> false,
-            () -> Long.MAX_VALUE);
+            () -> Long.MAX_VALUE,
+            () -> false,
+            new OutputBudget(1L << 31));
     try (Shard shard = new Shard(context, storage.createView())) {
       applyEntry(
           shard,
@@ -72,7 +75,7 @@ class OutboxTest {
   void becomesEmptyAlthoughFormat1HadTrimmedItsLastMessage() {
     var envelope = new Version2Envelope(5, SENDER, List.of(TARGET), PAYLOAD);
     try (StorageView view = storage.createView()) {
-      var row = new Outbox.Row(7, List.of(envelope), 0, 0, 0, List.of());
+      var row = new Outbox.Row(7, List.of(envelope), 0, 0, 0, List.of(), 0, 0);
       Outbox outbox = new Outbox(1, row, new OverlayTable(view), Long.MAX_VALUE);
 
       outbox.trim(6);
@@ -89,7 +92,7 @@ class OutboxTest {
     storage.writeChanges(
         writer -> writer.put(key, Codec.of(Version2Envelope.class).encode(stored)));
     try (StorageView view = storage.createView()) {
-      var row = new Outbox.Row(8, List.of(recent), 5, 1, PAYLOAD.length + 2 * 128, List.of());
+      var row = new Outbox.Row(8, List.of(recent), 5, 1, PAYLOAD.length + 2 * 128, List.of(), 0, 0);
       Outbox outbox = new Outbox(1, row, new OverlayTable(view), Long.MAX_VALUE);
 
       assertThat(listChunks(outbox)).extracting(Outbox.Entry::endSequence).containsExactly(7L, 8L);

@@ -18,6 +18,7 @@ import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.protocol.shard.TurnRecord;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.store.group.GroupHost;
+import dev.leasehold.store.group.OutputBudget;
 import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.group.StoreServer;
@@ -91,7 +92,9 @@ public final class ShardTarget implements FuzzTarget {
             new CompositeMeterRegistry(),
             20_000,
             () -> false,
-            () -> Long.MAX_VALUE);
+            () -> Long.MAX_VALUE,
+            () -> false,
+            new OutputBudget(1L << 31));
     try (GroupHost host = new GroupHost(0, replica.loop, view -> new Shard(context, view))) {
       replica.host = host;
       host.restoreState(new MemoryStorage());

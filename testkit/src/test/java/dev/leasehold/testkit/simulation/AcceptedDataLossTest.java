@@ -1,0 +1,79 @@
+package dev.leasehold.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.worker.executor.ExecutorLimits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One shard continues from an older log than the other, as after {@code node recover}. */
+class AcceptedDataLossTest extends ScriptedClusterTestBase {
+  private static final String SENDER = findObjectId(0);
+  private static final String RECEIVER = findObjectId(1);
+
+  AcceptedDataLossTest() {
+    super(
+        """
+        import { defineObject } from "leasehold";
+        export default defineObject({
+          init: () => ({ received: [] }),
+          methods: {
+            post(ctx, { to, token }) { ctx.send(to, "receive", token); },
+            receive(ctx, token) { ctx.state.received.push(token); },
+          },
+          queries: { listReceived: (ctx) => ctx.state.received },
+        });
+        """);
+    cluster =
+        new SimulatedCluster(
+            1, world, new SimulatedCluster.Options(3, 2, 1, 500_000, ExecutorLimits.DEFAULT));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, '[1,2,3,4,5,6]'", "1, '[1,5,6]'"})
+  void deliversEverySendThatIsSavedAfterTheLoss(int lostShardId, String expectedTokens) {
+    postTokens(1);
+    List<ShardResponse.StorageEntry> survivor =
+        new SimulatedBackup(cluster).takeBackup().get(lostShardId);
+    postTokens(2, 3);
+    recoverShard(lostShardId, survivor);
+    postTokens(4);
+    cluster.runFor(Duration.ofSeconds(1));
+    // This survivor has missed the first recovery too.
+    recoverShard(lostShardId, survivor);
+    postTokens(5);
+    cluster.storeNames.forEach(cluster::killNode);
+    cluster.storeNames.forEach(cluster::startNode);
+    postTokens(6);
+    assertThat(callMethod(RECEIVER, "listReceived", "{}")).isEqualTo(expectedTokens);
+  }
+
+  private void recoverShard(int shardId, List<ShardResponse.StorageEntry> survivor) {
+    var shards = new ArrayList<>(new SimulatedBackup(cluster).takeBackup());
+    shards.set(shardId, survivor);
+    cluster.isDataLossAccepted = true;
+    cluster = cluster.restoreBackup(shards);
+  }
+
+  private void postTokens(int... tokens) {
+    for (int token : tokens) {
+      assertThat(callMethod(SENDER, "post", "{'to':'%s','token':%d}".formatted(RECEIVER, token)))
+          .isEqualTo("null");
+    }
+    cluster.waitUntilIdle();
+  }
+
+  private static String findObjectId(int shardId) {
+    return IntStream.range(0, 100)
+        .mapToObj(index -> "box/" + index)
+        .filter(id -> ObjectIds.getShardId(id, 2) == shardId)
+        .findFirst()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,125 @@
+package dev.leasehold.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.object.log.ObjectLog;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.worker.executor.ExecutorLimits;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A store node's unsent output stays within its budget, whatever its clients ask for. */
+class OutputBudgetTest extends ScriptedClusterTestBase {
+  OutputBudgetTest() {
+    super(
+        """
+        import { defineObject } from "leasehold";
+        export default defineObject({
+          init: () => ({ count: 0, regions: [] }),
+          methods: {
+            download(ctx) { ctx.state.count++; return "x".repeat(1 << 20); },
+            broadcast(ctx, ids) { ctx.send(ids, "receive", "x".repeat(1 << 20)); },
+            receive(ctx) { ctx.state.count++; },
+            addRegion(ctx) { ctx.state.regions.push(String(ctx.state.count++).padEnd(1 << 20)); },
+          },
+          queries: { getCount: (ctx) => ctx.state.count },
+        });
+        """);
+    cluster =
+        new SimulatedCluster(
+            1, world, new SimulatedCluster.Options(1, 1, 1, 500_000, ExecutorLimits.DEFAULT));
+  }
+
+  @Test
+  void burstOfRetriesLoadsOnlyTheRepliesThatFit() {
+    List<CallKey> keys =
+        IntStream.range(0, 30)
+            .mapToObj(index -> new CallKey("service", "download-" + index))
+            .toList();
+    keys.forEach(key -> cluster.waitFor(submitDownload(key)));
+    List<CompletableFuture<ObjectReply>> retries = keys.stream().map(this::submitDownload).toList();
+    assertBoundedOutput(retries);
+
+    for (int index = 0; index < keys.size(); index++) {
+      if (retries.get(index).join() instanceof ObjectReply.Failure failure) {
+        assertThat(failure.code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(cluster.waitFor(submitDownload(keys.get(index))))
+            .isInstanceOf(ObjectReply.Success.class);
+      }
+    }
+    assertThat(callMethod("box/1", "getCount", "{}")).isEqualTo("30");
+  }
+
+  @Test
+  void broadcastIsEncodedAsTheConnectionDrains() {
+    List<String> ids = IntStream.range(0, 28).mapToObj(index -> "box/" + index).toList();
+    assertBoundedOutput(
+        List.of(submitCall("box/sender", "broadcast", "['" + String.join("','", ids) + "']")));
+    ids.forEach(id -> assertThat(callMethod(id, "getCount", "{}")).isEqualTo("1"));
+  }
+
+  @Test
+  void largeLogIsReadAsTheConnectionDrains() {
+    IntStream.range(0, 20).forEach(_ -> callMethod("box/1", "addRegion", "{}"));
+    cluster.startNode("worker-1");
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.killNode("worker-0");
+    CompletableFuture<ObjectReply> count = submitCall("box/1", "getCount", "{}");
+    assertBoundedOutput(List.of(count));
+    assertThat(awaitOutcome(count)).isEqualTo("20");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeLogIsReadInPagesOfOneVersion(boolean usesCut) {
+    IntStream.range(0, 12).forEach(_ -> callMethod("box/1", "addRegion", "{}"));
+    cluster.sendRequest(0, new ShardRequest.HoldChannels(1));
+    cluster.sendRequest(0, new ShardRequest.CaptureCut(1));
+    cluster.sendRequest(0, new ShardRequest.ResumeChannels(1));
+    cluster.runFor(Duration.ofSeconds(1));
+    IntStream.range(0, 6).forEach(_ -> callMethod("box/1", "addRegion", "{}"));
+
+    ShardResponse.ImagePage page =
+        readPage(
+            usesCut
+                ? new ShardRequest.ReadCutObjects(1, "")
+                : new ShardRequest.ReadObjects(List.of("box/1")));
+    while (!page.isComplete()) {
+      callMethod("box/1", "addRegion", "{}");
+      page = page.appendSegments(readPage(page.createContinuation()));
+    }
+    byte[] state =
+        ObjectLog.load("box/1", page.objects().getFirst().log()).getScript().getStateJson();
+    assertThat(state.length >> 20).as("regions").isEqualTo(usesCut ? 12 : 18);
+  }
+
+  private ShardResponse.ImagePage readPage(ShardRequest request) {
+    var page = (ShardResponse.ImagePage) cluster.sendRequest(0, request);
+    assertThat(page.objects().getFirst().countLogBytes()).as("page size").isLessThan(8 << 20);
+    return page;
+  }
+
+  private CompletableFuture<ObjectReply> submitDownload(CallKey key) {
+    return cluster.submitCall("box/1", "download", "{}", key);
+  }
+
+  private void assertBoundedOutput(List<CompletableFuture<ObjectReply>> replies) {
+    cluster.runUntil(
+        "all calls are answered",
+        () -> {
+          assertThat(cluster.network.getUnsentBytes("store-0"))
+              .as("unsent bytes")
+              .isLessThan(12 << 20);
+          return replies.stream().allMatch(CompletableFuture::isDone);
+        });
+  }
+}
