@@ -134,7 +134,12 @@ public final class AdminClient {
     if (caller != null) {
       request.header("Leasehold-Caller", encode(caller));
     }
-    return readJson(send(callId == null ? request : request.header("Idempotency-Key", callId)));
+    if (callId != null) {
+      // The JDK trims a header's value, and writes its non-ASCII characters as '?'.
+      boolean isPlain = callId.matches("\\p{Graph}*");
+request.header(isPlain ? "Idempotency-Key" : "Leasehold-Call-Id", isPlain ? callId : encode(callId));
+    }
+    return readJson(send(request));
   }
 
   /** Deploys the scripts of {@code worldDirectory} and returns when the release is active. */

@@ -1,5 +1,6 @@
 package dev.leasehold.gateway.api;
 
+import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.auth.Authenticator;
 import dev.leasehold.gateway.auth.Principal;
@@ -156,7 +157,7 @@ public final class ApiEndpoint implements Endpoint {
       HttpExchange exchange, Principal principal, String objectId, String method) {
     HttpHeaders headers = exchange.getRequest().headers();
     String caller = headers.get("Leasehold-Caller");
-    String callId = headers.get("Idempotency-Key");
+    String callId = readCallId(headers);
     long timeoutMillis =
         parseLongHeader(headers, "Leasehold-Timeout-Ms", Call.DEFAULT_TIMEOUT_MILLIS);
     return new BodyHandler(
@@ -168,10 +169,22 @@ public final class ApiEndpoint implements Endpoint {
                     objectId,
                     method,
                     Arguments.parse(body),
-                    callId == null ? null : HttpExchange.decodeUtf8(callId),
+                    callId,
                     caller == null ? null : HttpExchange.decodePercentEscapes(caller),
                     timeoutMillis),
                 reply -> sendCallReply(exchange, reply)));
+  }
+
+  private static @Nullable String readCallId(HttpHeaders headers) {
+    String plainId = headers.get("Idempotency-Key");
+    String encodedId = headers.get("Leasehold-Call-Id");
+    if (encodedId == null) {
+      return plainId == null ? null : HttpExchange.decodeUtf8(plainId);
+    }
+    if (plainId != null) {
+      throw new ApiException(ErrorCode.INVALID_REQUEST, "give either Idempotency-Key or Leasehold-Call-Id, not both");
+    }
+    return HttpExchange.decodePercentEscapes(encodedId);
   }
 
   private static void sendCallReply(HttpExchange exchange, ObjectReply reply) {

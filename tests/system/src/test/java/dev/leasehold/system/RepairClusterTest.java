@@ -1,0 +1,75 @@
+package dev.leasehold.system;
+
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.admin.cluster.ClusterSize;
+import dev.leasehold.admin.cluster.LocalCluster;
+import dev.leasehold.transport.machine.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator's command that exits with 0 has lost and repeated nothing. */
+final class RepairClusterTest {
+  private static final Path WORLD =
+      Path.of(System.getProperty("leasehold.home"), "tests/system/src/test/resources/repair-world");
+
+  @TempDir static Path directory;
+
+  private static LocalCluster cluster;
+  private static AdminClient client;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = LocalCluster.start(directory.resolve("cluster"), new ClusterSize(1, 1, 1), WORLD);
+    client = cluster.createAdminClient();
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @AfterEach
+  void cancelHandlersAndDiscardDeadLetters() throws Exception {
+    for (JsonNode handler : client.get("/v1/admin/handlers").path("handlers")) {
+      runCommand("handlers", "cancel", handler.path("object").asText(), handler.path("handlerId"))
+          .requireSuccess();
+    }
+    for (String id : client.get("/v1/admin/dead-letters").findValuesAsText("id")) {
+      runCommand("dead-letters", "discard", id).requireSuccess();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"order-müller", "order-田中", " order 1 ", "order%41+"})
+  void callKeepsEveryCharacterOfItsId(String callId) {
+    assertThat(runCommand("call", "account/1", "getCallId", "--call-id", callId).requireSuccess())
+        .isEqualToIgnoringNewLines('"' + callId + '"');
+  }
+
+  private static CommandResult editState(String objectId, String... arguments) throws Exception {
+    String versionOption = "--expected-version=" + client.inspect(objectId).path("version");
+    return runCommand(
+        Stream.concat(Stream.of("object", "edit", objectId, versionOption), Stream.of(arguments))
+            .toArray());
+  }
+
+  private static CommandResult runCommand(Object... arguments) {
+    return CommandResult.execute(
+        Stream.concat(Stream.of(arguments), Stream.of("--data-dir=" + cluster.getDirectory()))
+            .toArray());
+  }
+}
