@@ -1,5 +1,6 @@
 package dev.leasehold.admin.client;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -29,18 +30,13 @@ import org.jspecify.annotations.Nullable;
  * request. An error response is thrown as {@link AdminException}.
  */
 public final class AdminClient {
-  private static final ObjectMapper JSON = new ObjectMapper();
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+  /** Reads script data, whose keys can collide in Jackson's symbol table, and whose keys and strings can exceed its default limits. */
+  public static final ObjectMapper JSON = new ObjectMapper(JsonFactory.builder()
+              .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+              .streamReadConstraints(StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).maxNameLength(Integer.MAX_VALUE).build())
+              .build());
 
-  static {
-    // A ByteArray's base64 string, or a key in script state, can exceed Jackson's default limits.
-    JSON.getFactory()
-        .setStreamReadConstraints(
-            StreamReadConstraints.builder()
-                .maxStringLength(Integer.MAX_VALUE)
-                .maxNameLength(Integer.MAX_VALUE)
-                .build());
-  }
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
 
   private final HttpClient http;
   private final WorkerSelector workers;

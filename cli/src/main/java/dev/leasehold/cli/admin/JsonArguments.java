@@ -1,5 +1,6 @@
 package dev.leasehold.cli.admin;
 
+import dev.leasehold.admin.client.AdminClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -19,8 +20,7 @@ final class JsonArguments {
   static RawValue read(String argument) throws IOException {
     String text = readText(argument).replaceFirst("^\uFEFF", "");
     try {
-      if (new ObjectMapper()
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+      if (AdminClient.JSON.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .readTree(text)
           .isMissingNode()) {
         throw new IOException("expected a JSON value, but the input is empty");

@@ -1,5 +1,6 @@
 package dev.leasehold.client;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -95,6 +96,12 @@ class RetryTest {
   void disconnect() {
     client.close();
     group.shutdownGracefully();
+  }
+
+  @Test
+  void readsResultWithCollidingKeys() {
+    IntStream.range(1024, 2048).mapToObj(number -> Integer.toBinaryString(number).replace("0", "Ab").replace("1", "BA")).forEach(key -> result.put(key, 1));
+    assertThat(client.call("orc/1", "hit", null).result().size()).isGreaterThan(1024);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.leasehold.gateway.http;
 
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.gateway.ApiException;
@@ -20,7 +22,11 @@ public record RouteRequest(
     Map<String, String> pathParameters,
     Map<String, List<String>> queryParameters,
     byte[] body) {
-  private static final ObjectMapper MAPPER = new ObjectMapper();
+  /** The body of an edit has script state, with keys and strings of any length and hash code. */
+private static final ObjectMapper MAPPER = new ObjectMapper(JsonFactory.builder()
+              .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+              .streamReadConstraints(StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).maxNameLength(Integer.MAX_VALUE).build())
+              .build());
 
   /** Returns the path segment that matched <code>{name}</code> in the route's template. */
   public String getPathParameter(String name) {

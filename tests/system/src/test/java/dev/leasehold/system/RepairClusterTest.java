@@ -1,5 +1,7 @@
 package dev.leasehold.system;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -58,6 +60,18 @@ final class RepairClusterTest {
   void callKeepsEveryCharacterOfItsId(String callId) {
     assertThat(runCommand("call", "account/1", "getCallId", "--call-id", callId).requireSuccess())
         .isEqualToIgnoringNewLines('"' + callId + '"');
+  }
+
+  @Test
+  void commandsAcceptCollidingAndLongKeys() throws Exception {
+    String state = Stream.concat(IntStream.range(1024, 2048).mapToObj(number -> Integer.toBinaryString(number).replace("0", "Ab").replace("1", "BA")), Stream.of("k".repeat(60_000)))
+            .map(key -> '"' + key + "\":1")
+            .collect(Collectors.joining(",", "{", "}"));
+    client.call("account/keys", "getCallId", Map.of(), null);
+
+    editState("account/keys", state).requireSuccess();
+
+    assertThat(runCommand("inspect", "account/keys", "--json").requireSuccess()).contains(state);
   }
 
   private static CommandResult editState(String objectId, String... arguments) throws Exception {
