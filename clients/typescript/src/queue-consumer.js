@@ -4,8 +4,9 @@ import { LeaseholdError, RefusedError } from "./errors.js";
 
 /**
  * @typedef {(method: string, args: object) => Promise<any>} QueueCall Calls the queue's object for one group.
- * @typedef {{ from: number, to: number, timeMs: number, restoreId: number }} Claim
+ * @typedef {{ from: number, to: number, timeMs: number, restoreId: number, sentMs: number }} Claim
  *   `to` is exclusive, and `timeMs` is the server's time. An empty range reports a restore.
+ *   `sentMs` is `performance.now()` from before the claim was first sent.
  * @typedef {(error: unknown) => void} ErrorHandler
  * @typedef {(callQueue: QueueCall, claim: Claim, entries: any[] | undefined, onError: ErrorHandler) => Promise<void>}
  *   ClaimHandler Acknowledges the claim unless it throws. `entries` is undefined if they are no longer retained.
@@ -108,6 +109,7 @@ export class QueueConsumer {
   async #claimRanges(limit) {
     // Another process of the group may have handled a restore since the previous claim.
     const handledRestores = this.#loadRestores && (await this.#loadRestores());
+    const sentMs = performance.now();
     /** @type {{ timeMs: number, restoreId: number, ranges: { from: number, to: number }[] } | null} */
     const claimed = await this.#callQueue("claim", {
       limit,
@@ -122,7 +124,7 @@ export class QueueConsumer {
     this.#restoreId = restoreId;
     const runningOffsets = new Set(this.#listRunningOffsets());
     for (const range of ranges) {
-      if (!runningOffsets.has(range.from)) this.#startHandler({ ...range, timeMs, restoreId });
+      if (!runningOffsets.has(range.from)) this.#startHandler({ ...range, timeMs, restoreId, sentMs });
     }
   }
 
@@ -179,9 +181,11 @@ export function createFeedHandler(topic, { onGap, onRestore, loadRestores }, onB
  * @returns {ClaimHandler}
  */
 export function createServiceHandler(handlers) {
-  return async (callQueue, { from, timeMs }, entries, onError) => {
+  return async (callQueue, { from, timeMs, sentMs }, entries, onError) => {
     if (!entries || entries[0].deadlineMs <= timeMs) return callQueue("acknowledge", { from });
     const { id, object, method, deadlineMs } = entries[0];
+    // The response to the claim may have been delayed, so only a new claim can tell whether the deadline has passed.
+    if (timeMs + (performance.now() - sentMs) >= deadlineMs) return callQueue("release", { offsets: [from] });
     const description = `request ${id} (${method}) of ${object}`;
     const outcome = runHandler(/** @type {ServiceHandlers} */ (handlers), entries[0]);
     const deliverOutcome = async () => {

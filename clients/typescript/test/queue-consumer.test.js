@@ -108,3 +108,16 @@ test("reports a restore to onError if there is no onRestore", async (context) =>
   await answerClaim(7, { from: 3, to: 3 });
   assert.match(errors[0], /restore.*news from offset 3/);
 });
+
+test("releases a request whose deadline may have passed while its claim was in flight", async (context) => {
+  let monotonicMs = 0;
+  context.mock.method(performance, "now", () => monotonicMs);
+  const verify = context.mock.fn();
+  const { calls, answerClaim } = await startConsumer(context, createServiceHandler({ verify }));
+  monotonicMs += REQUEST.deadlineMs;
+  await answerClaim(0, { from: 3, to: 4 });
+  assert.equal(verify.mock.callCount(), 0);
+  assert.deepEqual(calls.release, [{ restoreId: 0, offsets: [3] }]);
+  await answerClaim(0, { from: 3, to: 4 });
+  assert.equal(verify.mock.callCount(), 1);
+});

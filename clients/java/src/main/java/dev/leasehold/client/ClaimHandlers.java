@@ -52,6 +52,11 @@ final class ClaimHandlers {
       queue.endClaim(claim, "acknowledge", Map.of());
       return;
     }
+    if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - claim.sentNanos()) >= timeoutMillis) {
+      // The response may have been delayed, so only a new claim can tell if the deadline has passed.
+      queue.endClaim(claim, "release", Map.of("offsets", List.of(claim.from())));
+      return;
+    }
     CompletableFuture<Map<String, ?>> outcome =
         CompletableFuture.supplyAsync(
             () -> runHandler(claim.entries().get(0), handlers), Threads.CALLBACKS);

@@ -34,9 +34,10 @@ public final class QueueConsumer implements AutoCloseable {
    * A claimed range. An empty one reports a restore.
    *
    * @param to exclusive
+   * @param sentNanos from before the claim was first sent
    * @param entries empty if they are no longer retained
    */
-  record Claim(long restoreId, long from, long to, long serverTimeMillis, List<JsonNode> entries) {}
+  record Claim(long restoreId, long from, long to, long serverTimeMillis, long sentNanos, List<JsonNode> entries) {}
 
   /** Offsets repeat after a restore. */
   private record ClaimKey(long restoreId, long from) {}
@@ -163,7 +164,8 @@ public final class QueueConsumer implements AutoCloseable {
       if (!restores.isEmpty()) {
         request.put("handledRestores", restores);
       }
-      JsonNode claimed = callQueue("claim", request);
+      long sentNanos = System.nanoTime();
+JsonNode claimed = callQueue("claim", request);
       if (!claimed.has("ranges")) {
         return;
       }
@@ -173,14 +175,14 @@ public final class QueueConsumer implements AutoCloseable {
       } else {
         claimed
             .path("ranges")
-            .forEach(range -> startHandler(range, claimed.path("timeMs").asLong()));
+            .forEach(range -> startHandler(range, claimed.path("timeMs").asLong(), sentNanos));
       }
     } finally {
       claimLock.unlock();
     }
   }
 
-  private void startHandler(JsonNode range, long serverTimeMillis) {
+  private void startHandler(JsonNode range, long serverTimeMillis, long sentNanos) {
     ClaimKey key = new ClaimKey(restoreId, range.path("from").asLong());
     long to = range.path("to").asLong();
     if (!runningClaims.add(key)) {
@@ -192,7 +194,7 @@ public final class QueueConsumer implements AutoCloseable {
           try {
             List<JsonNode> entries = key.from() == to ? List.of() : readEntries(key, to);
             handler.accept(
-                this, new Claim(key.restoreId(), key.from(), to, serverTimeMillis, entries));
+                this, new Claim(key.restoreId(), key.from(), to, serverTimeMillis, sentNanos, entries));
           } finally {
             runningClaims.remove(key);
             freeSlots.release();

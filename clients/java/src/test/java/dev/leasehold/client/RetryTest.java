@@ -52,7 +52,8 @@ class RetryTest {
   private final Queue<ObjectNode> errors = new LinkedBlockingQueue<>();
   private final ObjectNode result =
       Json.MAPPER.createObjectNode().put("serverTime", SERVER_TIME_MILLIS).put("after", 0);
-  private volatile boolean changesSubject;
+  private final BlockingQueue<String> queueMethods = new LinkedBlockingQueue<>();
+private volatile boolean changesSubject;
   private volatile long monotonicMillis;
   private volatile long sleptMillis;
   private volatile boolean dropsNextCall;
@@ -102,6 +103,14 @@ class RetryTest {
   void readsResultWithCollidingKeys() {
     IntStream.range(1024, 2048).mapToObj(number -> Integer.toBinaryString(number).replace("0", "Ab").replace("1", "BA")).forEach(key -> result.put(key, 1));
     assertThat(client.call("orc/1", "hit", null).result().size()).isGreaterThan(1024);
+  }
+
+  @Test
+  void releasesRequestWhoseDeadlinePassedWhileItsClaimWasInFlight() throws Exception {
+    AtomicInteger runCount = new AtomicInteger();
+    client.serveRequests("payments", Map.of("verify", request -> runCount.incrementAndGet()));
+    assertThat(queueMethods.poll(20, TimeUnit.SECONDS)).isEqualTo("release");
+    assertThat(runCount).hasValue(0);
   }
 
   @Test
@@ -323,6 +332,17 @@ class RetryTest {
     }
   }
 
+  /** Delays the response to a claim until after the deadline of its request. */
+  private void answerQueueRequest(ChannelHandlerContext context, String method, ObjectNode response) {
+    switch (method) {
+      case "claim" -> response.putObject("result").put("timeMs", 0).putArray("ranges").addObject().put("from", 0).put("to", 1);
+      case "read" -> response.putArray("result").add("{\"method\":\"verify\",\"deadlineMs\":100}");
+      case "renew" -> {}
+      default -> queueMethods.add(method);
+    }
+    context.executor().schedule(() -> context.writeAndFlush(new TextWebSocketFrame(response.toString())), method.equals("claim") ? 150 : 0, TimeUnit.MILLISECONDS);
+  }
+
   private final class ScriptedHandler extends SimpleChannelInboundHandler<TextWebSocketFrame> {
     private boolean isSilent;
 
@@ -343,6 +363,10 @@ class RetryTest {
         return;
       }
       if (isSilent) {
+        return;
+      }
+      if (request.path("object").asText().startsWith("leasehold-service/")) {
+        answerQueueRequest(context, request.path("method").asText(), response);
         return;
       }
       if (request.has("object") && !errors.isEmpty()) {
