@@ -1,5 +1,6 @@
 package dev.leasehold.gateway;
 
+import dev.leasehold.gateway.auth.PlayerQuotas;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -251,5 +252,25 @@ class WebSocketApiTest {
 
   private static String getErrorCode(JsonNode response) {
     return response.at("/error/code").asText();
+  }
+
+  @Test
+  void resumedSessionTakesOverTheSubscriptionQuotaOfItsLostConnection() throws Exception {
+    RawClient lost = connectPlayer("first");
+    String request = "{'id':1,'op':'subscribe','object':'orc/";
+    for (int index = 0; index < PlayerQuotas.MAX_SUBSCRIPTIONS; index++) {
+      assertThat(lost.exchangeMessage(request + index + "'}").has("result")).isTrue();
+    }
+    assertThat(connectPlayer("second").exchangeMessage(request + "0'}").at("/error/reason").asText())
+        .isEqualTo("too_many_subscriptions");
+
+    assertThat(connectPlayer("first").exchangeMessage(request + "0'}").path("error")).isEmpty();
+    assertThat(lost.readMessage().has("closeCode")).isTrue();
+  }
+
+  private RawClient connectPlayer(String sessionKey) throws Exception {
+    RawClient player = gateway.connect().upgrade(null);
+    player.exchangeMessage("{'id':1,'op':'authenticate','token':'%s','session':'%s'}".formatted(gateway.issueToken(Role.PLAYER), sessionKey));
+    return player;
   }
 }

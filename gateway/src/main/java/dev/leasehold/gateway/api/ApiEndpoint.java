@@ -234,7 +234,7 @@ public final class ApiEndpoint implements Endpoint {
         _ -> {
           EventStream stream = new EventStream(exchange, () -> authenticator.isValid(principal));
           Subscription subscription =
-              api.createSubscription(principal, objectId, afterNumber, stream);
+              api.createSubscription(principal, objectId, afterNumber, stream, null);
           stream.attachSubscription(subscription);
           api.startSubscription(subscription);
         });

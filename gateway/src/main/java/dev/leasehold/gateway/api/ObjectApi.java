@@ -136,7 +136,7 @@ public final class ObjectApi {
    * #startSubscription}.
    */
   Subscription createSubscription(
-      Principal principal, String objectId, long afterNumber, Subscriber subscriber) {
+      Principal principal, String objectId, long afterNumber, Subscriber subscriber, PlayerQuotas.@Nullable SessionShare share) {
     InvocationRequest.validateObjectId(objectId);
     if (afterNumber < 0) {
       throw JsonInput.createError("the last event ID (" + afterNumber + ") must not be negative");
@@ -145,12 +145,22 @@ public final class ObjectApi {
     Subscription subscription =
         new Subscription(principal.role(), principal.subject(), objectId, afterNumber, subscriber);
     if (principal.role() == Role.PLAYER) {
-      quotas.acquireSubscription(principal.subject());
+      if (share == null) {
+        quotas.acquireSubscription(principal.subject());
+        subscription.addEndAction(() -> quotas.releaseSubscription(principal.subject()));
+      } else {
+        share.acquireSubscription();
+        subscription.addEndAction(share::releaseSubscription);
+      }
       subscription.setReplayObserver(
           byteCount -> quotas.chargeReplay(principal.subject(), byteCount));
-      subscription.addEndAction(() -> quotas.releaseSubscription(principal.subject()));
-    }
+      }
     return subscription;
+  }
+
+  /** {@code onEviction} runs on this loop. */
+  PlayerQuotas.SessionShare createSessionShare(String subject, String sessionKey, Runnable onEviction) {
+    return quotas.createSessionShare(subject, sessionKey, () -> loop.execute(onEviction));
   }
 
   /**

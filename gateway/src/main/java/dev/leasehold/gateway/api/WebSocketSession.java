@@ -1,5 +1,6 @@
 package dev.leasehold.gateway.api;
 
+import dev.leasehold.gateway.auth.PlayerQuotas;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.gateway.ApiException;
@@ -43,7 +44,8 @@ final class WebSocketSession implements WebSocketConnection.Listener {
 
   private final PlayerSession session;
   private @Nullable Principal principal;
-  private int unauthenticatedSeconds;
+  private PlayerQuotas.@Nullable SessionShare quotaShare;
+private int unauthenticatedSeconds;
   private boolean hasSkippedEvents;
 
   /** While a token is being verified: the requests that were read after it. */
@@ -154,6 +156,15 @@ final class WebSocketSession implements WebSocketConnection.Listener {
   @Override
   public void onClosed() {
     session.close();
+    cancelSubscriptions();
+  }
+
+  private void closeAfterEviction() {
+    socket.close(WebSocketCloseStatus.NORMAL_CLOSURE, "another connection has resumed the session");
+    cancelSubscriptions();
+  }
+
+  private void cancelSubscriptions() {
     List.copyOf(subscribers.values()).forEach(subscriber -> subscriber.subscription.cancel());
   }
 
@@ -224,6 +235,10 @@ final class WebSocketSession implements WebSocketConnection.Listener {
           "too_many_subscriptions",
           null);
     }
+    String sessionKey = session.getKey();
+    if (quotaShare == null && sessionKey != null) {
+      quotaShare = api.createSessionShare(requirePrincipal().subject(), sessionKey, this::closeAfterEviction);
+    }
     SocketSubscriber subscriber =
         new SocketSubscriber(request.getIdJson(), objectId, request.afterNumber);
     subscribers.put(objectId, subscriber);
@@ -278,7 +293,7 @@ final class WebSocketSession implements WebSocketConnection.Listener {
 
     SocketSubscriber(byte[] idJson, String objectId, long afterNumber) {
       this.idJson = idJson;
-      this.subscription = api.createSubscription(requirePrincipal(), objectId, afterNumber, this);
+      this.subscription = api.createSubscription(requirePrincipal(), objectId, afterNumber, this, quotaShare);
       this.objectIdJson = JsonOutput.quoteString(objectId);
     }
 

@@ -1,5 +1,9 @@
 package dev.leasehold.gateway.auth;
 
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.List;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.protocol.CallIds;
 import dev.leasehold.protocol.ErrorCode;
@@ -27,6 +31,62 @@ public final class PlayerQuotas {
   private final Map<String, Long> refillTimesNanos = new ConcurrentHashMap<>();
 
   private final Map<String, Integer> subscriptionCounts = new ConcurrentHashMap<>();
+
+  /** The connections that have subscriptions and a session key, by subject and key. */
+  private final Map<List<String>, Set<SessionShare>> sharesBySession = new HashMap<>();
+
+  /** One connection's part of a player's subscriptions. */
+  public final class SessionShare {
+    private final List<String> subjectAndKey;
+    private final Runnable onEviction;
+    private int subscriptionCount;
+    private boolean isEvicted;
+
+    private SessionShare(String subject, String sessionKey, Runnable onEviction) {
+      this.subjectAndKey = List.of(subject, sessionKey);
+      this.onEviction = onEviction;
+    }
+
+    /** At the limit, evicts the session's other connections: a lost one looks open until it times out. */
+    public void acquireSubscription() {
+      String subject = subjectAndKey.getFirst();
+      synchronized (sharesBySession) {
+        if (isEvicted) {
+          throw new ApiException(ErrorCode.UNAVAILABLE, "another connection has resumed the session");
+        }
+        if (subscriptionCounts.getOrDefault(subject, 0) >= MAX_SUBSCRIPTIONS) {
+          for (SessionShare other : List.copyOf(sharesBySession.getOrDefault(subjectAndKey, Set.of()))) {
+            if (!other.equals(this)) {
+              other.evictConnection();
+            }
+          }
+        }
+        PlayerQuotas.this.acquireSubscription(subject);
+        subscriptionCount++;
+        sharesBySession.computeIfAbsent(subjectAndKey, _ -> new HashSet<>()).add(this);
+      }
+    }
+
+    public void releaseSubscription() {
+      synchronized (sharesBySession) {
+        if (isEvicted) {
+          return;
+        }
+        PlayerQuotas.this.releaseSubscription(subjectAndKey.getFirst());
+        if (--subscriptionCount == 0) {
+          sharesBySession.computeIfPresent(subjectAndKey, (_, shares) -> shares.remove(this) && shares.isEmpty() ? null : shares);
+        }
+      }
+    }
+
+    private void evictConnection() {
+      while (subscriptionCount > 0) {
+        releaseSubscription();
+      }
+      isEvicted = true;
+      onEviction.run();
+    }
+  }
 
   public PlayerQuotas(int requestsPerSecond) {
     if (requestsPerSecond < 1) {
@@ -93,5 +153,10 @@ public final class PlayerQuotas {
 
   public void releaseSubscription(String subject) {
     subscriptionCounts.computeIfPresent(subject, (_, count) -> count == 1 ? null : count - 1);
+  }
+
+  /** {@code onEviction} may run on any thread, and must end the connection's subscriptions. */
+  public SessionShare createSessionShare(String subject, String sessionKey, Runnable onEviction) {
+    return new SessionShare(subject, sessionKey, onEviction);
   }
 }
