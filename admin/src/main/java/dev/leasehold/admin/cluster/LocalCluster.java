@@ -236,6 +236,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Adds a node to the settings without starting it. */
   public synchronized LocalNode addNode(NodeRole role) throws IOException {
     saveLayout(layout.addNode(role));
+if (!portReservations.isEmpty()) { reserveWorkerPorts(); }
     return layout.nodes().getLast();
   }
 
@@ -297,11 +298,12 @@ public final class LocalCluster implements AutoCloseable {
 
   /**
    * Holds a {@link PortReservation} for each worker until {@link #close}, so that clients may keep
-   * all URLs while workers are killed. No worker may be running.
+   * all URLs while workers are killed. It covers workers that are added later, but none that is running already.
    */
   public void reserveWorkerPorts() throws IOException {
     for (LocalNode worker : getWorkers()) {
-      requireFreePorts(worker);
+      if (hasReservedPort(worker) || hasProcess(worker)) { continue; }
+requireFreePorts(worker);
       portReservations.put(
           worker,
           PortReservation.reserveAddress(

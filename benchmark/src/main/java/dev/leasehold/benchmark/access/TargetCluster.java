@@ -61,7 +61,8 @@ public final class TargetCluster implements AutoCloseable {
    * Starts the missing nodes. If none was running, all are killed on close or when the JVM exits.
    */
   public static TargetCluster start(LocalCluster local) throws IOException, InterruptedException {
-    boolean ownsNodes = local.startMissingNodes().size() == local.getNodes().size();
+    local.reserveWorkerPorts();
+boolean ownsNodes = local.startMissingNodes().size() == local.getNodes().size();
     if (ownsNodes) {
       local.killNodesOnExit();
     }
