@@ -1,5 +1,6 @@
 package dev.leasehold.gateway;
 
+import java.util.function.LongSupplier;
 import dev.leasehold.gateway.api.ApiEndpoint;
 import dev.leasehold.gateway.api.CallMetrics;
 import dev.leasehold.gateway.api.CallStatistics;
@@ -56,7 +57,7 @@ public final class GatewayServer implements AutoCloseable {
       ClusterRouter router, Forwarder forwarder, ObjectApi api, HttpServer.Reactor reactor) {}
 
   private final List<LoopState> loops = new ArrayList<>();
-  private final Authenticator authenticator = new Authenticator(System::currentTimeMillis);
+  private final Authenticator authenticator;
   private final HttpServer httpServer;
   private final PlayerQuotas quotas;
   private final Future<?> maintenanceTimer;
@@ -73,22 +74,24 @@ public final class GatewayServer implements AutoCloseable {
    * @param routers one unstarted router for each gateway thread, on a {@link NettyEventLoop}. The
    *     server starts and closes the routers, but not their loops.
    * @param leaseCheck whether this worker has a confirmed lease on a shard; called for every call
+   * @param clockMillis the cluster's Unix time, for call IDs and tokens
    * @param routes served besides the object API and the built-in assets
    */
   public GatewayServer(
       GatewayConfig config,
       List<ClusterRouter> routers,
-      IntPredicate leaseCheck,
+      IntPredicate leaseCheck, LongSupplier clockMillis,
       Routes routes,
       MeterRegistry registry)
       throws IOException {
-    quotas = new PlayerQuotas(config.playerRequestsPerSecond());
+    authenticator = new Authenticator(clockMillis);
+quotas = new PlayerQuotas(config.playerRequestsPerSecond());
     CallMetrics metrics = new CallMetrics(registry);
     AssetRoutes.register(routes);
     for (ClusterRouter router : routers) {
       var nettyLoop = ((NettyEventLoop) router.getLoop()).getNettyLoop();
       Forwarder forwarder = new Forwarder(router.getLoop(), leaseCheck);
-      ObjectApi api = new ObjectApi(router.getLoop(), forwarder, quotas, metrics);
+      ObjectApi api = new ObjectApi(router.getLoop(), clockMillis, forwarder, quotas, metrics);
       ClientConnections connections =
           new ClientConnections(
               nettyLoop,

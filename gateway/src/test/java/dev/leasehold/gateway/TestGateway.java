@@ -28,6 +28,10 @@ final class TestGateway implements AutoCloseable {
   final Routes routes = new Routes();
   final GatewayServer server;
 
+/** The cluster's time minus that of this machine. */
+volatile long clockOffsetMillis;
+
+
   private final MeterRegistry registry = new SimpleMeterRegistry();
   final TokenKey key = TokenKey.generate(Role.ADMIN);
   private final NettyEventLoop loop = new NettyEventLoop("gateway");
@@ -53,7 +57,7 @@ final class TestGateway implements AutoCloseable {
         new GatewayServer(
             config,
             List.of(new ClusterRouter(loop, store, List.of("store:1"))),
-            _ -> true,
+            _ -> true, () -> System.currentTimeMillis() + clockOffsetMillis,
             routes,
             registry);
 

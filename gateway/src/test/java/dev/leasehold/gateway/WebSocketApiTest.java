@@ -273,4 +273,18 @@ class WebSocketApiTest {
     player.exchangeMessage("{'id':1,'op':'authenticate','token':'%s','session':'%s'}".formatted(gateway.issueToken(Role.PLAYER), sessionKey));
     return player;
   }
+
+  @Test
+  void usesClusterTimeForCallIdsAndTokens() throws Exception {
+    RawClient player = connectPlayer("first");
+    gateway.clockOffsetMillis = 30 * 60_000;
+    long clusterTimeMillis = System.currentTimeMillis() + gateway.clockOffsetMillis;
+    String callId = CallIds.createUuidV7(clusterTimeMillis, new SplittableRandom(1));
+
+    assertThat(player.exchangeMessage("{'id':1,'op':'ping'}").at("/result/serverTime").asLong()).isGreaterThanOrEqualTo(clusterTimeMillis);
+    assertThat(player.exchangeMessage(ECHO + ",'callId':'" + callId + "'}").path("error")).isEmpty();
+
+    gateway.clockOffsetMillis = 2 * 3_600_000;
+    assertThat(gateway.connect().sendRequest("POST /v1/objects/orc/1/calls/echo", gateway.issueToken(Role.SERVICE), "1").status()).isEqualTo(401);
+  }
 }

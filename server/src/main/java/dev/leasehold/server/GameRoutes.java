@@ -62,7 +62,7 @@ public final class GameRoutes {
                   Tokens.selectSigningKey(configuration.tokenKeys()),
                   Role.PLAYER,
                   player,
-                  Instant.now(),
+                  Instant.ofEpochMilli(cluster.getTimeMillis()),
                   TOKEN_LIFETIME);
           return RouteResponse.json(
               Map.of("player", player, "token", token, "urls", cluster.fetchWorkerUrls()));

@@ -332,4 +332,9 @@ public final class WorkerNode implements AutoCloseable {
         .description(description)
         .register(meters);
   }
+
+  /** Returns the Unix time, corrected by the store's clocks. */
+  public long getTimeMillis() {
+    return leaseRenewer.getClock().correctTime(System.currentTimeMillis(), System.nanoTime());
+  }
 }

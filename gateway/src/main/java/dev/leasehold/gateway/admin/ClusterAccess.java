@@ -1,5 +1,6 @@
 package dev.leasehold.gateway.admin;
 
+import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.gateway.ApiException;
@@ -33,9 +34,12 @@ public final class ClusterAccess {
 
   private final ControlClient control;
 
-  public ClusterAccess(ControlClient control) {
-    this.control = control;
-  }
+  private final LongSupplier clockMillis;
+
+  public ClusterAccess(ControlClient control, LongSupplier clockMillis) { this.control = control; this.clockMillis = clockMillis; }
+
+  /** Returns the cluster's Unix time, which this machine's clock may not have. */
+  public long getTimeMillis() { return clockMillis.getAsLong(); }
 
   public ControlClient getControl() {
     return control;

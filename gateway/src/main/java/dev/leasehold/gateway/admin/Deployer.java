@@ -144,7 +144,7 @@ public final class Deployer {
           ((ControlResponse.ReleaseAdded)
                   cluster.applyChange(
                       new ControlChange.AddRelease(
-                          release, System.currentTimeMillis(), description, restoredNumber)))
+                          release, cluster.getTimeMillis(), description, restoredNumber)))
               .number();
       preloadRelease(number);
       cluster.applyChange(new ControlChange.ActivateRelease(number, previousNumber));

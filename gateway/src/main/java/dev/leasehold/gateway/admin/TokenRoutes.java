@@ -72,7 +72,7 @@ final class TokenRoutes {
         "lifetime (%d s) must be from 1 s to %d days"
             .formatted(lifetimeSeconds, Tokens.MAX_LIFETIME.toDays()));
     TokenKey key = Tokens.selectSigningKey(fetchKeys());
-    Instant now = Instant.ofEpochSecond(Instant.now().getEpochSecond());
+    Instant now = Instant.ofEpochSecond(cluster.getTimeMillis() / 1000);
     String token = Tokens.issue(key, role, subject, now, Duration.ofSeconds(lifetimeSeconds));
     return RouteResponse.json(
         new IssuedToken(

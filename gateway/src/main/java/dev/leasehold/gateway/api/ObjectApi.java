@@ -1,5 +1,6 @@
 package dev.leasehold.gateway.api;
 
+import java.util.function.LongSupplier;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.auth.PlayerQuotas;
 import dev.leasehold.gateway.auth.Principal;
@@ -33,6 +34,7 @@ public final class ObjectApi {
   private static final String OPERATOR = "leasehold:operator";
 
   private final EventLoop loop;
+private final LongSupplier clockMillis;
   private final Forwarder forwarder;
   private final PlayerQuotas quotas;
   private final CallMetrics metrics;
@@ -47,12 +49,13 @@ public final class ObjectApi {
   private final SessionRegistry sessions;
   private boolean isStopping;
 
-  public ObjectApi(EventLoop loop, Forwarder forwarder, PlayerQuotas quotas, CallMetrics metrics) {
+  public ObjectApi(EventLoop loop, LongSupplier clockMillis, Forwarder forwarder, PlayerQuotas quotas, CallMetrics metrics) {
     this.loop = loop;
+this.clockMillis = clockMillis;
     this.forwarder = forwarder;
     this.quotas = quotas;
     this.metrics = metrics;
-    sessions = new SessionRegistry(loop, forwarder, random);
+    sessions = new SessionRegistry(loop, clockMillis, forwarder, random);
   }
 
   public CallStatistics getStatistics() {
@@ -97,7 +100,7 @@ public final class ObjectApi {
       if (!caller.equals(principal.subject())) {
         throw new ApiException(ErrorCode.FORBIDDEN, "a player cannot act for another caller");
       }
-      PlayerQuotas.requireExpiringCallId(CallIds.normalize(callId), loop.getTimeMillis());
+      PlayerQuotas.requireExpiringCallId(CallIds.normalize(callId), clockMillis.getAsLong());
     }
     // The reply callback must not keep the invocation alive.
     String objectId = invocation.objectId();
@@ -192,7 +195,7 @@ public final class ObjectApi {
   }
 
   long getTimeMillis() {
-    return loop.getTimeMillis();
+    return clockMillis.getAsLong();
   }
 
   private void forwardCall(boolean isLongPoll, Call call, Consumer<ObjectReply> replyConsumer) {
@@ -213,6 +216,6 @@ public final class ObjectApi {
   }
 
   private String createCallId(RandomGenerator source) {
-    return CallIds.createUuidV7(loop.getTimeMillis(), source);
+    return CallIds.createUuidV7(clockMillis.getAsLong(), source);
   }
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.gateway.forwarding;
 
+import java.util.function.LongSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -49,6 +50,7 @@ public final class SessionRegistry {
   private static final String CALLER = "leasehold:gateway";
 
   private final EventLoop loop;
+private final LongSupplier clockMillis;
   private final Forwarder forwarder;
   private final RandomGenerator random;
 
@@ -63,8 +65,9 @@ public final class SessionRegistry {
   /** When {@link #objectId} was chosen, or its latest successful renewal was first sent. */
   private long renewalNanos;
 
-  public SessionRegistry(EventLoop loop, Forwarder forwarder, RandomGenerator random) {
+  public SessionRegistry(EventLoop loop, LongSupplier clockMillis, Forwarder forwarder, RandomGenerator random) {
     this.loop = loop;
+this.clockMillis = clockMillis;
     this.forwarder = forwarder;
     this.random = random;
   }
@@ -177,7 +180,7 @@ public final class SessionRegistry {
   }
 
   private String createId() {
-    return CallIds.createUuidV7(loop.getTimeMillis(), random);
+    return CallIds.createUuidV7(clockMillis.getAsLong(), random);
   }
 
   /** One client connection's share in a session. */
@@ -204,6 +207,9 @@ public final class SessionRegistry {
 
     /** When the attempts began to find an earlier session hook running; otherwise null. */
     private @Nullable Long hookWaitStartNanos;
+
+/** When the first of the consecutive attempts without a result began; otherwise null. */
+private @Nullable Long openStartNanos;
 
     private Attachment(
         String subject, String sessionKey, Consumer<ObjectReply.@Nullable Failure> listener) {
@@ -260,6 +266,11 @@ public final class SessionRegistry {
       if (isClosed || connectionId != null) {
         return;
       }
+      if (openStartNanos == null) {
+        openStartNanos = loop.getNanoTime();
+      } else if (loop.getNanoTime() - openStartNanos > HOOK_TIMEOUT_NANOS) {
+        loop.execute(() -> reportDelay(ApiException.GATEWAY_UNAVAILABLE));
+      }
       connectionId = createId();
       attemptCount++;
       hasNewRequest = false;
@@ -267,7 +278,8 @@ public final class SessionRegistry {
           createCall(getOrCreateObjectId(), "open", connectionId, subject, sessionKey),
           failure -> reportDelay(failure.reason()),
           result -> {
-            String json = new String(result, UTF_8);
+            openStartNanos = null;
+String json = new String(result, UTF_8);
             if (json.equals("null")) {
               awaitEarlierHook();
             } else {

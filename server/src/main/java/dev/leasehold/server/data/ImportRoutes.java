@@ -43,7 +43,7 @@ final class ImportRoutes {
         routes,
         DataRoute.RECORD_IMPORT,
         _ -> {
-          cluster.applyChange(new ControlChange.RecordImport(System.currentTimeMillis()));
+          cluster.applyChange(new ControlChange.RecordImport(cluster.getTimeMillis()));
           return new ShardResponse.Done();
         });
     DataRoutes.addBinaryRoute(
