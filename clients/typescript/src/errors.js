@@ -13,6 +13,7 @@ export class LeaseholdError extends Error {
     );
     this.name = "LeaseholdError";
     this.code = problem.code;
+    this.reason = problem.reason;
     this.callId = callId;
     this.retrySafe = problem.retrySafe ?? false;
     this.isFinal = !isAttemptOnly && problem.code !== "outcome_unknown";

@@ -26,6 +26,8 @@ export class LeaseholdError extends Error {
   constructor(problem: Problem, callId?: string);
   /** After `outcome_unknown` the call may have been executed; repeat it with `callId` to find out. */
   readonly code: ErrorCode;
+  /** A script's or the server's reason, such as `revoked`. */
+  readonly reason: string | undefined;
   /** Undefined if the call was never sent. */
   readonly callId: string | undefined;
   /** This attempt did not start the handler or use up `callId`, so a retry runs once the cause is repaired. */

@@ -5,7 +5,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
 import { WebSocketServer } from "ws";
-import { LeaseholdClient } from "../src/index.js";
+import { LeaseholdClient, LeaseholdError } from "../src/index.js";
 
 const SERVER_TIME_MS = 0x0123_0000_0000;
 
@@ -177,4 +177,8 @@ test("rejects arguments that JSON would change, and accepts an infinite timeout"
   }
   assert.equal(observed.requests.length, 0);
   assert.equal((await client.call("orc/1", "hit", {}, { timeoutMs: Infinity })).result, 7);
+});
+
+test("keeps the reason of an error that is no refusal", () => {
+  assert.equal(new LeaseholdError({ code: "forbidden", detail: "", reason: "revoked" }).reason, "revoked");
 });

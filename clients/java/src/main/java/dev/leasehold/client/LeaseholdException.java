@@ -8,6 +8,7 @@ public sealed class LeaseholdException extends RuntimeException permits RefusedE
   private static final long serialVersionUID = 1;
 
   private final ErrorCode code;
+private final String reason;
   private final @Nullable String callId;
   private final boolean isRetrySafe;
 
@@ -15,17 +16,15 @@ public sealed class LeaseholdException extends RuntimeException permits RefusedE
   private final boolean isSuppliedId;
 
   LeaseholdException(ErrorCode code, String message, @Nullable String callId) {
-    this(code, message, callId, /* isRetrySafe= */ false, /* isSuppliedId= */ false);
+    this(code, "", message, callId, /* isRetrySafe= */ false, /* isSuppliedId= */ false);
   }
 
   LeaseholdException(
-      ErrorCode code,
-      String message,
-      @Nullable String callId,
-      boolean isRetrySafe,
+      ErrorCode code, String reason, String message, @Nullable String callId, boolean isRetrySafe,
       boolean isSuppliedId) {
     super(message);
     this.code = code;
+this.reason = reason;
     this.callId = callId;
     this.isRetrySafe = isRetrySafe;
     this.isSuppliedId = isSuppliedId;
@@ -35,16 +34,17 @@ public sealed class LeaseholdException extends RuntimeException permits RefusedE
       JsonNode problem, @Nullable String callId, boolean isSuppliedId) {
     ErrorCode code = ErrorCode.parse(problem.path("code").asText());
     String message = describeProblem(problem);
+String reason = problem.path("reason").asText();
     boolean isRetrySafe = problem.path("retrySafe").asBoolean();
     return code == ErrorCode.REFUSED
         ? new RefusedException(
             message,
             callId,
-            problem.path("reason").asText(),
+            reason,
             problem.path("details"),
             isRetrySafe,
             isSuppliedId)
-        : new LeaseholdException(code, message, callId, isRetrySafe, isSuppliedId);
+        : new LeaseholdException(code, reason, message, callId, isRetrySafe, isSuppliedId);
   }
 
   static String describeProblem(JsonNode problem) {
@@ -77,7 +77,10 @@ public sealed class LeaseholdException extends RuntimeException permits RefusedE
     return code;
   }
 
-  /** Returns the ID with which the call can be repeated safely, or null if it was never sent. */
+  /** Returns the first argument of a script's {@code refuse}, or the runtime's reason, or "". */
+public String getReason() { return reason; }
+
+/** Returns the ID with which the call can be repeated safely, or null if it was never sent. */
   public @Nullable String getCallId() {
     return callId;
   }

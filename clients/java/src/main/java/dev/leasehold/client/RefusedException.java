@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 public final class RefusedException extends LeaseholdException {
   private static final long serialVersionUID = 1;
 
-  private final String reason;
+  
   private final transient JsonNode details;
 
   RefusedException(
@@ -17,8 +17,8 @@ public final class RefusedException extends LeaseholdException {
       JsonNode details,
       boolean isRetrySafe,
       boolean isSuppliedId) {
-    super(ErrorCode.REFUSED, message, callId, isRetrySafe, isSuppliedId);
-    this.reason = reason;
+    super(ErrorCode.REFUSED, reason, message, callId, isRetrySafe, isSuppliedId);
+    
     this.details = details;
   }
 
@@ -35,10 +35,7 @@ public final class RefusedException extends LeaseholdException {
         /* isSuppliedId= */ false);
   }
 
-  /** Returns the first argument of the script's {@code refuse}, or the runtime's reason. */
-  public String getReason() {
-    return reason;
-  }
+  
 
   /** Returns the second argument of {@code refuse}; a missing node if there was none. */
   public JsonNode getDetails() {

@@ -114,6 +114,13 @@ private volatile boolean changesSubject;
   }
 
   @Test
+  void keepsReasonOfAnErrorThatIsNoRefusal() {
+    errors.add(Json.MAPPER.createObjectNode().put("code", "forbidden").put("reason", "revoked"));
+    assertThatThrownBy(() -> client.call("orc/1", "hit", null))
+        .isInstanceOfSatisfying(LeaseholdException.class, error -> assertThat(error.getReason()).isEqualTo("revoked"));
+  }
+
+  @Test
   void repeatsOneCallIdDatedByServer() {
     queueErrors(null, "overloaded", "outcome_unknown", "unavailable");
     client.call("orc/1", "hit", null);
