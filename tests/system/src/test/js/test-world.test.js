@@ -147,3 +147,12 @@ test("times out in virtual time, and rejects pending requests on close", async (
   await Promise.all([assert.rejects(world.advanceTime(1000), /was closed/), world.close()]);
   await assert.rejects(world.inspect("box/1"), /is closed/);
 });
+
+test("refuses the call IDs and callers that a gateway refuses", async (context) => {
+  const world = await createTestWorld(writeWorld(context));
+  context.after(() => world.close());
+  for (const options of [{ callId: "order-1", player: "box/1" }, { callId: "" }, { caller: "x".repeat(1000) }]) {
+    await assert.rejects(world.call("box/1", "add", {}, options), { code: "invalid_request" });
+  }
+  await assert.rejects(world.call("box/1", "add", {}, { player: "ann" }), { code: "unauthenticated" });
+});

@@ -1,6 +1,5 @@
 package dev.leasehold.gateway;
 
-import java.util.function.LongSupplier;
 import dev.leasehold.gateway.api.ApiEndpoint;
 import dev.leasehold.gateway.api.CallMetrics;
 import dev.leasehold.gateway.api.CallStatistics;
@@ -35,6 +34,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
@@ -80,12 +80,13 @@ public final class GatewayServer implements AutoCloseable {
   public GatewayServer(
       GatewayConfig config,
       List<ClusterRouter> routers,
-      IntPredicate leaseCheck, LongSupplier clockMillis,
+      IntPredicate leaseCheck,
+      LongSupplier clockMillis,
       Routes routes,
       MeterRegistry registry)
       throws IOException {
     authenticator = new Authenticator(clockMillis);
-quotas = new PlayerQuotas(config.playerRequestsPerSecond());
+    quotas = new PlayerQuotas(config.playerRequestsPerSecond());
     CallMetrics metrics = new CallMetrics(registry);
     AssetRoutes.register(routes);
     for (ClusterRouter router : routers) {

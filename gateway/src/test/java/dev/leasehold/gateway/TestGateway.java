@@ -28,9 +28,8 @@ final class TestGateway implements AutoCloseable {
   final Routes routes = new Routes();
   final GatewayServer server;
 
-/** The cluster's time minus that of this machine. */
-volatile long clockOffsetMillis;
-
+  /** The cluster's time minus that of this machine. */
+  volatile long clockOffsetMillis;
 
   private final MeterRegistry registry = new SimpleMeterRegistry();
   final TokenKey key = TokenKey.generate(Role.ADMIN);
@@ -57,7 +56,8 @@ volatile long clockOffsetMillis;
         new GatewayServer(
             config,
             List.of(new ClusterRouter(loop, store, List.of("store:1"))),
-            _ -> true, () -> System.currentTimeMillis() + clockOffsetMillis,
+            _ -> true,
+            () -> System.currentTimeMillis() + clockOffsetMillis,
             routes,
             registry);
 

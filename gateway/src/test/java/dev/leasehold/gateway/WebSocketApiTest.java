@@ -1,11 +1,11 @@
 package dev.leasehold.gateway;
 
-import dev.leasehold.gateway.auth.PlayerQuotas;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.gateway.auth.PlayerQuotas;
 import dev.leasehold.protocol.CallIds;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.auth.TokenKey;
@@ -261,7 +261,8 @@ class WebSocketApiTest {
     for (int index = 0; index < PlayerQuotas.MAX_SUBSCRIPTIONS; index++) {
       assertThat(lost.exchangeMessage(request + index + "'}").has("result")).isTrue();
     }
-    assertThat(connectPlayer("second").exchangeMessage(request + "0'}").at("/error/reason").asText())
+    assertThat(
+            connectPlayer("second").exchangeMessage(request + "0'}").at("/error/reason").asText())
         .isEqualTo("too_many_subscriptions");
 
     assertThat(connectPlayer("first").exchangeMessage(request + "0'}").path("error")).isEmpty();
@@ -270,7 +271,9 @@ class WebSocketApiTest {
 
   private RawClient connectPlayer(String sessionKey) throws Exception {
     RawClient player = gateway.connect().upgrade(null);
-    player.exchangeMessage("{'id':1,'op':'authenticate','token':'%s','session':'%s'}".formatted(gateway.issueToken(Role.PLAYER), sessionKey));
+    player.exchangeMessage(
+        "{'id':1,'op':'authenticate','token':'%s','session':'%s'}"
+            .formatted(gateway.issueToken(Role.PLAYER), sessionKey));
     return player;
   }
 
@@ -281,10 +284,18 @@ class WebSocketApiTest {
     long clusterTimeMillis = System.currentTimeMillis() + gateway.clockOffsetMillis;
     String callId = CallIds.createUuidV7(clusterTimeMillis, new SplittableRandom(1));
 
-    assertThat(player.exchangeMessage("{'id':1,'op':'ping'}").at("/result/serverTime").asLong()).isGreaterThanOrEqualTo(clusterTimeMillis);
-    assertThat(player.exchangeMessage(ECHO + ",'callId':'" + callId + "'}").path("error")).isEmpty();
+    assertThat(player.exchangeMessage("{'id':1,'op':'ping'}").at("/result/serverTime").asLong())
+        .isGreaterThanOrEqualTo(clusterTimeMillis);
+    assertThat(player.exchangeMessage(ECHO + ",'callId':'" + callId + "'}").path("error"))
+        .isEmpty();
 
     gateway.clockOffsetMillis = 2 * 3_600_000;
-    assertThat(gateway.connect().sendRequest("POST /v1/objects/orc/1/calls/echo", gateway.issueToken(Role.SERVICE), "1").status()).isEqualTo(401);
+    assertThat(
+            gateway
+                .connect()
+                .sendRequest(
+                    "POST /v1/objects/orc/1/calls/echo", gateway.issueToken(Role.SERVICE), "1")
+                .status())
+        .isEqualTo(401);
   }
 }

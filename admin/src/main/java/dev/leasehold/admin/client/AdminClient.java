@@ -1,8 +1,8 @@
 package dev.leasehold.admin.client;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -30,10 +30,19 @@ import org.jspecify.annotations.Nullable;
  * request. An error response is thrown as {@link AdminException}.
  */
 public final class AdminClient {
-  /** Reads script data, whose keys can collide in Jackson's symbol table, and whose keys and strings can exceed its default limits. */
-  public static final ObjectMapper JSON = new ObjectMapper(JsonFactory.builder()
+  /**
+   * Reads script data, whose keys can collide in Jackson's symbol table, and whose keys and strings
+   * can exceed its default limits.
+   */
+  public static final ObjectMapper JSON =
+      new ObjectMapper(
+          JsonFactory.builder()
               .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-              .streamReadConstraints(StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).maxNameLength(Integer.MAX_VALUE).build())
+              .streamReadConstraints(
+                  StreamReadConstraints.builder()
+                      .maxStringLength(Integer.MAX_VALUE)
+                      .maxNameLength(Integer.MAX_VALUE)
+                      .build())
               .build());
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
@@ -133,7 +142,8 @@ public final class AdminClient {
     if (callId != null) {
       // The JDK trims a header's value, and writes its non-ASCII characters as '?'.
       boolean isPlain = callId.matches("\\p{Graph}*");
-request.header(isPlain ? "Idempotency-Key" : "Leasehold-Call-Id", isPlain ? callId : encode(callId));
+      request.header(
+          isPlain ? "Idempotency-Key" : "Leasehold-Call-Id", isPlain ? callId : encode(callId));
     }
     return readJson(send(request));
   }

@@ -236,7 +236,9 @@ public final class LocalCluster implements AutoCloseable {
   /** Adds a node to the settings without starting it. */
   public synchronized LocalNode addNode(NodeRole role) throws IOException {
     saveLayout(layout.addNode(role));
-if (!portReservations.isEmpty()) { reserveWorkerPorts(); }
+    if (!portReservations.isEmpty()) {
+      reserveWorkerPorts();
+    }
     return layout.nodes().getLast();
   }
 
@@ -298,12 +300,15 @@ if (!portReservations.isEmpty()) { reserveWorkerPorts(); }
 
   /**
    * Holds a {@link PortReservation} for each worker until {@link #close}, so that clients may keep
-   * all URLs while workers are killed. It covers workers that are added later, but none that is running already.
+   * all URLs while workers are killed. It covers workers that are added later, but none that is
+   * running already.
    */
   public void reserveWorkerPorts() throws IOException {
     for (LocalNode worker : getWorkers()) {
-      if (hasReservedPort(worker) || hasProcess(worker)) { continue; }
-requireFreePorts(worker);
+      if (hasReservedPort(worker) || hasProcess(worker)) {
+        continue;
+      }
+      requireFreePorts(worker);
       portReservations.put(
           worker,
           PortReservation.reserveAddress(

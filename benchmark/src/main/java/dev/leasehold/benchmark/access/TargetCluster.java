@@ -62,7 +62,7 @@ public final class TargetCluster implements AutoCloseable {
    */
   public static TargetCluster start(LocalCluster local) throws IOException, InterruptedException {
     local.reserveWorkerPorts();
-boolean ownsNodes = local.startMissingNodes().size() == local.getNodes().size();
+    boolean ownsNodes = local.startMissingNodes().size() == local.getNodes().size();
     if (ownsNodes) {
       local.killNodesOnExit();
     }

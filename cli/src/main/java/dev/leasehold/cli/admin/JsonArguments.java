@@ -1,12 +1,11 @@
 package dev.leasehold.cli.admin;
 
-import dev.leasehold.admin.client.AdminClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.util.RawValue;
+import dev.leasehold.admin.client.AdminClient;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -20,7 +19,8 @@ final class JsonArguments {
   static RawValue read(String argument) throws IOException {
     String text = readText(argument).replaceFirst("^\uFEFF", "");
     try {
-      if (AdminClient.JSON.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+      if (AdminClient.JSON
+          .reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .readTree(text)
           .isMissingNode()) {
         throw new IOException("expected a JSON value, but the input is empty");

@@ -53,7 +53,8 @@ final class ClaimHandlers {
       return;
     }
     if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - claim.sentNanos()) >= timeoutMillis) {
-      // The response may have been delayed, so only a new claim can tell if the deadline has passed.
+      // The response may have been delayed, so only a new claim can tell if the deadline has
+      // passed.
       queue.endClaim(claim, "release", Map.of("offsets", List.of(claim.from())));
       return;
     }

@@ -194,8 +194,9 @@ final class Connection {
     } catch (JsonProcessingException e) {
       fail("malformed message: " + e.getOriginalMessage());
     } catch (RuntimeException e) {
-// The next connection resends the calls and resumes the subscriptions.
-fail("cannot handle a message: " + e); }
+      // The next connection resends the calls and resumes the subscriptions.
+      fail("cannot handle a message: " + e);
+    }
   }
 
   private final class Receiver implements WebSocket.Listener {

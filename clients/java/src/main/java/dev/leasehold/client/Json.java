@@ -15,8 +15,10 @@ final class Json {
   static final ObjectMapper MAPPER =
       new ObjectMapper(
               JsonFactory.builder()
-                  // Players choose keys, which can collide in the shared symbol table and corrupt it.
-.disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).streamReadConstraints(READ_LIMITS)
+                  // Players choose keys, which can collide in the shared symbol table and corrupt
+                  // it.
+                  .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+                  .streamReadConstraints(READ_LIMITS)
                   .addDecorator((factory, generator) -> new FiniteNumberGenerator(generator))
                   .build())
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)

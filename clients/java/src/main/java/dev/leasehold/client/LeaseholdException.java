@@ -8,7 +8,7 @@ public sealed class LeaseholdException extends RuntimeException permits RefusedE
   private static final long serialVersionUID = 1;
 
   private final ErrorCode code;
-private final String reason;
+  private final String reason;
   private final @Nullable String callId;
   private final boolean isRetrySafe;
 
@@ -20,11 +20,15 @@ private final String reason;
   }
 
   LeaseholdException(
-      ErrorCode code, String reason, String message, @Nullable String callId, boolean isRetrySafe,
+      ErrorCode code,
+      String reason,
+      String message,
+      @Nullable String callId,
+      boolean isRetrySafe,
       boolean isSuppliedId) {
     super(message);
     this.code = code;
-this.reason = reason;
+    this.reason = reason;
     this.callId = callId;
     this.isRetrySafe = isRetrySafe;
     this.isSuppliedId = isSuppliedId;
@@ -34,16 +38,11 @@ this.reason = reason;
       JsonNode problem, @Nullable String callId, boolean isSuppliedId) {
     ErrorCode code = ErrorCode.parse(problem.path("code").asText());
     String message = describeProblem(problem);
-String reason = problem.path("reason").asText();
+    String reason = problem.path("reason").asText();
     boolean isRetrySafe = problem.path("retrySafe").asBoolean();
     return code == ErrorCode.REFUSED
         ? new RefusedException(
-            message,
-            callId,
-            reason,
-            problem.path("details"),
-            isRetrySafe,
-            isSuppliedId)
+            message, callId, reason, problem.path("details"), isRetrySafe, isSuppliedId)
         : new LeaseholdException(code, reason, message, callId, isRetrySafe, isSuppliedId);
   }
 
@@ -78,9 +77,11 @@ String reason = problem.path("reason").asText();
   }
 
   /** Returns the first argument of a script's {@code refuse}, or the runtime's reason, or "". */
-public String getReason() { return reason; }
+  public String getReason() {
+    return reason;
+  }
 
-/** Returns the ID with which the call can be repeated safely, or null if it was never sent. */
+  /** Returns the ID with which the call can be repeated safely, or null if it was never sent. */
   public @Nullable String getCallId() {
     return callId;
   }

@@ -112,7 +112,8 @@ final class PendingCall {
   }
 
   private LeaseholdException createError(ErrorCode code, String message) {
-    return new LeaseholdException(code, "", message, callId, /* isRetrySafe= */ false, isSuppliedId);
+    return new LeaseholdException(
+        code, "", message, callId, /* isRetrySafe= */ false, isSuppliedId);
   }
 
   private static String generateUuidV7(long timestampMillis) {

@@ -37,7 +37,13 @@ public final class QueueConsumer implements AutoCloseable {
    * @param sentNanos from before the claim was first sent
    * @param entries empty if they are no longer retained
    */
-  record Claim(long restoreId, long from, long to, long serverTimeMillis, long sentNanos, List<JsonNode> entries) {}
+  record Claim(
+      long restoreId,
+      long from,
+      long to,
+      long serverTimeMillis,
+      long sentNanos,
+      List<JsonNode> entries) {}
 
   /** Offsets repeat after a restore. */
   private record ClaimKey(long restoreId, long from) {}
@@ -165,7 +171,7 @@ public final class QueueConsumer implements AutoCloseable {
         request.put("handledRestores", restores);
       }
       long sentNanos = System.nanoTime();
-JsonNode claimed = callQueue("claim", request);
+      JsonNode claimed = callQueue("claim", request);
       if (!claimed.has("ranges")) {
         return;
       }
@@ -194,7 +200,8 @@ JsonNode claimed = callQueue("claim", request);
           try {
             List<JsonNode> entries = key.from() == to ? List.of() : readEntries(key, to);
             handler.accept(
-                this, new Claim(key.restoreId(), key.from(), to, serverTimeMillis, sentNanos, entries));
+                this,
+                new Claim(key.restoreId(), key.from(), to, serverTimeMillis, sentNanos, entries));
           } finally {
             runningClaims.remove(key);
             freeSlots.release();

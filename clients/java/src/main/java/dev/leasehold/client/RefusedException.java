@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 public final class RefusedException extends LeaseholdException {
   private static final long serialVersionUID = 1;
 
-  
   private final transient JsonNode details;
 
   RefusedException(
@@ -18,7 +17,7 @@ public final class RefusedException extends LeaseholdException {
       boolean isRetrySafe,
       boolean isSuppliedId) {
     super(ErrorCode.REFUSED, reason, message, callId, isRetrySafe, isSuppliedId);
-    
+
     this.details = details;
   }
 
@@ -34,8 +33,6 @@ public final class RefusedException extends LeaseholdException {
         /* isRetrySafe= */ false,
         /* isSuppliedId= */ false);
   }
-
-  
 
   /** Returns the second argument of {@code refuse}; a missing node if there was none. */
   public JsonNode getDetails() {

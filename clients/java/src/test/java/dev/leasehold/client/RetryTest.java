@@ -1,6 +1,5 @@
 package dev.leasehold.client;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,6 +32,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,7 +53,7 @@ class RetryTest {
   private final ObjectNode result =
       Json.MAPPER.createObjectNode().put("serverTime", SERVER_TIME_MILLIS).put("after", 0);
   private final BlockingQueue<String> queueMethods = new LinkedBlockingQueue<>();
-private volatile boolean changesSubject;
+  private volatile boolean changesSubject;
   private volatile long monotonicMillis;
   private volatile long sleptMillis;
   private volatile boolean dropsNextCall;
@@ -101,7 +101,9 @@ private volatile boolean changesSubject;
 
   @Test
   void readsResultWithCollidingKeys() {
-    IntStream.range(1024, 2048).mapToObj(number -> Integer.toBinaryString(number).replace("0", "Ab").replace("1", "BA")).forEach(key -> result.put(key, 1));
+    IntStream.range(1024, 2048)
+        .mapToObj(number -> Integer.toBinaryString(number).replace("0", "Ab").replace("1", "BA"))
+        .forEach(key -> result.put(key, 1));
     assertThat(client.call("orc/1", "hit", null).result().size()).isGreaterThan(1024);
   }
 
@@ -117,7 +119,8 @@ private volatile boolean changesSubject;
   void keepsReasonOfAnErrorThatIsNoRefusal() {
     errors.add(Json.MAPPER.createObjectNode().put("code", "forbidden").put("reason", "revoked"));
     assertThatThrownBy(() -> client.call("orc/1", "hit", null))
-        .isInstanceOfSatisfying(LeaseholdException.class, error -> assertThat(error.getReason()).isEqualTo("revoked"));
+        .isInstanceOfSatisfying(
+            LeaseholdException.class, error -> assertThat(error.getReason()).isEqualTo("revoked"));
   }
 
   @Test
@@ -340,14 +343,27 @@ private volatile boolean changesSubject;
   }
 
   /** Delays the response to a claim until after the deadline of its request. */
-  private void answerQueueRequest(ChannelHandlerContext context, String method, ObjectNode response) {
+  private void answerQueueRequest(
+      ChannelHandlerContext context, String method, ObjectNode response) {
     switch (method) {
-      case "claim" -> response.putObject("result").put("timeMs", 0).putArray("ranges").addObject().put("from", 0).put("to", 1);
+      case "claim" ->
+          response
+              .putObject("result")
+              .put("timeMs", 0)
+              .putArray("ranges")
+              .addObject()
+              .put("from", 0)
+              .put("to", 1);
       case "read" -> response.putArray("result").add("{\"method\":\"verify\",\"deadlineMs\":100}");
       case "renew" -> {}
       default -> queueMethods.add(method);
     }
-    context.executor().schedule(() -> context.writeAndFlush(new TextWebSocketFrame(response.toString())), method.equals("claim") ? 150 : 0, TimeUnit.MILLISECONDS);
+    context
+        .executor()
+        .schedule(
+            () -> context.writeAndFlush(new TextWebSocketFrame(response.toString())),
+            method.equals("claim") ? 150 : 0,
+            TimeUnit.MILLISECONDS);
   }
 
   private final class ScriptedHandler extends SimpleChannelInboundHandler<TextWebSocketFrame> {

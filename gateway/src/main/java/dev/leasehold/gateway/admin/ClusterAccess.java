@@ -1,6 +1,5 @@
 package dev.leasehold.gateway.admin;
 
-import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.gateway.ApiException;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,10 +36,15 @@ public final class ClusterAccess {
 
   private final LongSupplier clockMillis;
 
-  public ClusterAccess(ControlClient control, LongSupplier clockMillis) { this.control = control; this.clockMillis = clockMillis; }
+  public ClusterAccess(ControlClient control, LongSupplier clockMillis) {
+    this.control = control;
+    this.clockMillis = clockMillis;
+  }
 
   /** Returns the cluster's Unix time, which this machine's clock may not have. */
-  public long getTimeMillis() { return clockMillis.getAsLong(); }
+  public long getTimeMillis() {
+    return clockMillis.getAsLong();
+  }
 
   public ControlClient getControl() {
     return control;

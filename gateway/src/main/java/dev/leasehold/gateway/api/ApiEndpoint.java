@@ -1,6 +1,5 @@
 package dev.leasehold.gateway.api;
 
-import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.auth.Authenticator;
 import dev.leasehold.gateway.auth.Principal;
@@ -13,6 +12,7 @@ import dev.leasehold.gateway.http.RouteRequest;
 import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.gateway.http.WebSocketConnection;
 import dev.leasehold.gateway.json.Arguments;
+import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.GatewayMessage;
@@ -182,7 +182,8 @@ public final class ApiEndpoint implements Endpoint {
       return plainId == null ? null : HttpExchange.decodeUtf8(plainId);
     }
     if (plainId != null) {
-      throw new ApiException(ErrorCode.INVALID_REQUEST, "give either Idempotency-Key or Leasehold-Call-Id, not both");
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST, "give either Idempotency-Key or Leasehold-Call-Id, not both");
     }
     return HttpExchange.decodePercentEscapes(encodedId);
   }

@@ -8,7 +8,7 @@ import dev.leasehold.protocol.ObjectIds;
 import org.jspecify.annotations.Nullable;
 
 /** A client's request to run a method or query. Construction validates it. */
-record InvocationRequest(
+public record InvocationRequest(
     String objectId,
     String method,
     Arguments arguments,
@@ -18,15 +18,20 @@ record InvocationRequest(
   private static final int MAX_METHOD_LENGTH = 256;
   private static final int MAX_TIMEOUT_MILLIS = 300_000;
 
-  InvocationRequest {
+  public InvocationRequest {
     validateObjectId(objectId);
-    validateName("method", method, MAX_METHOD_LENGTH);
-    validateName("call ID", callId, CallIds.MAX_LENGTH);
-    validateName("caller", caller, Tokens.MAX_SUBJECT_LENGTH);
+    validateNames(method, callId, caller);
     if (timeoutMillis < 1 || timeoutMillis > MAX_TIMEOUT_MILLIS) {
       throw JsonInput.createError(
           "timeout (" + timeoutMillis + " ms) must be from 1 to " + MAX_TIMEOUT_MILLIS);
     }
+  }
+
+  public static void validateNames(
+      String method, @Nullable String callId, @Nullable String caller) {
+    validateName("method", method, MAX_METHOD_LENGTH);
+    validateName("call ID", callId, CallIds.MAX_LENGTH);
+    validateName("caller", caller, Tokens.MAX_SUBJECT_LENGTH);
   }
 
   static void validateObjectId(String objectId) {

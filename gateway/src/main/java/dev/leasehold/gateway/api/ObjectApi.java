@@ -1,6 +1,5 @@
 package dev.leasehold.gateway.api;
 
-import java.util.function.LongSupplier;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.auth.PlayerQuotas;
 import dev.leasehold.gateway.auth.Principal;
@@ -25,6 +24,7 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,7 @@ public final class ObjectApi {
   private static final String OPERATOR = "leasehold:operator";
 
   private final EventLoop loop;
-private final LongSupplier clockMillis;
+  private final LongSupplier clockMillis;
   private final Forwarder forwarder;
   private final PlayerQuotas quotas;
   private final CallMetrics metrics;
@@ -49,9 +49,14 @@ private final LongSupplier clockMillis;
   private final SessionRegistry sessions;
   private boolean isStopping;
 
-  public ObjectApi(EventLoop loop, LongSupplier clockMillis, Forwarder forwarder, PlayerQuotas quotas, CallMetrics metrics) {
+  public ObjectApi(
+      EventLoop loop,
+      LongSupplier clockMillis,
+      Forwarder forwarder,
+      PlayerQuotas quotas,
+      CallMetrics metrics) {
     this.loop = loop;
-this.clockMillis = clockMillis;
+    this.clockMillis = clockMillis;
     this.forwarder = forwarder;
     this.quotas = quotas;
     this.metrics = metrics;
@@ -139,7 +144,11 @@ this.clockMillis = clockMillis;
    * #startSubscription}.
    */
   Subscription createSubscription(
-      Principal principal, String objectId, long afterNumber, Subscriber subscriber, PlayerQuotas.@Nullable SessionShare share) {
+      Principal principal,
+      String objectId,
+      long afterNumber,
+      Subscriber subscriber,
+      PlayerQuotas.@Nullable SessionShare share) {
     InvocationRequest.validateObjectId(objectId);
     if (afterNumber < 0) {
       throw JsonInput.createError("the last event ID (" + afterNumber + ") must not be negative");
@@ -157,12 +166,13 @@ this.clockMillis = clockMillis;
       }
       subscription.setReplayObserver(
           byteCount -> quotas.chargeReplay(principal.subject(), byteCount));
-      }
+    }
     return subscription;
   }
 
   /** {@code onEviction} runs on this loop. */
-  PlayerQuotas.SessionShare createSessionShare(String subject, String sessionKey, Runnable onEviction) {
+  PlayerQuotas.SessionShare createSessionShare(
+      String subject, String sessionKey, Runnable onEviction) {
     return quotas.createSessionShare(subject, sessionKey, () -> loop.execute(onEviction));
   }
 

@@ -48,9 +48,11 @@ final class PlayerSession {
     key = newKey == null ? key : newKey;
   }
 
-  @Nullable String getKey() { return key; }
+  @Nullable String getKey() {
+    return key;
+  }
 
-/**
+  /**
    * Call it periodically too, because a new release may add the hooks. May throw an {@link
    * ApiException}.
    */

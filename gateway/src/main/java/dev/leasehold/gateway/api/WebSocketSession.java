@@ -1,10 +1,10 @@
 package dev.leasehold.gateway.api;
 
-import dev.leasehold.gateway.auth.PlayerQuotas;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.auth.Authenticator;
+import dev.leasehold.gateway.auth.PlayerQuotas;
 import dev.leasehold.gateway.auth.Principal;
 import dev.leasehold.gateway.connection.ClientConnection;
 import dev.leasehold.gateway.forwarding.Subscriber;
@@ -45,7 +45,7 @@ final class WebSocketSession implements WebSocketConnection.Listener {
   private final PlayerSession session;
   private @Nullable Principal principal;
   private PlayerQuotas.@Nullable SessionShare quotaShare;
-private int unauthenticatedSeconds;
+  private int unauthenticatedSeconds;
   private boolean hasSkippedEvents;
 
   /** While a token is being verified: the requests that were read after it. */
@@ -237,7 +237,9 @@ private int unauthenticatedSeconds;
     }
     String sessionKey = session.getKey();
     if (quotaShare == null && sessionKey != null) {
-      quotaShare = api.createSessionShare(requirePrincipal().subject(), sessionKey, this::closeAfterEviction);
+      quotaShare =
+          api.createSessionShare(
+              requirePrincipal().subject(), sessionKey, this::closeAfterEviction);
     }
     SocketSubscriber subscriber =
         new SocketSubscriber(request.getIdJson(), objectId, request.afterNumber);
@@ -293,7 +295,8 @@ private int unauthenticatedSeconds;
 
     SocketSubscriber(byte[] idJson, String objectId, long afterNumber) {
       this.idJson = idJson;
-      this.subscription = api.createSubscription(requirePrincipal(), objectId, afterNumber, this, quotaShare);
+      this.subscription =
+          api.createSubscription(requirePrincipal(), objectId, afterNumber, this, quotaShare);
       this.objectIdJson = JsonOutput.quoteString(objectId);
     }
 

@@ -1,13 +1,13 @@
 package dev.leasehold.gateway.auth;
 
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.List;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.protocol.CallIds;
 import dev.leasehold.protocol.ErrorCode;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -47,15 +47,20 @@ public final class PlayerQuotas {
       this.onEviction = onEviction;
     }
 
-    /** At the limit, evicts the session's other connections: a lost one looks open until it times out. */
+    /**
+     * At the limit, evicts the session's other connections: a lost one looks open until it times
+     * out.
+     */
     public void acquireSubscription() {
       String subject = subjectAndKey.getFirst();
       synchronized (sharesBySession) {
         if (isEvicted) {
-          throw new ApiException(ErrorCode.UNAVAILABLE, "another connection has resumed the session");
+          throw new ApiException(
+              ErrorCode.UNAVAILABLE, "another connection has resumed the session");
         }
         if (subscriptionCounts.getOrDefault(subject, 0) >= MAX_SUBSCRIPTIONS) {
-          for (SessionShare other : List.copyOf(sharesBySession.getOrDefault(subjectAndKey, Set.of()))) {
+          for (SessionShare other :
+              List.copyOf(sharesBySession.getOrDefault(subjectAndKey, Set.of()))) {
             if (!other.equals(this)) {
               other.evictConnection();
             }
@@ -74,7 +79,9 @@ public final class PlayerQuotas {
         }
         PlayerQuotas.this.releaseSubscription(subjectAndKey.getFirst());
         if (--subscriptionCount == 0) {
-          sharesBySession.computeIfPresent(subjectAndKey, (_, shares) -> shares.remove(this) && shares.isEmpty() ? null : shares);
+          sharesBySession.computeIfPresent(
+              subjectAndKey,
+              (_, shares) -> shares.remove(this) && shares.isEmpty() ? null : shares);
         }
       }
     }

@@ -1,6 +1,5 @@
 package dev.leasehold.gateway.forwarding;
 
-import java.util.function.LongSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,7 @@ public final class SessionRegistry {
   private static final String CALLER = "leasehold:gateway";
 
   private final EventLoop loop;
-private final LongSupplier clockMillis;
+  private final LongSupplier clockMillis;
   private final Forwarder forwarder;
   private final RandomGenerator random;
 
@@ -65,9 +65,10 @@ private final LongSupplier clockMillis;
   /** When {@link #objectId} was chosen, or its latest successful renewal was first sent. */
   private long renewalNanos;
 
-  public SessionRegistry(EventLoop loop, LongSupplier clockMillis, Forwarder forwarder, RandomGenerator random) {
+  public SessionRegistry(
+      EventLoop loop, LongSupplier clockMillis, Forwarder forwarder, RandomGenerator random) {
     this.loop = loop;
-this.clockMillis = clockMillis;
+    this.clockMillis = clockMillis;
     this.forwarder = forwarder;
     this.random = random;
   }
@@ -208,8 +209,8 @@ this.clockMillis = clockMillis;
     /** When the attempts began to find an earlier session hook running; otherwise null. */
     private @Nullable Long hookWaitStartNanos;
 
-/** When the first of the consecutive attempts without a result began; otherwise null. */
-private @Nullable Long openStartNanos;
+    /** When the first of the consecutive attempts without a result began; otherwise null. */
+    private @Nullable Long openStartNanos;
 
     private Attachment(
         String subject, String sessionKey, Consumer<ObjectReply.@Nullable Failure> listener) {
@@ -279,7 +280,7 @@ private @Nullable Long openStartNanos;
           failure -> reportDelay(failure.reason()),
           result -> {
             openStartNanos = null;
-String json = new String(result, UTF_8);
+            String json = new String(result, UTF_8);
             if (json.equals("null")) {
               awaitEarlierHook();
             } else {

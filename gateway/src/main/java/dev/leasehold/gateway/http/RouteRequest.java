@@ -1,8 +1,8 @@
 package dev.leasehold.gateway.http;
 
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.protocol.ErrorCode;
@@ -23,9 +23,15 @@ public record RouteRequest(
     Map<String, List<String>> queryParameters,
     byte[] body) {
   /** The body of an edit has script state, with keys and strings of any length and hash code. */
-private static final ObjectMapper MAPPER = new ObjectMapper(JsonFactory.builder()
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper(
+          JsonFactory.builder()
               .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-              .streamReadConstraints(StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).maxNameLength(Integer.MAX_VALUE).build())
+              .streamReadConstraints(
+                  StreamReadConstraints.builder()
+                      .maxStringLength(Integer.MAX_VALUE)
+                      .maxNameLength(Integer.MAX_VALUE)
+                      .build())
               .build());
 
   /** Returns the path segment that matched <code>{name}</code> in the route's template. */

@@ -6,6 +6,9 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.leasehold.admin.data.InMemoryImport;
 import dev.leasehold.gateway.ApiException;
+import dev.leasehold.gateway.api.InvocationRequest;
+import dev.leasehold.gateway.auth.PlayerQuotas;
+import dev.leasehold.gateway.auth.Tokens;
 import dev.leasehold.gateway.forwarding.Call;
 import dev.leasehold.gateway.forwarding.Subscription;
 import dev.leasehold.gateway.forwarding.WorldView;
@@ -137,6 +140,14 @@ final class HostedWorld implements AutoCloseable {
             invoke.caller(),
             Objects.requireNonNullElseGet(
                 invoke.callId(), () -> CallIds.createUuidV7(clock.getTimeMillis(), callIdRandom)));
+    InvocationRequest.validateNames(invoke.method(), key.callId(), key.caller());
+    if (invoke.isPlayer()) {
+      String subjectError = Tokens.findSubjectError(Role.PLAYER, key.caller());
+      if (subjectError != null) {
+        throw new ApiException(ErrorCode.UNAUTHENTICATED, subjectError);
+      }
+      PlayerQuotas.requireExpiringCallId(CallIds.normalize(key.callId()), clock.getTimeMillis());
+    }
     long deadlineMillis = clock.getTimeMillis() + invoke.timeoutMs();
     AtomicReference<ObjectReply> lastReply = new AtomicReference<>();
     return WorldClock.repeatUntilTrue(

@@ -46,7 +46,12 @@ abstract class SessionTestBase extends ScriptedClusterTestBase {
   SessionRegistry getRegistry(String workerName) {
     return registries.computeIfAbsent(
         cluster.workers.get(workerName),
-        worker -> new SessionRegistry(worker.process, worker.process::getTimeMillis, worker.forwarder, cluster.random.split()));
+        worker ->
+            new SessionRegistry(
+                worker.process,
+                worker.process::getTimeMillis,
+                worker.forwarder,
+                cluster.random.split()));
   }
 
   SessionRegistry.Attachment attach(String workerName, String subject, String sessionKey) {

@@ -110,7 +110,8 @@ final class GatewayTarget implements FuzzTarget, EventLoop {
   public boolean decodeInput(byte[] input) throws Exception {
     Forwarder forwarder = createForwarder();
     EmbeddedChannel channel = new EmbeddedChannel(false, false);
-    ObjectApi api = new ObjectApi(this, this::getTimeMillis, forwarder, new PlayerQuotas(1), metrics);
+    ObjectApi api =
+        new ObjectApi(this, this::getTimeMillis, forwarder, new PlayerQuotas(1), metrics);
     HttpServer.configurePipeline(
         channel,
         new ClientConnections(this, 1, 1 << 24),

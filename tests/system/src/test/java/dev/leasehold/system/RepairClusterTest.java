@@ -1,27 +1,24 @@
 package dev.leasehold.system;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.cluster.ClusterSize;
 import dev.leasehold.admin.cluster.LocalCluster;
-import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator's command that exits with 0 has lost and repeated nothing. */
 final class RepairClusterTest {
@@ -64,7 +61,13 @@ final class RepairClusterTest {
 
   @Test
   void commandsAcceptCollidingAndLongKeys() throws Exception {
-    String state = Stream.concat(IntStream.range(1024, 2048).mapToObj(number -> Integer.toBinaryString(number).replace("0", "Ab").replace("1", "BA")), Stream.of("k".repeat(60_000)))
+    String state =
+        Stream.concat(
+                IntStream.range(1024, 2048)
+                    .mapToObj(
+                        number ->
+                            Integer.toBinaryString(number).replace("0", "Ab").replace("1", "BA")),
+                Stream.of("k".repeat(60_000)))
             .map(key -> '"' + key + "\":1")
             .collect(Collectors.joining(",", "{", "}"));
     client.call("account/keys", "getCallId", Map.of(), null);
