@@ -30,6 +30,9 @@ import java.util.function.Supplier;
  * which they reload.
  */
 final class TestWorld {
+  /** Comparing all fields at each reload takes most of a run's time. */
+  private static final int COMPARED_SEED_COUNT = 8;
+
   /** One promise. */
   static final class Operation {
     Supplier<Legs> plan;
@@ -92,16 +95,18 @@ final class TestWorld {
       }
       if (random.nextInt(5) == 0) {
         List<Object> expected = describeLedger();
-        Object expectedFields = copyFields();
+        ExchangeAgent live = agent;
         agent = loadAgent();
-        assertThat(copyFields()).isEqualTo(expectedFields);
+        if (comparesAllFields) {
+          assertThat(copyFields(agent)).isEqualTo(copyFields(live));
+        }
         snapshotStartIndex = null;
         assertThat(describeLedger()).isEqualTo(expected);
       }
     }
 
     /** Requires that all changes are written. */
-    private Object copyFields() {
+    private static Object copyFields(ExchangeAgent agent) {
       // This discards an idle state. Any other one includes the agent's ledger and sequence.
       agent.writeChanges(new ByteWriter());
       return FieldValues.copyValue(agent.getState() == null ? agent : agent.getState());
@@ -295,8 +300,10 @@ final class TestWorld {
   Consumer<TestObject> lifecycleListener = _ -> {};
   long messageCount;
   private final Map<Channel, Deque<byte[]>> channels = new LinkedHashMap<>();
+  private final boolean comparesAllFields;
 
   TestWorld(long seed) {
+    comparesAllFields = seed < COMPARED_SEED_COUNT;
     random = new SplittableRandom(seed);
   }
 
