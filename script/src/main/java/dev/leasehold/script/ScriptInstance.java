@@ -197,6 +197,9 @@ public interface ScriptInstance {
    * Returns whether the snapshot's data is written, but a handler that was suspended at its
    * beginning still needs the earlier log for replay. Do not call {@link #writeSnapshotChunk}
    * meanwhile; check again when a handler finishes.
+   *
+   * <p>After a load, this applies to the snapshot that an earlier instance left unfinished. Another
+   * one would be blocked too.
    */
   boolean isSnapshotBlocked();
 }

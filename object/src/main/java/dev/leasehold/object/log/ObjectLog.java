@@ -352,6 +352,7 @@ public final class ObjectLog {
   public boolean needsSnapshot() {
     return snapshot == null
         && (isSnapshotRequested || isSnapshotDue())
+        && !script.isSnapshotBlocked()
         && script.findStateAmbiguity() == null;
   }
 

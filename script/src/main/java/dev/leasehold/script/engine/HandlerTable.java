@@ -80,6 +80,10 @@ abstract class HandlerTable {
     return oldest != null ? oldest : requireNonNull(others).get(others.firstLongKey());
   }
 
+  final boolean hasHandlerBefore(long handlerId) {
+    return getHandlerCount() > 0 && getOldestHandler().id < handlerId;
+  }
+
   /** Lists the handlers, oldest first. */
   final List<Handler> listAllHandlers() {
     List<Handler> handlers = new ArrayList<>();

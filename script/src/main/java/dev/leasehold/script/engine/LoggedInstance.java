@@ -63,6 +63,9 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
 
   private @Nullable PendingSnapshot snapshot;
 
+  /** See {@link SavedLog#unfinishedSnapshotHandlerId}. */
+  private long unfinishedSnapshotHandlerId;
+
   /** The uncommitted steps of {@link #previewHook}, oldest first; null if there is none. */
   private @Nullable List<Step> previews;
 
@@ -79,6 +82,7 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     SavedLog log = new SavedLog(sections);
     stateVersion = log.stateVersion;
     nextHandlerId = log.nextHandlerId;
+    unfinishedSnapshotHandlerId = log.unfinishedSnapshotHandlerId;
     hasLog = log.byteSize > 0;
     savedLog = log;
     entryBytes = log.entryBytes;
@@ -676,6 +680,6 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
 
   @Override
   public boolean isSnapshotBlocked() {
-    return snapshot != null && snapshot.isBlockedBy(this);
+    return snapshot != null ? snapshot.isBlockedBy(this) : hasHandlerBefore(unfinishedSnapshotHandlerId);
   }
 }

@@ -35,8 +35,6 @@ final class PendingSnapshot {
 
   /** See {@link ScriptInstance#isSnapshotBlocked}. */
   boolean isBlockedBy(HandlerTable handlers) {
-    return isWritten
-        && handlers.getHandlerCount() > 0
-        && handlers.getOldestHandler().id < firstLaterHandlerId;
+    return isWritten && handlers.hasHandlerBefore(firstLaterHandlerId);
   }
 }

@@ -38,6 +38,10 @@ final class SavedLog {
   private final LegacyDeltas legacyDeltas;
   int stateVersion;
   long nextHandlerId = 1;
+
+  /** The next handler ID when the latest unfinished snapshot began, or 0 if there is none. */
+  long unfinishedSnapshotHandlerId;
+
   long byteSize;
   long entryBytes;
 
@@ -69,8 +73,11 @@ final class SavedLog {
         continue;
       } else if (type == FIRST_CHUNK) {
         isInBaseSnapshot = !hasBase;
-        if (!hasBase) {
-          stateVersion = input.readInt();
+        int snapshotStateVersion = input.readInt();
+        if (hasBase) {
+          unfinishedSnapshotHandlerId = input.readLong();
+        } else {
+          stateVersion = snapshotStateVersion;
           nextHandlerId = input.readLong();
           hasBase = true;
         }

@@ -1,0 +1,115 @@
+package dev.leasehold.testkit.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
+import dev.leasehold.worker.executor.ExecutorLimits;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+
+/** The log and the replay of an object whose handler stays suspended, on one executor. */
+class SuspendedHandlerLogTest {
+  private static final int STATE_BYTES = 100_000;
+  private static final int MAX_RETAINED_BYTES = 1 << 20;
+  private static final String SCRIPT =
+      """
+      import { defineObject, refuse } from "leasehold";
+      export default defineObject({
+        init: () => ({ count: 0 }),
+        methods: {
+          write(ctx) {
+            ctx.state.padding = String(ctx.state.count % 10).repeat(100000);
+            return ++ctx.state.count;
+          },
+          read: (ctx) => ctx.state.count,
+          async wait(ctx, { stepCount }) {
+            const firstCount = ctx.state.count;
+            for (let index = 0; index < stepCount; index++) await ctx.sleep(1);
+            await ctx.sleep(20000);
+            return [firstCount, ctx.state.count];
+          },
+          async refuseWithFinally(ctx) {
+            try {
+              await ctx.sleep(1);
+              ctx.state.count = -1;
+              refuse("requested");
+            } finally {
+              ctx.state.isCleanedUp = true;
+            }
+          },
+        },
+      });
+      """;
+  private static final SimulatedWorld WORLD =
+      new SimulatedWorld(List.of(Map.of("scripts/orc.js", SCRIPT)));
+  private static final ExecutorLimits LIMITS =
+      new ExecutorLimits(30_000, 1_000_000, 5_000, 20_000, MAX_RETAINED_BYTES);
+
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(1, WORLD, new SimulatedCluster.Options(3, 1, 1, 500_000, LIMITS));
+
+  @AfterAll
+  static void closeWorld() {
+    WORLD.close();
+  }
+
+  @Test
+  void reloadDoesNotRepeatBlockedSnapshot() throws IOException {
+    var waiting = startWaiting(0);
+    overwriteState(4);
+    long logBytes = getLogBytes();
+
+    for (int index = 0; index < 4; index++) {
+      reloadObject();
+    }
+
+    assertThat(getLogBytes()).isLessThan(logBytes + STATE_BYTES / 10);
+    assertThat(awaitResult(waiting)).isEqualTo("[1,5]");
+    cluster.runFor(Duration.ofMillis(100));
+    assertThat(getLogBytes()).isLessThan(2 * STATE_BYTES);
+  }
+
+  /** Suspends a handler that has read a count of 1. */
+  private CompletableFuture<ObjectReply> startWaiting(int stepCount) {
+    overwriteState(1);
+    var waiting = cluster.submitCall("orc/1", "wait", "{\"stepCount\":" + stepCount + "}");
+    cluster.runFor(Duration.ofMillis(100));
+    return waiting;
+  }
+
+  private void overwriteState(int count) {
+    for (int index = 0; index < count; index++) {
+      awaitResult(cluster.submitCall("orc/1", "write", "{}"));
+    }
+    cluster.runFor(Duration.ofMillis(100));
+  }
+
+  private void reloadObject() {
+    assertThat(cluster.waitFor(cluster.submitCall("orc/1", "refuseWithFinally", "{}")))
+        .isInstanceOfSatisfying(
+            ObjectReply.Failure.class,
+            failure -> assertThat(failure.reason()).isEqualTo("requested"));
+    cluster.runFor(Duration.ofMillis(100));
+  }
+
+  private long getLogBytes() throws IOException {
+    String json =
+        awaitResult(cluster.submitRequest("orc/1", CallMode.READ, new ObjectRequest.Inspect()));
+    return new ObjectMapper().readTree(json).get("logBytes").asLong();
+  }
+
+  private String awaitResult(CompletableFuture<ObjectReply> pending) {
+    ObjectReply reply = cluster.waitFor(pending);
+    assertThat(reply).isInstanceOf(ObjectReply.Success.class);
+    return new String(((ObjectReply.Success) reply).result(), UTF_8);
+  }
+}
