@@ -4,6 +4,7 @@ import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.engine.LoggedInstance;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,6 +93,17 @@ public interface ScriptInstance {
    * itself.
    */
   void restoreHandlers(ScriptHost host);
+
+  /** Returns whether {@link #restoreHandlers} has work left. */
+  boolean needsReplay();
+
+  /**
+   * Does the part of {@link #restoreHandlers} for one log entry, so at most one step. Requires {@link
+   * #needsReplay}.
+   *
+   * @param releases returns a loaded release by its number
+   */
+  void continueReplay(IntFunction<LoadedRelease> releases);
 
   /** Runs the first step of a handler. An unknown type or name fails with {@code not_found}. */
   StepResult start(LoadedRelease release, Invocation invocation, ScriptHost host);

@@ -1,10 +1,12 @@
 package dev.leasehold.script.engine;
 
 import dev.leasehold.protocol.object.ObjectReply.Failure;
-import dev.leasehold.script.ScriptHost;
+import dev.leasehold.script.LoadedRelease;
 import dev.leasehold.script.replay.LogEntry;
 import dev.leasehold.script.state.StateTree;
 import dev.leasehold.script.state.Transaction;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,25 +19,36 @@ import org.slf4j.LoggerFactory;
 final class HandlerReplay {
   private static final Logger LOGGER = LoggerFactory.getLogger(HandlerReplay.class);
 
-  private HandlerReplay() {}
+  private final LoggedInstance instance;
+  private final SavedLog.StateBuilder builder;
 
-  /**
-   * Gives each handler of {@code instance} its continuation, and returns the state at the end of
-   * {@code log}.
-   */
-  static StateTree replayLog(LoggedInstance instance, SavedLog log, ScriptHost host) {
+  HandlerReplay(LoggedInstance instance, SavedLog log, IntFunction<LoadedRelease> releases) {
+    this.instance = instance;
     for (Handler handler : instance.listAllHandlers()) {
       if (!handler.isStopped()) {
-        GraalRelease release = (GraalRelease) host.getRelease(handler.releaseNumber);
+        GraalRelease release = (GraalRelease) releases.apply(handler.releaseNumber);
         handler.continuation =
             new Continuation(handler.isLegacy ? release.getLegacyRelease() : release);
       }
     }
-    return log.buildState((tree, entry) -> replayStep(instance, tree, entry));
+    builder = log.takeBuilder();
   }
 
-  private static boolean replayStep(
-      LoggedInstance instance, StateTree tree, LogEntry.HandlerStep entry) {
+  /**
+   * Applies one entry and returns null. At the end of the log it returns the state instead, and each
+   * handler has its continuation.
+   */
+  @Nullable StateTree replayNextEntry() {
+    if (builder.hasNextEntry()) {
+      builder.applyNextEntry(this::replayStep);
+      return null;
+    }
+    builder.tree.endLoad();
+    return builder.tree;
+  }
+
+  private boolean replayStep(LogEntry.HandlerStep entry) {
+    StateTree tree = builder.tree;
     Handler handler = instance.findHandler(entry.handlerId());
     if (handler == null || handler.continuation == null) {
       return false;

@@ -26,6 +26,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,9 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
    * replayed.
    */
   private @Nullable SavedLog savedLog;
+
+  /** Not null while {@link #savedLog} is partly replayed. */
+  private @Nullable HandlerReplay replay;
 
   private int stateVersion;
   private long nextHandlerId = 1;
@@ -133,10 +137,10 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
 
   private StateTree getTree() {
     if (tree == null) {
-      tree = savedLog == null ? new StateTree() : savedLog.buildState((_, _) -> false);
+      tree = savedLog == null ? new StateTree() : savedLog.buildState();
     }
     if (savedLog != null && getHandlerCount() == 0) {
-      savedLog = null;
+      discardSavedLog();
     }
     return tree;
   }
@@ -152,14 +156,35 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
 
   @Override
   public void restoreHandlers(ScriptHost host) {
-    if (savedLog != null && getHandlerCount() > 0) {
-      tree = HandlerReplay.replayLog(this, savedLog, host);
-      savedLog = null;
+    while (needsReplay()) {
+      continueReplay(host::getRelease);
+    }
+  }
+
+  @Override
+  public boolean needsReplay() {
+    return savedLog != null && getHandlerCount() > 0;
+  }
+
+  @Override
+  public void continueReplay(IntFunction<LoadedRelease> releases) {
+    if (replay == null) {
+      replay = new HandlerReplay(this, requireNonNull(savedLog), releases);
+    }
+    StateTree replayedTree = replay.replayNextEntry();
+    if (replayedTree != null) {
+      tree = replayedTree;
+      discardSavedLog();
       if (snapshot != null) {
         // It began on the tree that the replayed one replaces.
-        tree.beginGeneration();
+        replayedTree.beginGeneration();
       }
     }
+  }
+
+  private void discardSavedLog() {
+    savedLog = null;
+    replay = null;
   }
 
   @Override

@@ -11,7 +11,7 @@ import dev.leasehold.script.state.StateTree;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,10 +45,8 @@ final class SavedLog {
   long byteSize;
   long entryBytes;
 
-  /** The result of {@link #buildPrefix}, until {@link #buildState} takes it. */
-  private @Nullable StateTree prefixTree;
-
-  private int prefixEntryCount;
+  /** The result of {@link #buildPrefix}, until {@link #takeBuilder}. */
+  private @Nullable StateBuilder prefix;
 
   /** By ID, the length of the entries that precede each unfinished handler. */
   final Long2LongOpenHashMap suspensionOffsets = new Long2LongOpenHashMap(1);
@@ -109,31 +107,52 @@ final class SavedLog {
     entryBytes += input.getPosition() - startPosition;
   }
 
-  /**
-   * Builds the state. {@code replayer} returns whether it has applied a step's changes by running
-   * the step again.
-   */
-  StateTree buildState(BiPredicate<StateTree, LogEntry.HandlerStep> replayer) {
-    StateTree tree = prefixTree == null ? StateTree.beginLoad(snapshot) : prefixTree;
-    int startIndex = prefixTree == null ? 0 : prefixEntryCount;
-    prefixTree = null;
-    applyEntries(tree, startIndex, entries.size(), replayer);
-    tree.endLoad();
-    return tree;
+  /** Applies the entries to a tree, one at a time. */
+  final class StateBuilder {
+    final StateTree tree = StateTree.beginLoad(snapshot);
+    private int nextIndex;
+
+    boolean hasNextEntry() {
+      return nextIndex < entries.size();
+    }
+
+    /** {@code replayer} returns whether it has applied a step's changes by running it again. */
+    void applyNextEntry(Predicate<LogEntry.HandlerStep> replayer) {
+      LogEntry entry = legacyDeltas.repairEntry(tree, nextIndex++);
+      if (entry instanceof LogEntry.Change change) {
+        tree.applyDelta(change.changes());
+      } else if (entry instanceof LogEntry.HandlerStep step && !replayer.test(step)) {
+        tree.applyDelta(step.changes());
+      }
+    }
   }
 
-  /** Does the part of {@link #buildState} that precedes the oldest unfinished handler. */
-  void buildPrefix() {
-    int count = 0;
-    while (count < entries.size()
-        && !(entries.get(count) instanceof LogEntry.Suspension suspension
-            && suspensionOffsets.containsKey(suspension.handlerId()))) {
-      count++;
+  /** Returns a builder that has not passed the oldest unfinished handler. */
+  StateBuilder takeBuilder() {
+    StateBuilder builder = prefix == null ? new StateBuilder() : prefix;
+    prefix = null;
+    return builder;
+  }
+
+  /** Builds the state without replaying a handler. */
+  StateTree buildState() {
+    StateBuilder builder = takeBuilder();
+    while (builder.hasNextEntry()) {
+      builder.applyNextEntry(_ -> false);
     }
-    StateTree tree = StateTree.beginLoad(snapshot);
-    applyEntries(tree, 0, count, (_, _) -> false);
-    prefixTree = tree;
-    prefixEntryCount = count;
+    builder.tree.endLoad();
+    return builder.tree;
+  }
+
+  /** Applies the entries that precede the oldest unfinished handler. */
+  void buildPrefix() {
+    StateBuilder builder = takeBuilder();
+    while (builder.hasNextEntry()
+        && !(entries.get(builder.nextIndex) instanceof LogEntry.Suspension suspension
+            && suspensionOffsets.containsKey(suspension.handlerId()))) {
+      builder.applyNextEntry(_ -> false);
+    }
+    prefix = builder;
   }
 
   /** Rules out ambiguous keys where that takes no work which a replay would have to repeat. */
@@ -141,29 +160,12 @@ final class SavedLog {
     if (legacyDeltas.getEndIndex() == 0) {
       return false;
     }
-    if (prefixTree == null) {
-      buildPrefix();
-    }
-    return prefixEntryCount < legacyDeltas.getEndIndex()
-        || requireNonNull(prefixTree).hasLoadedAmbiguousDelta();
+    buildPrefix();
+    return requireNonNull(prefix).nextIndex < legacyDeltas.getEndIndex()
+        || prefix.tree.hasLoadedAmbiguousDelta();
   }
 
   long estimateHeapBytes() {
-    return byteSize + (prefixTree == null ? 0 : prefixTree.estimateHeapBytes());
-  }
-
-  private void applyEntries(
-      StateTree tree,
-      int startIndex,
-      int endIndex,
-      BiPredicate<StateTree, LogEntry.HandlerStep> replayer) {
-    for (int index = startIndex; index < endIndex; index++) {
-      LogEntry entry = legacyDeltas.repairEntry(tree, index);
-      if (entry instanceof LogEntry.Change change) {
-        tree.applyDelta(change.changes());
-      } else if (entry instanceof LogEntry.HandlerStep step && !replayer.test(tree, step)) {
-        tree.applyDelta(step.changes());
-      }
-    }
+    return byteSize + (prefix == null ? 0 : prefix.tree.estimateHeapBytes());
   }
 }

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.release.ModulePaths;
 import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,7 @@ class SuspendedHandlerLogTest {
   private static final String SCRIPT =
       """
       import { defineObject, refuse } from "leasehold";
+      import { counter } from "./lib/counter.js";
       export default defineObject({
         init: () => ({ count: 0 }),
         methods: {
@@ -30,10 +33,14 @@ class SuspendedHandlerLogTest {
             ctx.state.padding = String(ctx.state.count % 10).repeat(100000);
             return ++ctx.state.count;
           },
-          read: (ctx) => ctx.state.count,
+          // Includes replayed steps.
+          getStepCount: () => counter.stepCount,
           async wait(ctx, { stepCount }) {
             const firstCount = ctx.state.count;
-            for (let index = 0; index < stepCount; index++) await ctx.sleep(1);
+            for (let index = 0; index < stepCount; index++) {
+              void ++counter.stepCount;
+              await ctx.sleep(1);
+            }
             await ctx.sleep(20000);
             return [firstCount, ctx.state.count];
           },
@@ -50,7 +57,7 @@ class SuspendedHandlerLogTest {
       });
       """;
   private static final SimulatedWorld WORLD =
-      new SimulatedWorld(List.of(Map.of("scripts/orc.js", SCRIPT)));
+      new SimulatedWorld(List.of(Map.of("scripts/orc.js", SCRIPT, "scripts/lib/counter.js", "export const counter = { stepCount: 0 };", ModulePaths.SETTINGS_FILE, "{\"mutableModules\": [\"scripts/lib/counter.js\"]}")));
   private static final ExecutorLimits LIMITS =
       new ExecutorLimits(30_000, 1_000_000, 5_000, 20_000, MAX_RETAINED_BYTES);
 
@@ -76,6 +83,29 @@ class SuspendedHandlerLogTest {
     assertThat(awaitResult(waiting)).isEqualTo("[1,5]");
     cluster.runFor(Duration.ofMillis(100));
     assertThat(getLogBytes()).isLessThan(2 * STATE_BYTES);
+  }
+
+  @Test
+  void otherObjectRunsDuringReplay() {
+    int stepCount = 300;
+    var waiting = startWaiting(stepCount);
+    cluster.runFor(Duration.ofSeconds(5));
+    int firstCount = getStepCount();
+    cluster.workers.get("worker-0").executorThread.setTurnCostNanos(Scheduler.MILLISECOND);
+
+    var refusal = cluster.submitCall("orc/1", "refuseWithFinally", "{}");
+    List<Integer> replayedCounts = new ArrayList<>();
+    while (!refusal.isDone()) {
+      replayedCounts.add(getStepCount() - firstCount);
+    }
+
+    assertThat(replayedCounts.stream().filter(count -> count > 0 && count < stepCount).distinct())
+        .hasSizeGreaterThan(10);
+    assertThat(awaitResult(waiting)).isEqualTo("[1,1]");
+  }
+
+  private int getStepCount() {
+    return Integer.parseInt(awaitResult(cluster.submitCall("orc/2", "getStepCount", "{}")));
   }
 
   /** Suspends a handler that has read a count of 1. */

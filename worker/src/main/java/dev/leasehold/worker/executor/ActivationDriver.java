@@ -7,6 +7,7 @@ import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.script.AbandonedStepError;
+import dev.leasehold.script.ScriptInstance;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
@@ -19,6 +20,9 @@ final class ActivationDriver implements Scheduler.Tasks {
 
   /** Lets a hot object keep up although many objects with one input each share its queue. */
   private static final int MAX_TURNS_PER_VISIT = 32;
+
+  /** Ends a visit under a simulated clock, which stands still during a replay. */
+  private static final int MAX_REPLAYED_ENTRIES_PER_VISIT = 256;
 
   private static final long SNAPSHOT_CHUNK_INTERVAL_MILLIS = 2;
 
@@ -162,8 +166,31 @@ final class ActivationDriver implements Scheduler.Tasks {
     if (!crashLoops.admitTurn(activation)) {
       return false;
     }
-    return activation.isBoundTo(releases.getActiveNumber())
-        || (bindRelease(activation) && checkLease(activation));
+    boolean isBound =
+        activation.isBoundTo(releases.getActiveNumber())
+            || (bindRelease(activation) && checkLease(activation));
+    return isBound && (activation.getBlockingFailure() != null || replayHandlers(activation));
+  }
+
+  /**
+   * Replays suspended handlers until the slice ends, because that takes as long as they have run.
+   * Returns whether a turn may follow. If not, the activation will be woken.
+   */
+  private boolean replayHandlers(Activation activation) {
+    ScriptInstance script = activation.getScript();
+    if (!script.needsReplay()) {
+      return true;
+    }
+    for (int entryCount = 0; script.needsReplay(); entryCount++) {
+      if (entryCount == MAX_REPLAYED_ENTRIES_PER_VISIT || (entryCount > 0 && scheduler.isSliceOver())) {
+        activation.markRunnable(clock.getNanoTime());
+        scheduler.wakeAfter(activation, 0);
+        return false;
+      }
+      script.continueReplay(releases::getScripts);
+      clock.refresh();
+    }
+    return checkLease(activation);
   }
 
   /**

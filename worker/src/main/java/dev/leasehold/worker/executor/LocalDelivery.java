@@ -75,6 +75,7 @@ final class LocalDelivery {
         && target.getBlockingFailure() == null
         && !target.isDeactivationRequested()
         && !target.getScript().needsReload()
+        && !target.getScript().needsReplay()
         && target.getScript().findDeferredHandler() == 0
         && !target.getLog().getExchanges().hasOpenWork()
         && !logLimit.needsCheck(target)
