@@ -98,8 +98,8 @@ public interface ScriptInstance {
   boolean needsReplay();
 
   /**
-   * Does the part of {@link #restoreHandlers} for one log entry, so at most one step. Requires {@link
-   * #needsReplay}.
+   * Does the part of {@link #restoreHandlers} for one log entry, so at most one step. Requires
+   * {@link #needsReplay}.
    *
    * @param releases returns a loaded release by its number
    */

@@ -21,6 +21,7 @@ import dev.leasehold.script.graal.Realm;
 import dev.leasehold.script.graal.ReleaseSources;
 import dev.leasehold.script.graal.ScriptJson;
 import dev.leasehold.script.graal.SharedData;
+import dev.leasehold.script.graal.UrlVariable;
 import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.graal.ViewFactory;
 import dev.leasehold.script.limits.HeapUsage;
@@ -28,6 +29,7 @@ import dev.leasehold.script.limits.Watchdog;
 import dev.leasehold.script.replay.Observation;
 import dev.leasehold.script.state.InvalidValueException;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,7 +66,8 @@ final class GraalRelease implements LoadedRelease {
   private @Nullable Step currentStep;
   private DeltaBuffer deltaBuffer = new DeltaBuffer();
 
-  private @Nullable GraalRelease legacyRelease;
+  /** These scripts in the other modes that replays have needed. */
+  private final Map<Mode, GraalRelease> variants = new EnumMap<>(Mode.class);
 
   /** How a release runs its scripts. */
   enum Mode {
@@ -73,7 +76,14 @@ final class GraalRelease implements LoadedRelease {
     /** Runs no step, and the watchdog limits the modules' top-level code. */
     VALIDATED,
     /** Interpreted, with the semantics of version 0.1.0, for the handlers that it suspended. */
-    LEGACY
+    LEGACY,
+    LEGACY_COMPILED,
+    /** Compiled, with the placeholder for {@code URL} that version 0.2.0 defined. */
+    URL_PLACEHOLDER;
+
+    boolean isCompiled() {
+      return this == COMPILED || this == LEGACY_COMPILED || this == URL_PLACEHOLDER;
+    }
   }
 
   GraalRelease(
@@ -83,7 +93,10 @@ final class GraalRelease implements LoadedRelease {
     this.watchdog = watchdog;
     this.onClose = onClose;
     try {
-      realm = new Realm(new ReleaseSources(release.sources()), mode == Mode.LEGACY);
+      realm =
+          new Realm(
+              new ReleaseSources(release.sources()),
+              mode == Mode.LEGACY || mode == Mode.LEGACY_COMPILED);
     } catch (ModuleLoader.ModuleException error) {
       throw new InvalidReleaseException(List.of(error.getError()));
     }
@@ -106,7 +119,7 @@ final class GraalRelease implements LoadedRelease {
           mode == Mode.VALIDATED ? loader.checkModules(sharedData) : List.of();
       if (!errors.isEmpty()) {
         throw new InvalidReleaseException(errors);
-      } else if (mode == Mode.COMPILED) {
+      } else if (mode.isCompiled()) {
         compiler.compileFunctions(sharedData.getFunctions());
         logInterpretedFunctions();
       }
@@ -136,6 +149,14 @@ final class GraalRelease implements LoadedRelease {
 
   private JSObject createNatives(List<Object> definitions) {
     JSObject natives = realm.createObject();
+    if (mode == Mode.URL_PLACEHOLDER) {
+      realm.defineFunction(
+          natives,
+          "rejectUrlUse",
+          _ -> {
+            throw UrlVariable.createError(realm);
+          });
+    }
     ContainerFunctions.define(viewFactory, natives, () -> getCurrentStep().continuation.views);
     RuntimeFunctions.define(
         realm,
@@ -228,18 +249,35 @@ final class GraalRelease implements LoadedRelease {
         release.manifest().loadTimeMillis());
   }
 
-  /** Returns these scripts in {@link Mode#LEGACY}, which are loaded at the first call. */
-  GraalRelease getLegacyRelease() {
-    if (legacyRelease == null) {
-      legacyRelease = new GraalRelease(release, Mode.LEGACY, watchdog, GraalRelease::closeRealms);
+  /**
+   * Lists the modes in which {@code handler} may have run, the preferred one first. The log does
+   * not name the mode, but a script can observe it, for example in the text of an error.
+   */
+  List<Mode> listReplayModes(Handler handler) {
+    if (handler.isLegacy) {
+      return List.of(Mode.LEGACY, Mode.LEGACY_COMPILED);
     }
-    return legacyRelease;
+    return List.of(
+        mode, mode.isCompiled() ? Mode.INTERPRETED : Mode.COMPILED, Mode.URL_PLACEHOLDER);
+  }
+
+  /** Returns these scripts in {@code variantMode}, which are loaded at the first call. */
+  GraalRelease getVariant(Mode variantMode) {
+    return variantMode == mode
+        ? this
+        : variants.computeIfAbsent(
+            variantMode,
+            _ -> new GraalRelease(release, variantMode, watchdog, GraalRelease::closeRealms));
   }
 
   /** Compiled and interpreted functions hold different temporary values. */
+  int getChecksumLayout() {
+    return 2 * LocalsChecksum.VERSION + (mode.isCompiled() ? 1 : 0);
+  }
+
   Observation.Checksum computeChecksum(Continuation continuation) {
     return new Observation.Checksum(
-        2 * LocalsChecksum.VERSION + (mode == Mode.COMPILED ? 1 : 0),
+        getChecksumLayout(),
         localsChecksum.computeChecksum(continuation.listRoots(), /* includesErrors= */ true));
   }
 
@@ -258,9 +296,7 @@ final class GraalRelease implements LoadedRelease {
 
   void closeRealms() {
     realm.close();
-    if (legacyRelease != null) {
-      legacyRelease.close();
-    }
+    variants.values().forEach(GraalRelease::close);
   }
 
   DeltaBuffer getEmptyDeltaBuffer() {

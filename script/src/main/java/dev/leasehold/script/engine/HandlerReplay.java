@@ -3,8 +3,10 @@ package dev.leasehold.script.engine;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.LoadedRelease;
 import dev.leasehold.script.replay.LogEntry;
+import dev.leasehold.script.replay.Observation;
 import dev.leasehold.script.state.StateTree;
 import dev.leasehold.script.state.Transaction;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,27 +22,48 @@ final class HandlerReplay {
   private static final Logger LOGGER = LoggerFactory.getLogger(HandlerReplay.class);
 
   private final LoggedInstance instance;
-  private final SavedLog.StateBuilder builder;
+  private final SavedLog log;
+  private final IntFunction<LoadedRelease> releases;
+
+  /** By handler ID, how many of {@link GraalRelease#listReplayModes} have diverged. */
+  private final Long2IntOpenHashMap failedModeCounts = new Long2IntOpenHashMap(0);
+
+  private SavedLog.StateBuilder builder;
+  private boolean needsAnotherPass;
 
   HandlerReplay(LoggedInstance instance, SavedLog log, IntFunction<LoadedRelease> releases) {
     this.instance = instance;
+    this.log = log;
+    this.releases = releases;
+    beginPass();
+  }
+
+  private void beginPass() {
     for (Handler handler : instance.listAllHandlers()) {
       if (!handler.isStopped()) {
-        GraalRelease release = (GraalRelease) releases.apply(handler.releaseNumber);
-        handler.continuation =
-            new Continuation(handler.isLegacy ? release.getLegacyRelease() : release);
+        GraalRelease release = getRelease(handler);
+        var mode = release.listReplayModes(handler).get(failedModeCounts.get(handler.id));
+        handler.continuation = new Continuation(release.getVariant(mode));
       }
     }
     builder = log.takeBuilder();
+    needsAnotherPass = false;
+  }
+
+  private GraalRelease getRelease(Handler handler) {
+    return (GraalRelease) releases.apply(handler.releaseNumber);
   }
 
   /**
-   * Applies one entry and returns null. At the end of the log it returns the state instead, and each
-   * handler has its continuation.
+   * Applies one entry and returns null. At the end of the log it returns the state instead, and
+   * each handler has its continuation.
    */
   @Nullable StateTree replayNextEntry() {
     if (builder.hasNextEntry()) {
       builder.applyNextEntry(this::replayStep);
+      return null;
+    } else if (needsAnotherPass) {
+      beginPass();
       return null;
     }
     builder.tree.endLoad();
@@ -64,16 +87,30 @@ final class HandlerReplay {
       step.commit();
       return true;
     }
+    step.undo();
+    if (!wasLoggedInMode(entry, step.release)
+        && failedModeCounts.addTo(handler.id, 1) + 1
+            < getRelease(handler).listReplayModes(handler).size()) {
+      handler.continuation = null;
+      needsAnotherPass = true;
+      return false;
+    }
     LOGGER
         .atError()
         .addKeyValue("object", instance.objectId)
         .addKeyValue("method", handler.invocation.name())
         .log("Replay of a suspended handler diverged; the handler will fail");
-    step.undo();
     handler.stop(
         Failure.createScriptError(
             "The handler did not repeat its saved steps when it was replayed"
                 + step.describeLocation()));
     return false;
+  }
+
+  /** Returns whether the checksum of {@code entry} proves that it ran like {@code release}. */
+  private static boolean wasLoggedInMode(LogEntry.HandlerStep entry, GraalRelease release) {
+    return !entry.observations().isEmpty()
+        && entry.observations().getLast() instanceof Observation.Checksum checksum
+        && checksum.layout() == release.getChecksumLayout();
   }
 }

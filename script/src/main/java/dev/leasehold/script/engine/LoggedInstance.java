@@ -705,6 +705,8 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
 
   @Override
   public boolean isSnapshotBlocked() {
-    return snapshot != null ? snapshot.isBlockedBy(this) : hasHandlerBefore(unfinishedSnapshotHandlerId);
+    return snapshot != null
+        ? snapshot.isBlockedBy(this)
+        : hasHandlerBefore(unfinishedSnapshotHandlerId);
   }
 }

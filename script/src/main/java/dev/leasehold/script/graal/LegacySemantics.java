@@ -26,10 +26,10 @@ import java.util.Set;
  *
  * <p>This supports stored data only. A handler that 0.1.0 suspended is replayed, and finishes, in a
  * legacy realm, so that its variables get the values that they had. The other differences of such a
- * realm are the uses of {@link Realm#isLegacy}. It compiles nothing.
+ * realm are the uses of {@link Realm#isLegacy}.
  */
 @SuppressWarnings("ReferenceEquality") // Nodes have identity.
-final class LegacySemantics {
+public final class LegacySemantics {
   private static final HiddenKey COPY = new HiddenKey("copy");
 
   private LegacySemantics() {}
@@ -76,7 +76,7 @@ final class LegacySemantics {
     return result;
   }
 
-  private static boolean areOriginalAndCopy(Object left, Object right) {
+  public static boolean areOriginalAndCopy(Object left, Object right) {
     return left instanceof JSObject first
         && right instanceof JSObject second
         && (isOriginalOf(first, second) || isOriginalOf(second, first));

@@ -35,12 +35,16 @@ public final class UrlVariable extends GlobalPropertyNode {
     if (realm.jsRealm.getGlobalObject().hasProperty(NAME)) {
       return JSObject.get(realm.jsRealm.getGlobalObject(), NAME);
     }
+    throw createError(realm);
+  }
+
+  public static RuntimeException createError(Realm realm) {
     RuntimeException error =
         new InvalidValueException(
                 "is not implemented; assign a package's implementation to globalThis.URL in top-level code")
             .prependPath("URL");
     boolean isLoading = !realm.sharedValues.contains(realm.jsRealm.getGlobalObject());
-    throw isLoading ? Values.createTypeError(String.valueOf(error.getMessage())) : error;
+    return isLoading ? Values.createTypeError(String.valueOf(error.getMessage())) : error;
   }
 
   @Override

@@ -127,6 +127,16 @@ function queueMicrotask(callback) {
   Promise.resolve().then(() => void callback());
 }
 
+// Only for the replay of a handler that saw this placeholder on version 0.2.0.
+const { rejectUrlUse } = globalThis.natives;
+if (rejectUrlUse) {
+  const placeholder = function URL() {
+    rejectUrlUse();
+  };
+  defineBuiltIns(placeholder, { canParse: placeholder, parse: placeholder });
+  defineBuiltIns(globalThis, { URL: placeholder });
+}
+
 defineBuiltIns(globalThis, {
   self: globalThis,
   global: globalThis,

@@ -41,7 +41,7 @@ class SuspendedHandlerLogTest {
               void ++counter.stepCount;
               await ctx.sleep(1);
             }
-            await ctx.sleep(20000);
+            await ctx.sleep(6000);
             return [firstCount, ctx.state.count];
           },
           async refuseWithFinally(ctx) {
@@ -57,7 +57,15 @@ class SuspendedHandlerLogTest {
       });
       """;
   private static final SimulatedWorld WORLD =
-      new SimulatedWorld(List.of(Map.of("scripts/orc.js", SCRIPT, "scripts/lib/counter.js", "export const counter = { stepCount: 0 };", ModulePaths.SETTINGS_FILE, "{\"mutableModules\": [\"scripts/lib/counter.js\"]}")));
+      new SimulatedWorld(
+          List.of(
+              Map.of(
+                  "scripts/orc.js",
+                  SCRIPT,
+                  "scripts/lib/counter.js",
+                  "export const counter = { stepCount: 0 };",
+                  ModulePaths.SETTINGS_FILE,
+                  "{\"mutableModules\": [\"scripts/lib/counter.js\"]}")));
   private static final ExecutorLimits LIMITS =
       new ExecutorLimits(30_000, 1_000_000, 5_000, 20_000, MAX_RETAINED_BYTES);
 
@@ -89,7 +97,7 @@ class SuspendedHandlerLogTest {
   void otherObjectRunsDuringReplay() {
     int stepCount = 300;
     var waiting = startWaiting(stepCount);
-    cluster.runFor(Duration.ofSeconds(5));
+    cluster.runFor(Duration.ofSeconds(2));
     int firstCount = getStepCount();
     cluster.workers.get("worker-0").executorThread.setTurnCostNanos(Scheduler.MILLISECOND);
 

@@ -182,7 +182,8 @@ final class ActivationDriver implements Scheduler.Tasks {
       return true;
     }
     for (int entryCount = 0; script.needsReplay(); entryCount++) {
-      if (entryCount == MAX_REPLAYED_ENTRIES_PER_VISIT || (entryCount > 0 && scheduler.isSliceOver())) {
+      if (entryCount == MAX_REPLAYED_ENTRIES_PER_VISIT
+          || (entryCount > 0 && scheduler.isSliceOver())) {
         activation.markRunnable(clock.getNanoTime());
         scheduler.wakeAfter(activation, 0);
         return false;

@@ -14,6 +14,7 @@ import com.oracle.truffle.js.runtime.Strings;
 import com.oracle.truffle.js.runtime.builtins.JSNumber;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import dev.leasehold.script.graal.ArrayBuilder;
+import dev.leasehold.script.graal.LegacySemantics;
 import dev.leasehold.script.graal.ObjectBuilder;
 import dev.leasehold.script.graal.Promises;
 import dev.leasehold.script.graal.Realm;
@@ -194,13 +195,19 @@ public final class Operators {
     }
     return left == right
         || ((left instanceof TruffleString || left instanceof Boolean || left instanceof BigInt)
-            && left.equals(right));
+            && left.equals(right))
+        || areOriginalAndCopy(left, right);
+  }
+
+  private boolean areOriginalAndCopy(Object left, Object right) {
+    return realm.isLegacy && LegacySemantics.areOriginalAndCopy(left, right);
   }
 
   public boolean isLooselyEqual(Object left, Object right) {
     return Values.isAbsent(right)
         ? Values.isAbsent(left)
-        : (Boolean) applyBinary(BinaryOperation.EQUAL, left, right);
+        : ((Boolean) applyBinary(BinaryOperation.EQUAL, left, right)
+            || areOriginalAndCopy(left, right));
   }
 
   public boolean isStrictlyUnequal(Object left, Object right) {
