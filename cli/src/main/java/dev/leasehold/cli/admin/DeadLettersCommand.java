@@ -1,5 +1,6 @@
 package dev.leasehold.cli.admin;
 
+import picocli.CommandLine.Option;
 import dev.leasehold.admin.client.AdminClient;
 import java.io.IOException;
 import java.util.Map;
@@ -41,10 +42,15 @@ public final class DeadLettersCommand {
     @Parameters(paramLabel = "ID", description = "ID from 'dead-letters list'.")
     private String id = "";
 
+    @Option(
+        names = "--force",
+        description = "Also retry a handler that had saved turns. Their changes and calls are repeated.")
+    private boolean isForced;
+
     @Override
     void execute(AdminClient client) throws IOException, InterruptedException {
       output.print(
-          client.post("/v1/admin/dead-letters/retry", Map.of("id", id)), id + " was delivered.");
+          client.post("/v1/admin/dead-letters/retry", Map.of("id", id, "force", isForced)), id + " was delivered.");
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.leasehold.gateway.admin;
 
+import dev.leasehold.protocol.object.ObjectReply;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -34,6 +35,8 @@ final class DeadLetterRoutes {
 
   private record LetterBody(@Nullable String id) {}
 
+  private record RetryBody(@Nullable String id, boolean force) {}
+
   private record LetterId(String objectId, long version) {}
 
   private final ClusterAccess cluster;
@@ -52,12 +55,13 @@ final class DeadLetterRoutes {
         "POST",
         "/v1/admin/dead-letters/retry",
         request -> {
-          DeadLetter letter = findLetter(request);
-          deliverOnce(letter);
+          RetryBody body = request.readJson(RetryBody.class);
+DeadLetter letter = findLetter(body.id());
+deliverOnce(letter, body.force());
           return deleteLetter(letter);
         });
     routes.addAdmin(
-        "POST", "/v1/admin/dead-letters/discard", request -> deleteLetter(findLetter(request)));
+        "POST", "/v1/admin/dead-letters/discard", request -> deleteLetter(findLetter(request.readJson(LetterBody.class).id())));
   }
 
   private RouteResponse listLetters(RouteRequest request) {
@@ -90,12 +94,21 @@ final class DeadLetterRoutes {
   /**
    * Numbers the call IDs of a letter's retries, and uses the next number only if the one before has
    * a saved failure. So concurrent requests, or one repeated after the deletion was lost, cannot
-   * make the letter succeed twice.
+   * make the letter succeed twice. Unless {@code isForced}, no attempt follows one that has saved a turn.
    */
-  private void deliverOnce(DeadLetter letter) {
+  private void deliverOnce(DeadLetter letter, boolean isForced) {
     DeadLetterContent content = DeadLetterContent.CODEC.decode(letter.payload());
     ObjectRequest retry = new ObjectRequest.RetryDeadLetter(content);
+    ObjectReply.Failure previousFailure = content.failure();
     for (int attempt = 1; ; attempt++) {
+      if (previousFailure.isAfterSuspension() && !isForced) {
+        throw new ApiException(
+            ErrorCode.REFUSED,
+            "%s of %s had saved turns before it failed, and a retry would repeat their changes and calls. Discard the dead letter, or add --force if repeating them is harmless"
+                .formatted(content.method(), letter.objectId()),
+            "turns_saved",
+            null);
+      }
       // An import keeps call IDs but restarts versions, so the version alone is not unique.
       String callId =
           "dead-letter-%d-%d-%d".formatted(letter.version(), content.timeMillis(), attempt);
@@ -108,6 +121,7 @@ final class DeadLetterRoutes {
         if (!isEarlierAttempt || !FINAL_CODES.contains(e.getCode())) {
           throw e;
         }
+previousFailure = e.getFailure();
       }
     }
   }
@@ -126,8 +140,8 @@ final class DeadLetterRoutes {
     }
   }
 
-  private DeadLetter findLetter(RouteRequest request) {
-    String text = RequestChecks.requireField(request.readJson(LetterBody.class).id(), "id");
+  private DeadLetter findLetter(@Nullable String letterId) {
+String text = RequestChecks.requireField(letterId, "id");
     LetterId id = parseId(text);
     int shardId = ObjectIds.getShardId(id.objectId(), cluster.getShardCount());
     return cluster

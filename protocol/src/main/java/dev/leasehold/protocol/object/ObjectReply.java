@@ -20,6 +20,7 @@ public sealed interface ObjectReply {
    * @param reason the first argument of {@code refuse}
    * @param details UTF-8 JSON; the second argument of {@code refuse}
    * @param isRetrySafe the call failed before its handler started, so its call ID is not used up
+   * @param isAfterSuspension the handler had suspended, so its earlier turns stay in effect
    */
   @Tag(1)
   record Failure(
@@ -27,8 +28,12 @@ public sealed interface ObjectReply {
       String message,
       @Nullable String reason,
       byte @Nullable [] details,
-      @Added boolean isRetrySafe)
+      @Added boolean isRetrySafe, @Added boolean isAfterSuspension)
       implements ObjectReply {
+    public Failure(ErrorCode code, String message, @Nullable String reason, byte @Nullable [] details, boolean isRetrySafe) {
+      this(code, message, reason, details, isRetrySafe, false);
+    }
+
     public Failure(ErrorCode code, String message) {
       this(code, message, null, null);
     }
@@ -43,7 +48,11 @@ public sealed interface ObjectReply {
     }
 
     public Failure withRetrySafe(boolean isSafe) {
-      return new Failure(code, message, reason, details, isSafe);
+      return new Failure(code, message, reason, details, isSafe, isAfterSuspension);
+    }
+
+    public Failure withAfterSuspension(boolean hasSuspended) {
+      return new Failure(code, message, reason, details, isRetrySafe, hasSuspended);
     }
   }
 }

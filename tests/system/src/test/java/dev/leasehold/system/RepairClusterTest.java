@@ -1,5 +1,8 @@
 package dev.leasehold.system;
 
+import dev.leasehold.transport.machine.Polling;
+import java.nio.file.Files;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -75,6 +78,79 @@ final class RepairClusterTest {
     editState("account/keys", state).requireSuccess();
 
     assertThat(runCommand("inspect", "account/keys", "--json").requireSuccess()).contains(state);
+  }
+
+  @Test
+  void retriesHandlerWithSavedTurnOnlyWithForce() throws Exception {
+    String letterId = createDeadLetter("account/saved", 2);
+    client.call("account/saved", "setState", Map.of(), null);
+
+    assertThat(runCommand("dead-letters", "retry", letterId).requireFailure())
+        .contains("turns_saved");
+    assertThat(client.inspect("account/saved").at("/balances/gold").asInt()).isEqualTo(1);
+
+    runCommand("dead-letters", "retry", letterId, "--force").requireSuccess();
+    assertThat(client.inspect("account/saved").at("/balances/gold").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void refusesRetryAfterAnEarlierRetryHasSavedATurn() throws Exception {
+    String letterId = createDeadLetter("account/retried", 1);
+    assertThat(runCommand("dead-letters", "retry", letterId).requireFailure())
+        .contains("first_turn");
+    client.call("account/retried", "setState", Map.of("failedTurn", 2), null);
+    assertThat(runCommand("dead-letters", "retry", letterId).requireFailure())
+        .contains("second_turn");
+
+    assertThat(runCommand("dead-letters", "retry", letterId).requireFailure())
+        .contains("turns_saved");
+    assertThat(client.inspect("account/retried").at("/balances/gold").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesEditWhileAHandlerIsSuspended() throws Exception {
+    client.call("account/busy", "sendMessage", Map.of("method", "suspendHandler"), null);
+    Polling.awaitCondition(
+        "the handler is suspended",
+        () -> client.inspect("account/busy").path("suspendedHandlerCount").asInt() == 1);
+
+    assertThat(editState("account/busy", "{}").requireFailure()).contains("handlers_suspended");
+
+    cancelHandlersAndDiscardDeadLetters();
+    editState("account/busy", "{}").requireSuccess();
+  }
+
+  @Test
+  void editRepairsObjectAboveTheStateVersionOfItsType() throws Exception {
+    Path laterWorld = directory.resolve("later-world");
+    Files.writeString(
+        Files.createDirectories(laterWorld.resolve("scripts")).resolve("account.js"),
+        Files.readString(WORLD.resolve("scripts/account.js")));
+    Path script = Files.copy(WORLD.resolve("scripts/account.js"), laterWorld.resolve("scripts/bank.js"));
+    client.deploy(laterWorld);
+    Files.writeString(
+        script,
+        Files.readString(script).replace("init:", "stateVersion: 2, migrations: { 2() {} }, init:"));
+    client.deploy(laterWorld);
+    client.call("bank/1", "setState", Map.of("coins", 1), null);
+    runCommand("rollback", "--force");
+    assertThat(runCommand("call", "bank/1", "getCallId").requireFailure())
+        .contains("reverseMigrations");
+
+    assertThat(editState("bank/1", "{}").requireFailure()).contains("--state-version");
+    assertThat(editState("bank/1", "{}", "--state-version=3").requireFailure())
+        .contains("stateVersion (3)");
+    editState("bank/1", "{\"gold\":1}", "--state-version=1").requireSuccess();
+
+    runCommand("call", "bank/1", "getCallId").requireSuccess();
+    assertThat(client.inspect("bank/1").path("state")).hasToString("{\"gold\":1}");
+  }
+
+  private static String createDeadLetter(String objectId, int failedTurn) throws Exception {
+    client.call(objectId, "setState", Map.of("failedTurn", failedTurn), null);
+    client.call(objectId, "sendMessage", Map.of("method", "receiveReward"), null);
+    client.waitUntilIdle(Duration.ofSeconds(60));
+    return client.get("/v1/admin/dead-letters").at("/deadLetters/0/id").asText();
   }
 
   private static CommandResult editState(String objectId, String... arguments) throws Exception {
