@@ -79,11 +79,12 @@ final class OperatorRequests {
               .formatted(
                   activation.objectId, activation.getLog().getVersion(), edit.expectedVersion()));
     }
-    if (activation.quarantine != null && activation.hasSuspendedHandlers()) {
+    // A suspended handler would keep references into the replaced state, and change only those.
+if (activation.hasSuspendedHandlers()) {
       return RequestFailures.createRefusal(
           "handlers_suspended",
           activation.objectId
-              + " is quarantined with suspended handlers; cancel them before editing its state");
+              + " has suspended handlers; wait for them, or end them with 'handlers cancel', before editing its state");
     }
     try {
       handlers.replaceState(edit.state());
