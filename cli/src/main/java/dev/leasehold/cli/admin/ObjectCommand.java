@@ -54,6 +54,12 @@ public final class ObjectCommand {
         description = "The version that 'inspect' printed.")
     private long expectedVersion;
 
+    @Option(
+        names = "--state-version",
+        paramLabel = "N",
+        description = "The stateVersion of the new state. Default: the object's, unless that is above its type's.")
+    private int stateVersion;
+
     @Override
     void execute(AdminClient client) throws IOException, InterruptedException {
       JsonNode reply =
@@ -64,7 +70,7 @@ public final class ObjectCommand {
                   objectId,
                   "expectedVersion",
                   expectedVersion,
-                  "state",
+                  "stateVersion", stateVersion, "state",
                   JsonArguments.read(state)));
       output.print(reply, objectId + " is at version " + reply.path("version") + ".");
     }

@@ -32,9 +32,15 @@ public sealed interface ObjectRequest {
    * Mode {@code WRITE}. Replaces the whole state with {@code state}, which is JSON in the export
    * format. Refused with reason {@code version_mismatch} unless the object is at {@code
    * expectedVersion}.
+   *
+   * @param stateVersion that of {@code state}, or 0 for that of the stored state
    */
   @Tag(2)
-  record Edit(long expectedVersion, byte[] state) implements ObjectRequest {}
+  record Edit(long expectedVersion, byte[] state, @Added int stateVersion) implements ObjectRequest {
+    public Edit(long expectedVersion, byte[] state) {
+      this(expectedVersion, state, 0);
+    }
+  }
 
   /**
    * Mode {@code READ}. The result is an array with one JSON object for each suspended handler:

@@ -340,9 +340,13 @@ final class HandlerRunner {
 
   /** Replaces the state, at its current {@code stateVersion}. */
   void replaceState(byte[] json) {
+    replaceState(json, turn.getActivation().getScript().getStateVersion());
+  }
+
+  void replaceState(byte[] json, int stateVersion) {
     ScriptInstance script = turn.getActivation().getScript();
     script.restoreHandlers(host);
-    script.setStateJson(json, script.getStateVersion());
+    script.setStateJson(json, stateVersion);
   }
 
   void sendResult(ReplyAddress address, byte[] result) {

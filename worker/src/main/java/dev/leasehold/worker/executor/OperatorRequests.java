@@ -87,13 +87,31 @@ if (activation.hasSuspendedHandlers()) {
               + " has suspended handlers; wait for them, or end them with 'handlers cancel', before editing its state");
     }
     try {
-      handlers.replaceState(edit.state());
+      handlers.replaceState(edit.state(), selectStateVersion(activation, edit.stateVersion()));
     } catch (IllegalArgumentException error) {
       return new Failure(ErrorCode.INVALID_REQUEST, String.valueOf(error.getMessage()), null, null);
     }
     // A migration that failed on the old state may succeed now.
     activation.invalidateBinding();
     return null;
+  }
+
+  /** Throws {@link IllegalArgumentException} if {@code requestedVersion} is unknown, or is 0 and ambiguous. */
+  private static int selectStateVersion(Activation activation, int requestedVersion) {
+    int storedVersion = activation.getScript().getStateVersion();
+    TypeBinding type = activation.getType();
+    int typeVersion = type == null ? storedVersion : type.manifest.stateVersion();
+    if (requestedVersion == 0 && storedVersion > typeVersion) {
+      throw new IllegalArgumentException(
+          "%s has stateVersion %d and its type has %d; give that of the new state with --state-version"
+              .formatted(activation.objectId, storedVersion, typeVersion));
+    }
+    int maxVersion = Math.max(storedVersion, typeVersion);
+    if (requestedVersion > maxVersion) {
+      throw new IllegalArgumentException(
+          "stateVersion (%d) must be at most %d".formatted(requestedVersion, maxVersion));
+    }
+    return requestedVersion == 0 ? storedVersion : requestedVersion;
   }
 
   private @Nullable Failure cancelHandler(Activation activation, long handlerId) {
