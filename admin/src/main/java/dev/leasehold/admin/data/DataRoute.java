@@ -36,6 +36,8 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
       defineRoute("import-lines", ImportBatch.class, ShardResponse.Imported.class);
   public static final DataRoute<ShardRequest.FindObjects, ShardResponse.ObjectPage> FIND_OBJECTS =
       defineRoute("find-objects", ShardRequest.FindObjects.class, ShardResponse.ObjectPage.class);
+  public static final DataRoute<ShardRequest.FindImportConflicts, ShardResponse.Imported> FIND_IMPORT_CONFLICTS =
+      defineRoute("find-import-conflicts", ShardRequest.FindImportConflicts.class, ShardResponse.Imported.class);
   public static final DataRoute<ShardRequest.ReserveIds, ShardResponse.Imported> RESERVE_IDS =
       defineRoute("reserve-ids", ShardRequest.ReserveIds.class, ShardResponse.Imported.class);
   public static final DataRoute<ShardRequest.SetImportPhase, ShardResponse.Done> SET_IMPORT_PHASE =

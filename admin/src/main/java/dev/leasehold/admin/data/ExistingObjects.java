@@ -1,5 +1,7 @@
 package dev.leasehold.admin.data;
 
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.SortedSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.concurrent.TaskGroup;
@@ -63,7 +65,8 @@ final class ExistingObjects {
    * holder.
    */
   void checkBeforeImport() throws IOException, InterruptedException {
-    findObjects();
+    checkQueues();
+findObjects();
     for (Map.Entry<String, List<Entry>> inventory : index.getInventories().entrySet()) {
       String holder = inventory.getKey();
       boolean isDestroyed = destroyedIds.contains(holder);
@@ -81,6 +84,29 @@ final class ExistingObjects {
       }
     }
     checkItemsOfNewHolders(index.getInventories().keySet());
+  }
+
+  /** Refuses a feed, service or segment that exists, unless an earlier run created it from the same state. */
+  void checkQueues() throws IOException, InterruptedException {
+    Map<String, String> digestsById = new LinkedHashMap<>();
+    for (String objectId : index.listObjectIds()) {
+      String digest = Objects.requireNonNull(index.findEntry(objectId)).line.originDigest();
+      if (digest != null) {
+        digestsById.put(objectId, digest);
+      }
+    }
+    SortedSet<String> conflictingIds = new ConcurrentSkipListSet<>();
+    client.sendInBatches(
+        DataRoute.FIND_IMPORT_CONFLICTS,
+        List.copyOf(digestsById.keySet()),
+        batch -> new ShardRequest.FindImportConflicts(batch.stream().collect(Collectors.toMap(objectId -> objectId, digestsById::get))),
+        response -> conflictingIds.addAll(response.existingObjectIds()));
+    if (!conflictingIds.isEmpty()) {
+      throw Objects.requireNonNull(index.findEntry(conflictingIds.first()))
+          .createError(
+              conflictingIds.first()
+                  + " already exists in the cluster, so the entries that the file has for it would be lost. Import into a cluster that has not used this queue, or remove the queue's lines from the file");
+    }
   }
 
   /**

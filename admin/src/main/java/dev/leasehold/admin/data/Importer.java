@@ -182,6 +182,8 @@ public final class Importer {
         index.listObjectIds(),
         batch -> new ShardRequest.ReserveIds(batch, true),
         response -> existing.addObjects(response.existingObjectIds()));
+// If the import phase has expired since the first check, a script may have created a queue.
+existing.checkQueues();
   }
 
   /** Creates the objects. When it returns, they are durable. */

@@ -1,5 +1,7 @@
 package dev.leasehold.object.bulk;
 
+import dev.leasehold.protocol.release.RuntimeTypes;
+import java.util.UUID;
 import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.object.schedule.ObjectTimer;
@@ -102,7 +104,16 @@ public record ObjectLine(
             | (hasTicks && !isStopped ? ObjectFlags.TICKING : 0)
             | (log.hasOpenWork() ? ObjectFlags.OPEN_WORK : 0);
     return new ShardRequest.ImportedObject(
-        id, flags, tickNumber, log.getWakeTimeMillis(), log.encodeChanges(history.version()));
+        id, flags, tickNumber, log.getWakeTimeMillis(), log.encodeChanges(history.version()), computeOriginDigest());
+  }
+
+  /** Identifies the content of a feed, service or segment, which an import must not skip; otherwise null. */
+  @Nullable String computeOriginDigest() {
+    String type = ObjectIds.getType(id);
+    if (!type.startsWith(RuntimeTypes.PREFIX) || type.equals(RuntimeTypes.GATEWAY.name())) {
+      return null;
+    }
+    return UUID.nameUUIDFromBytes(state).toString();
   }
 
   public static String describeMissingType(String objectId) {

@@ -1,5 +1,6 @@
 package dev.leasehold.protocol.shard;
 
+import java.util.Map;
 import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
@@ -70,9 +71,21 @@ public sealed interface ShardRequest {
   @Tag(6)
   record DeleteDeadLetter(String objectId, long version) implements ShardRequest {}
 
-  /** A new object whose log is {@code data}. It starts at version 1 and release 0. */
-  record ImportedObject(
-      String objectId, int flags, long tickNumber, long wakeTimeMillis, byte[] data) {}
+  /** A new object whose log is {@code data}. It starts at version 1 and release 0.
+   *
+   * @param originDigest unless null, is saved for {@link FindImportConflicts}
+   */
+  record ImportedObject(String objectId, int flags, long tickNumber, long wakeTimeMillis, byte[] data, @Added @Nullable String originDigest) {
+    public ImportedObject(String objectId, int flags, long tickNumber, long wakeTimeMillis, byte[] data) {
+      this(objectId, flags, tickNumber, wakeTimeMillis, data, null);
+    }
+  }
+
+  /**
+   * Answered with a {@link ShardResponse.Imported} of the objects that exist, but were not imported with the given {@link ImportedObject#originDigest}.
+   */
+  @Tag(47)
+  record FindImportConflicts(Map<String, String> originDigestsById) implements ShardRequest {}
 
   /**
    * Creates those of {@code objects} that never existed; send about 1 MiB at a time. Answered with

@@ -1,5 +1,7 @@
 package dev.leasehold.server.data;
 
+import java.util.stream.Collectors;
+import java.util.Map;
 import dev.leasehold.admin.data.DataRoute;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.admin.ClusterAccess;
@@ -37,6 +39,7 @@ final class ImportRoutes {
     DataRoutes.addBinaryRoute(
         routes, DataRoute.CHECK_LINES, batch -> CheckedBatch.checkLines(batch, fetchManifest()));
     DataRoutes.addBinaryRoute(routes, DataRoute.FIND_OBJECTS, this::findObjects);
+DataRoutes.addBinaryRoute(routes, DataRoute.FIND_IMPORT_CONFLICTS, this::findConflicts);
     DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_LINES, this::importLines);
     DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_DISABLED_METHODS, this::disableMethods);
     DataRoutes.addBinaryRoute(
@@ -88,6 +91,14 @@ final class ImportRoutes {
             .stream()
             .flatMap(response -> ((ShardResponse.ObjectPage) response).objects().stream())
             .toList());
+  }
+
+  private ShardResponse.Imported findConflicts(ShardRequest.FindImportConflicts request) {
+    return mergeExistingIds(
+        shards.sendByObjectId(
+            List.copyOf(request.originDigestsById().entrySet()),
+            Map.Entry::getKey,
+            entries -> new ShardRequest.FindImportConflicts(entries.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)))));
   }
 
   private ShardResponse.Imported importLines(ImportBatch batch) {

@@ -153,6 +153,22 @@ final class RepairClusterTest {
     return client.get("/v1/admin/dead-letters").at("/deadLetters/0/id").asText();
   }
 
+  @Test
+  void importRefusesExistingFeedUnlessItsLineCreatedIt() throws Exception {
+    client.call("account/publisher", "publishEntry", Map.of(), null);
+    Path file = directory.resolve("feed.jsonl");
+    runCommand("export", file).requireSuccess();
+
+    assertThat(runCommand("import", file).requireFailure()).contains("leasehold-feed/news");
+
+    String line = "{\"id\":\"leasehold-feed/imported\",\"state\":{\"tail\":[ENTRY]}}";
+    Path first = Files.writeString(directory.resolve("first.jsonl"), line.replace("ENTRY", "1"));
+    Path second = Files.writeString(directory.resolve("second.jsonl"), line.replace("ENTRY", "2"));
+    runCommand("import", first).requireSuccess();
+    runCommand("import", first).requireSuccess();
+    assertThat(runCommand("import", second).requireFailure()).contains("leasehold-feed/imported");
+  }
+
   private static CommandResult editState(String objectId, String... arguments) throws Exception {
     String versionOption = "--expected-version=" + client.inspect(objectId).path("version");
     return runCommand(

@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.leader;
 
+import dev.leasehold.store.shard.state.ImportOrigins;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.shard.Frame;
@@ -78,6 +79,8 @@ final class RequestHandler {
           readObjects(
               find.objectIds(),
               keys -> callback.accept(ObjectLister.findObjects(state.objects, keys)));
+      case ShardRequest.FindImportConflicts find ->
+          readObjects(List.copyOf(find.originDigestsById().keySet()), keys -> callback.accept(ImportOrigins.findConflicts(state, keys, find.originDigestsById())));
       case ShardRequest.ListDeadLetters list ->
           readState(
               () -> new ShardResponse.DeadLetterPage(state.deadLetters.listPage(list)), callback);
