@@ -15,5 +15,10 @@ export default defineObject({
     publishEntry: (ctx) => ctx.publish("news", 0),
     emitEvent: (ctx) => ctx.emit("changed"),
     getCallId: (ctx) => ctx.callId,
+    removeText(ctx) {
+      const { length } = ctx.state.text;
+      ctx.state = {};
+      return length;
+    },
   },
 });

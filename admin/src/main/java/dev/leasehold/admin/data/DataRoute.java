@@ -3,6 +3,7 @@ package dev.leasehold.admin.data;
 import dev.leasehold.object.bulk.CheckedBatch;
 import dev.leasehold.object.bulk.ImportBatch;
 import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import java.util.List;
@@ -36,8 +37,16 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
       defineRoute("import-lines", ImportBatch.class, ShardResponse.Imported.class);
   public static final DataRoute<ShardRequest.FindObjects, ShardResponse.ObjectPage> FIND_OBJECTS =
       defineRoute("find-objects", ShardRequest.FindObjects.class, ShardResponse.ObjectPage.class);
-  public static final DataRoute<ShardRequest.FindImportConflicts, ShardResponse.Imported> FIND_IMPORT_CONFLICTS =
-      defineRoute("find-import-conflicts", ShardRequest.FindImportConflicts.class, ShardResponse.Imported.class);
+  public static final DataRoute<ShardRequest.FindImportConflicts, ShardResponse.Imported>
+      FIND_IMPORT_CONFLICTS =
+          defineRoute(
+              "find-import-conflicts",
+              ShardRequest.FindImportConflicts.class,
+              ShardResponse.Imported.class);
+  public static final DataRoute<ShardResponse.Done, ReleaseManifest> READ_MANIFEST =
+      defineRoute("read-manifest", ShardResponse.Done.class, ReleaseManifest.class);
+  public static final DataRoute<ShardRequest.ImportObjects, ShardResponse.Imported> IMPORT_OBJECTS =
+      defineRoute("import-objects", ShardRequest.ImportObjects.class, ShardResponse.Imported.class);
   public static final DataRoute<ShardRequest.ReserveIds, ShardResponse.Imported> RESERVE_IDS =
       defineRoute("reserve-ids", ShardRequest.ReserveIds.class, ShardResponse.Imported.class);
   public static final DataRoute<ShardRequest.SetImportPhase, ShardResponse.Done> SET_IMPORT_PHASE =

@@ -1,7 +1,5 @@
 package dev.leasehold.admin.data;
 
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.SortedSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.concurrent.TaskGroup;
@@ -20,7 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +66,7 @@ final class ExistingObjects {
    */
   void checkBeforeImport() throws IOException, InterruptedException {
     checkQueues();
-findObjects();
+    findObjects();
     for (Map.Entry<String, List<Entry>> inventory : index.getInventories().entrySet()) {
       String holder = inventory.getKey();
       boolean isDestroyed = destroyedIds.contains(holder);
@@ -86,7 +86,10 @@ findObjects();
     checkItemsOfNewHolders(index.getInventories().keySet());
   }
 
-  /** Refuses a feed, service or segment that exists, unless an earlier run created it from the same state. */
+  /**
+   * Refuses a feed, service or segment that exists, unless an earlier run created it from the same
+   * state.
+   */
   void checkQueues() throws IOException, InterruptedException {
     Map<String, String> digestsById = new LinkedHashMap<>();
     for (String objectId : index.listObjectIds()) {
@@ -99,7 +102,9 @@ findObjects();
     client.sendInBatches(
         DataRoute.FIND_IMPORT_CONFLICTS,
         List.copyOf(digestsById.keySet()),
-        batch -> new ShardRequest.FindImportConflicts(batch.stream().collect(Collectors.toMap(objectId -> objectId, digestsById::get))),
+        batch ->
+            new ShardRequest.FindImportConflicts(
+                batch.stream().collect(Collectors.toMap(objectId -> objectId, digestsById::get))),
         response -> conflictingIds.addAll(response.existingObjectIds()));
     if (!conflictingIds.isEmpty()) {
       throw Objects.requireNonNull(index.findEntry(conflictingIds.first()))

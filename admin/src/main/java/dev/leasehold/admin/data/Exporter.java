@@ -156,6 +156,11 @@ public final class Exporter {
       throw new IOException(
           "the state of " + header.objectId() + " cannot be decoded: " + error.getMessage(), error);
     }
+    if (line.length > LineReader.MAX_LINE_BYTES) {
+      throw new IOException(
+          "the line of %s has %d bytes, and an import accepts %d; use 'leasehold backup'"
+              .formatted(header.objectId(), line.length, LineReader.MAX_LINE_BYTES));
+    }
     isFirstLine = false;
     output.write(line);
     LineReader.addToDigest(linesDigest, line);

@@ -85,8 +85,8 @@ public final class Importer {
         (key, lines) -> {
           String name = sources.get(key.sourceIndex()).name();
           CheckedBatch checked =
-              client.sendRequest(
-                  DataRoute.CHECK_LINES,
+              LineConverter.checkLines(
+                  client,
                   new ImportBatch(
                       lines.stream()
                           .map(
@@ -182,8 +182,8 @@ public final class Importer {
         index.listObjectIds(),
         batch -> new ShardRequest.ReserveIds(batch, true),
         response -> existing.addObjects(response.existingObjectIds()));
-// If the import phase has expired since the first check, a script may have created a queue.
-existing.checkQueues();
+    // If the import phase has expired since the first check, a script may have created a queue.
+    existing.checkQueues();
   }
 
   /** Creates the objects. When it returns, they are durable. */
@@ -302,7 +302,7 @@ existing.checkQueues();
   private void sendLines(List<ImportBatch.Line> lines, Progress progress)
       throws IOException, InterruptedException {
     List<String> existingIds =
-        client.sendRequest(DataRoute.IMPORT_LINES, new ImportBatch(lines)).existingObjectIds();
+        LineConverter.importLines(client, new ImportBatch(lines)).existingObjectIds();
     skippedIds.addAll(existingIds);
     existing.addObjects(existingIds);
     progress.addCount(lines.size());

@@ -16,8 +16,8 @@ import java.util.List;
 final class LineReader {
   static final int BATCH_BYTES = 2 << 20;
 
-  /** Holds 64 MB of state as base64, and stays below the gateway's limit for a request. */
-  static final int MAX_LINE_BYTES = 100 << 20;
+  /** Holds the largest state and timers, even if each character is escaped as six bytes. */
+  static final int MAX_LINE_BYTES = 1 << 30;
 
   private static final int MAX_BATCH_LINE_COUNT = 5_000;
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
@@ -99,7 +99,7 @@ final class LineReader {
       end -= start;
       start = 0;
     } else if (end == buffer.length) {
-      buffer = Arrays.copyOf(buffer, Math.min(2 * end, MAX_LINE_BYTES + 1));
+      buffer = Arrays.copyOf(buffer, (int) Math.min(2L * end, MAX_LINE_BYTES + 1L));
     }
     int byteCount = input.read(buffer, end, buffer.length - end);
     end += Math.max(0, byteCount);

@@ -1,11 +1,11 @@
 package dev.leasehold.cli.admin;
 
-import picocli.CommandLine.Option;
 import dev.leasehold.admin.client.AdminClient;
 import java.io.IOException;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -44,13 +44,15 @@ public final class DeadLettersCommand {
 
     @Option(
         names = "--force",
-        description = "Also retry a handler that had saved turns. Their changes and calls are repeated.")
+        description =
+            "Also retry a handler that had saved turns. Their changes and calls are repeated.")
     private boolean isForced;
 
     @Override
     void execute(AdminClient client) throws IOException, InterruptedException {
       output.print(
-          client.post("/v1/admin/dead-letters/retry", Map.of("id", id, "force", isForced)), id + " was delivered.");
+          client.post("/v1/admin/dead-letters/retry", Map.of("id", id, "force", isForced)),
+          id + " was delivered.");
     }
   }
 

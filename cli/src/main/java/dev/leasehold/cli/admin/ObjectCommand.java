@@ -57,7 +57,8 @@ public final class ObjectCommand {
     @Option(
         names = "--state-version",
         paramLabel = "N",
-        description = "The stateVersion of the new state. Default: the object's, unless that is above its type's.")
+        description =
+            "The stateVersion of the new state. Default: the object's, unless that is above its type's.")
     private int stateVersion;
 
     @Override
@@ -70,7 +71,9 @@ public final class ObjectCommand {
                   objectId,
                   "expectedVersion",
                   expectedVersion,
-                  "stateVersion", stateVersion, "state",
+                  "stateVersion",
+                  stateVersion,
+                  "state",
                   JsonArguments.read(state)));
       output.print(reply, objectId + " is at version " + reply.path("version") + ".");
     }

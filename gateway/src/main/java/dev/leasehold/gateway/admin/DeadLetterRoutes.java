@@ -1,6 +1,5 @@
 package dev.leasehold.gateway.admin;
 
-import dev.leasehold.protocol.object.ObjectReply;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -14,6 +13,7 @@ import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.object.DeadLetterContent;
+import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
 import dev.leasehold.protocol.shard.ShardRequest;
@@ -56,12 +56,14 @@ final class DeadLetterRoutes {
         "/v1/admin/dead-letters/retry",
         request -> {
           RetryBody body = request.readJson(RetryBody.class);
-DeadLetter letter = findLetter(body.id());
-deliverOnce(letter, body.force());
+          DeadLetter letter = findLetter(body.id());
+          deliverOnce(letter, body.force());
           return deleteLetter(letter);
         });
     routes.addAdmin(
-        "POST", "/v1/admin/dead-letters/discard", request -> deleteLetter(findLetter(request.readJson(LetterBody.class).id())));
+        "POST",
+        "/v1/admin/dead-letters/discard",
+        request -> deleteLetter(findLetter(request.readJson(LetterBody.class).id())));
   }
 
   private RouteResponse listLetters(RouteRequest request) {
@@ -94,7 +96,8 @@ deliverOnce(letter, body.force());
   /**
    * Numbers the call IDs of a letter's retries, and uses the next number only if the one before has
    * a saved failure. So concurrent requests, or one repeated after the deletion was lost, cannot
-   * make the letter succeed twice. Unless {@code isForced}, no attempt follows one that has saved a turn.
+   * make the letter succeed twice. Unless {@code isForced}, no attempt follows one that has saved a
+   * turn.
    */
   private void deliverOnce(DeadLetter letter, boolean isForced) {
     DeadLetterContent content = DeadLetterContent.CODEC.decode(letter.payload());
@@ -121,7 +124,7 @@ deliverOnce(letter, body.force());
         if (!isEarlierAttempt || !FINAL_CODES.contains(e.getCode())) {
           throw e;
         }
-previousFailure = e.getFailure();
+        previousFailure = e.getFailure();
       }
     }
   }
@@ -141,7 +144,7 @@ previousFailure = e.getFailure();
   }
 
   private DeadLetter findLetter(@Nullable String letterId) {
-String text = RequestChecks.requireField(letterId, "id");
+    String text = RequestChecks.requireField(letterId, "id");
     LetterId id = parseId(text);
     int shardId = ObjectIds.getShardId(id.objectId(), cluster.getShardCount());
     return cluster

@@ -30,7 +30,10 @@ final class ObjectRoutes {
   private record MoveBody(@Nullable String id, @Nullable String worker) {}
 
   private record EditBody(
-      @Nullable String id, @Nullable Long expectedVersion, @Nullable JsonNode state, int stateVersion) {}
+      @Nullable String id,
+      @Nullable Long expectedVersion,
+      @Nullable JsonNode state,
+      int stateVersion) {}
 
   private record QuarantineBody(@Nullable String id, @Nullable String reason) {}
 
@@ -165,13 +168,17 @@ final class ObjectRoutes {
 
   private RouteResponse editObject(EditBody body) throws IOException {
     if (body.stateVersion() < 0) {
-      throw new ApiException(ErrorCode.INVALID_REQUEST, "stateVersion (" + body.stateVersion() + ") must not be negative");
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          "stateVersion (" + body.stateVersion() + ") must not be negative");
     }
     byte[] state = JSON.writeValueAsBytes(RequestChecks.requireField(body.state(), "state"));
     return writeObject(
         body.id(),
         new ObjectRequest.Edit(
-            RequestChecks.requireField(body.expectedVersion(), "expectedVersion"), state, body.stateVersion()));
+            RequestChecks.requireField(body.expectedVersion(), "expectedVersion"),
+            state,
+            body.stateVersion()));
   }
 
   private RouteResponse cancelHandler(CancelBody body) {

@@ -19,7 +19,8 @@ public record CheckedBatch(List<Line> lines, @Nullable String error) {
       @Nullable String holder,
       long moveCount,
       boolean hasKnownType,
-      boolean needsRuntimeFile, @Nullable String originDigest) {}
+      boolean needsRuntimeFile,
+      @Nullable String originDigest) {}
 
   /** Converts each line as the import will, and discards the result. */
   public static CheckedBatch checkLines(ImportBatch batch, ReleaseManifest manifest) {
@@ -35,7 +36,8 @@ public record CheckedBatch(List<Line> lines, @Nullable String error) {
                 object.holder(),
                 object.moveCount(),
                 hasKnownType,
-                object.needsRuntimeFile(), object.computeOriginDigest()));
+                object.needsRuntimeFile(),
+                object.computeOriginDigest()));
       } catch (IllegalArgumentException error) {
         return new CheckedBatch(checked, String.valueOf(error.getMessage()));
       }

@@ -1,5 +1,7 @@
 package dev.leasehold.object.bulk;
 
+import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.protocol.shard.ShardRequest;
 import java.util.List;
 
 /** The body of a request to check or import lines. */
@@ -16,4 +18,16 @@ public record ImportBatch(List<Line> lines) {
    */
   public record Line(
       byte[] json, List<HeldItem> inventory, boolean notifiesHolder, ObjectHistory history) {}
+
+  /** Converts the lines, or throws an {@link IllegalArgumentException} that names the cause. */
+  public ShardRequest.ImportObjects buildObjects(ReleaseManifest manifest) {
+    return new ShardRequest.ImportObjects(
+        lines.stream()
+            .map(
+                line ->
+                    ObjectLineParser.parseLine(line.json())
+                        .buildObject(
+                            manifest, line.inventory(), line.notifiesHolder(), line.history()))
+            .toList());
+  }
 }

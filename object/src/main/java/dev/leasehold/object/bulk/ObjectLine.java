@@ -1,18 +1,18 @@
 package dev.leasehold.object.bulk;
 
-import dev.leasehold.protocol.release.RuntimeTypes;
-import java.util.UUID;
 import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.object.schedule.ObjectTimer;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ShardRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,10 +104,18 @@ public record ObjectLine(
             | (hasTicks && !isStopped ? ObjectFlags.TICKING : 0)
             | (log.hasOpenWork() ? ObjectFlags.OPEN_WORK : 0);
     return new ShardRequest.ImportedObject(
-        id, flags, tickNumber, log.getWakeTimeMillis(), log.encodeChanges(history.version()), computeOriginDigest());
+        id,
+        flags,
+        tickNumber,
+        log.getWakeTimeMillis(),
+        log.encodeChanges(history.version()),
+        computeOriginDigest());
   }
 
-  /** Identifies the content of a feed, service or segment, which an import must not skip; otherwise null. */
+  /**
+   * Identifies the content of a feed, service or segment, which an import must not skip; otherwise
+   * null.
+   */
   @Nullable String computeOriginDigest() {
     String type = ObjectIds.getType(id);
     if (!type.startsWith(RuntimeTypes.PREFIX) || type.equals(RuntimeTypes.GATEWAY.name())) {

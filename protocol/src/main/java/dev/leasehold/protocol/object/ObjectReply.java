@@ -28,9 +28,15 @@ public sealed interface ObjectReply {
       String message,
       @Nullable String reason,
       byte @Nullable [] details,
-      @Added boolean isRetrySafe, @Added boolean isAfterSuspension)
+      @Added boolean isRetrySafe,
+      @Added boolean isAfterSuspension)
       implements ObjectReply {
-    public Failure(ErrorCode code, String message, @Nullable String reason, byte @Nullable [] details, boolean isRetrySafe) {
+    public Failure(
+        ErrorCode code,
+        String message,
+        @Nullable String reason,
+        byte @Nullable [] details,
+        boolean isRetrySafe) {
       this(code, message, reason, details, isRetrySafe, false);
     }
 

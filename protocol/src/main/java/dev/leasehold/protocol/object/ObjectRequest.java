@@ -36,7 +36,8 @@ public sealed interface ObjectRequest {
    * @param stateVersion that of {@code state}, or 0 for that of the stored state
    */
   @Tag(2)
-  record Edit(long expectedVersion, byte[] state, @Added int stateVersion) implements ObjectRequest {
+  record Edit(long expectedVersion, byte[] state, @Added int stateVersion)
+      implements ObjectRequest {
     public Edit(long expectedVersion, byte[] state) {
       this(expectedVersion, state, 0);
     }

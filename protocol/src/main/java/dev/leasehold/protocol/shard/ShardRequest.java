@@ -1,10 +1,10 @@
 package dev.leasehold.protocol.shard;
 
-import java.util.Map;
 import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,18 +71,27 @@ public sealed interface ShardRequest {
   @Tag(6)
   record DeleteDeadLetter(String objectId, long version) implements ShardRequest {}
 
-  /** A new object whose log is {@code data}. It starts at version 1 and release 0.
+  /**
+   * A new object whose log is {@code data}. It starts at version 1 and release 0.
    *
    * @param originDigest unless null, is saved for {@link FindImportConflicts}
    */
-  record ImportedObject(String objectId, int flags, long tickNumber, long wakeTimeMillis, byte[] data, @Added @Nullable String originDigest) {
-    public ImportedObject(String objectId, int flags, long tickNumber, long wakeTimeMillis, byte[] data) {
+  record ImportedObject(
+      String objectId,
+      int flags,
+      long tickNumber,
+      long wakeTimeMillis,
+      byte[] data,
+      @Added @Nullable String originDigest) {
+    public ImportedObject(
+        String objectId, int flags, long tickNumber, long wakeTimeMillis, byte[] data) {
       this(objectId, flags, tickNumber, wakeTimeMillis, data, null);
     }
   }
 
   /**
-   * Answered with a {@link ShardResponse.Imported} of the objects that exist, but were not imported with the given {@link ImportedObject#originDigest}.
+   * Answered with a {@link ShardResponse.Imported} of the objects that exist, but were not imported
+   * with the given {@link ImportedObject#originDigest}.
    */
   @Tag(47)
   record FindImportConflicts(Map<String, String> originDigestsById) implements ShardRequest {}

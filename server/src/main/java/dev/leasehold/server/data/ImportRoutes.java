@@ -1,14 +1,11 @@
 package dev.leasehold.server.data;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import dev.leasehold.admin.data.DataRoute;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.admin.ClusterAccess;
 import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.object.bulk.CheckedBatch;
 import dev.leasehold.object.bulk.ImportBatch;
-import dev.leasehold.object.bulk.ObjectLineParser;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.release.ReleaseManifest;
@@ -17,8 +14,9 @@ import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.transport.control.ControlClient;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Converts batches of import lines and passes the objects to their shards. */
 final class ImportRoutes {
@@ -39,8 +37,10 @@ final class ImportRoutes {
     DataRoutes.addBinaryRoute(
         routes, DataRoute.CHECK_LINES, batch -> CheckedBatch.checkLines(batch, fetchManifest()));
     DataRoutes.addBinaryRoute(routes, DataRoute.FIND_OBJECTS, this::findObjects);
-DataRoutes.addBinaryRoute(routes, DataRoute.FIND_IMPORT_CONFLICTS, this::findConflicts);
+    DataRoutes.addBinaryRoute(routes, DataRoute.FIND_IMPORT_CONFLICTS, this::findConflicts);
     DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_LINES, this::importLines);
+    DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_OBJECTS, this::importObjects);
+    DataRoutes.addBinaryRoute(routes, DataRoute.READ_MANIFEST, _ -> fetchManifest());
     DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_DISABLED_METHODS, this::disableMethods);
     DataRoutes.addBinaryRoute(
         routes,
@@ -98,25 +98,28 @@ DataRoutes.addBinaryRoute(routes, DataRoute.FIND_IMPORT_CONFLICTS, this::findCon
         shards.sendByObjectId(
             List.copyOf(request.originDigestsById().entrySet()),
             Map.Entry::getKey,
-            entries -> new ShardRequest.FindImportConflicts(entries.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)))));
+            entries ->
+                new ShardRequest.FindImportConflicts(
+                    entries.stream()
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)))));
   }
 
   private ShardResponse.Imported importLines(ImportBatch batch) {
     ReleaseManifest manifest = fetchManifest();
-    List<ShardRequest.ImportedObject> objects = new ArrayList<>();
-    for (ImportBatch.Line line : batch.lines()) {
-      try {
-        objects.add(
-            ObjectLineParser.parseLine(line.json())
-                .buildObject(manifest, line.inventory(), line.notifiesHolder(), line.history()));
-      } catch (IllegalArgumentException error) {
-        throw new ApiException(
-            ErrorCode.INVALID_REQUEST, "a line is no longer valid: " + error.getMessage(), error);
-      }
+    try {
+      return importObjects(batch.buildObjects(manifest));
+    } catch (IllegalArgumentException error) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST, "a line is no longer valid: " + error.getMessage(), error);
     }
+  }
+
+  private ShardResponse.Imported importObjects(ShardRequest.ImportObjects request) {
     return mergeExistingIds(
         shards.sendByObjectId(
-            objects, ShardRequest.ImportedObject::objectId, ShardRequest.ImportObjects::new));
+            request.objects(),
+            ShardRequest.ImportedObject::objectId,
+            ShardRequest.ImportObjects::new));
   }
 
   private static ShardResponse.Imported mergeExistingIds(List<ShardResponse> responses) {

@@ -1,16 +1,16 @@
 package dev.leasehold.system;
 
-import dev.leasehold.transport.machine.Polling;
-import java.nio.file.Files;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.cluster.ClusterSize;
 import dev.leasehold.admin.cluster.LocalCluster;
+import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -126,11 +126,13 @@ final class RepairClusterTest {
     Files.writeString(
         Files.createDirectories(laterWorld.resolve("scripts")).resolve("account.js"),
         Files.readString(WORLD.resolve("scripts/account.js")));
-    Path script = Files.copy(WORLD.resolve("scripts/account.js"), laterWorld.resolve("scripts/bank.js"));
+    Path script =
+        Files.copy(WORLD.resolve("scripts/account.js"), laterWorld.resolve("scripts/bank.js"));
     client.deploy(laterWorld);
     Files.writeString(
         script,
-        Files.readString(script).replace("init:", "stateVersion: 2, migrations: { 2() {} }, init:"));
+        Files.readString(script)
+            .replace("init:", "stateVersion: 2, migrations: { 2() {} }, init:"));
     client.deploy(laterWorld);
     client.call("bank/1", "setState", Map.of("coins", 1), null);
     runCommand("rollback", "--force");
@@ -167,6 +169,25 @@ final class RepairClusterTest {
     runCommand("import", first).requireSuccess();
     runCommand("import", first).requireSuccess();
     assertThat(runCommand("import", second).requireFailure()).contains("leasehold-feed/imported");
+  }
+
+  @Test
+  void importsLineOfOver100Mebibytes() throws Exception {
+    // Each of these characters takes six bytes in JSON.
+    int length = 17 << 20;
+    Path file = directory.resolve("long.jsonl");
+    try (var output = Files.newBufferedWriter(file)) {
+      output.write("{\"id\":\"account/long\",\"state\":{\"text\":\"");
+      for (int index = 0; index < length >> 10; index++) {
+        output.write("\\u0001".repeat(1 << 10));
+      }
+      output.write("\"}}");
+    }
+
+    runCommand("import", file).requireSuccess();
+
+    assertThat(client.call("account/long", "removeText", Map.of(), null).path("result").asInt())
+        .isEqualTo(length);
   }
 
   private static CommandResult editState(String objectId, String... arguments) throws Exception {

@@ -508,7 +508,11 @@ final class HandlerRunner {
     Failure failure = result.failure();
     if (failure != null) {
       reportFailure(handler, failure);
-      sendFailure(handler.replyAddress(), handler.method(), handler.chain().callId(), failure.withAfterSuspension(result.attachment() != null));
+      sendFailure(
+          handler.replyAddress(),
+          handler.method(),
+          handler.chain().callId(),
+          failure.withAfterSuspension(result.attachment() != null));
     } else if (result.result() != null) {
       sendResult(handler.replyAddress(), result.result());
     }

@@ -80,7 +80,7 @@ final class OperatorRequests {
                   activation.objectId, activation.getLog().getVersion(), edit.expectedVersion()));
     }
     // A suspended handler would keep references into the replaced state, and change only those.
-if (activation.hasSuspendedHandlers()) {
+    if (activation.hasSuspendedHandlers()) {
       return RequestFailures.createRefusal(
           "handlers_suspended",
           activation.objectId
@@ -96,7 +96,10 @@ if (activation.hasSuspendedHandlers()) {
     return null;
   }
 
-  /** Throws {@link IllegalArgumentException} if {@code requestedVersion} is unknown, or is 0 and ambiguous. */
+  /**
+   * Throws {@link IllegalArgumentException} if {@code requestedVersion} is unknown, or is 0 and
+   * ambiguous.
+   */
   private static int selectStateVersion(Activation activation, int requestedVersion) {
     int storedVersion = activation.getScript().getStateVersion();
     TypeBinding type = activation.getType();

@@ -1,6 +1,5 @@
 package dev.leasehold.store.shard.leader;
 
-import dev.leasehold.store.shard.state.ImportOrigins;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.shard.Frame;
@@ -10,6 +9,7 @@ import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.store.shard.state.Command;
+import dev.leasehold.store.shard.state.ImportOrigins;
 import dev.leasehold.store.shard.state.ObjectKeys;
 import dev.leasehold.store.shard.state.Registration;
 import dev.leasehold.store.shard.state.ShardState;
@@ -80,7 +80,11 @@ final class RequestHandler {
               find.objectIds(),
               keys -> callback.accept(ObjectLister.findObjects(state.objects, keys)));
       case ShardRequest.FindImportConflicts find ->
-          readObjects(List.copyOf(find.originDigestsById().keySet()), keys -> callback.accept(ImportOrigins.findConflicts(state, keys, find.originDigestsById())));
+          readObjects(
+              List.copyOf(find.originDigestsById().keySet()),
+              keys ->
+                  callback.accept(
+                      ImportOrigins.findConflicts(state, keys, find.originDigestsById())));
       case ShardRequest.ListDeadLetters list ->
           readState(
               () -> new ShardResponse.DeadLetterPage(state.deadLetters.listPage(list)), callback);

@@ -16,11 +16,13 @@ public final class ImportOrigins {
   private ImportOrigins() {}
 
   /** Lists those of {@code keys} that exist and were not imported with their digest. */
-  public static ShardResponse findConflicts(ShardState state, ObjectKeys keys, Map<String, String> originDigestsById) {
+  public static ShardResponse findConflicts(
+      ShardState state, ObjectKeys keys, Map<String, String> originDigestsById) {
     List<String> conflictingIds = new ArrayList<>();
     for (int index = 0; index < keys.size; index++) {
       StoredObject object = state.objects.load(keys, index);
-      CallKey origin = new CallKey(CALLER, Objects.requireNonNull(originDigestsById.get(object.id)));
+      CallKey origin =
+          new CallKey(CALLER, Objects.requireNonNull(originDigestsById.get(object.id)));
       if (!object.isAbsent() && state.calls.canConsume(new StoredCallKey(object.id, origin))) {
         conflictingIds.add(object.id);
       }
@@ -30,7 +32,8 @@ public final class ImportOrigins {
   }
 
   static RuntimeRecord.UsedCallId createRecord(String objectId, String originDigest) {
-    return new RuntimeRecord.UsedCallId(objectId, new CallKey(CALLER, originDigest), 0, new byte[1]);
+    return new RuntimeRecord.UsedCallId(
+        objectId, new CallKey(CALLER, originDigest), 0, new byte[1]);
   }
 
   static boolean isOrigin(CallKey key) {

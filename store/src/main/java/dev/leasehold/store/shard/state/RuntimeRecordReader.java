@@ -67,7 +67,9 @@ public final class RuntimeRecordReader {
   }
 
   private void addCall(CallIdentity call, long digest, byte[] reply) {
-    if (!ImportOrigins.isOrigin(call.key())) { records.add(new RuntimeRecord.UsedCallId(call.objectId(), call.key(), digest, reply)); }
+    if (!ImportOrigins.isOrigin(call.key())) {
+      records.add(new RuntimeRecord.UsedCallId(call.objectId(), call.key(), digest, reply));
+    }
   }
 
   private void addHeader(ObjectHeader header) {
