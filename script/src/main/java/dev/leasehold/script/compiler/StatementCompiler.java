@@ -316,44 +316,50 @@ final class StatementCompiler {
   private void compileTry(TryNode node) {
     if (node.getFinallyBody() == null) {
       compileTryCatch(node);
-    } else if (isAsync) {
-      emitter.invoke(CompiledCode.class, "createFinally", Operand.CODE);
-      Operand cleanup = emitter.popToLocal();
-      AtomicBoolean hasAwait = new AtomicBoolean();
-      flow.withFinalizer(
-          () -> {
-            emitTryStart(cleanup, hasAwait, false);
-            compileTryCatch(node);
-          },
-          completion -> hasAwait.set(compileCleanup(node.getFinallyBody(), cleanup, completion)));
-    } else {
-      flow.withFinalizer(() -> compileTryCatch(node), _ -> compileBlock(node.getFinallyBody()));
+      return;
     }
+    if (isAsync) {
+      emitter.invoke(CompiledCode.class, "createFinally", Operand.CODE);
+    }
+    Operand cleanup = isAsync ? emitter.popToLocal() : Operand.NULL;
+    AtomicBoolean hasAwait = new AtomicBoolean();
+    flow.withFinalizer(
+        () -> {
+          if (isAsync) {
+            emitTryStart("beginTry", cleanup, hasAwait, !node.getCatchBlocks().isEmpty());
+          }
+          compileTryCatch(node);
+        },
+        completion ->
+            hasAwait.set(
+                compileCleanup("enterFinally", node.getFinallyBody(), cleanup, completion)));
   }
 
   /**
-   * Compiles a {@code catch} or {@code finally} block that can run in a later step than its {@code
-   * try}. Returns whether it contains an {@code await}.
+   * Compiles a {@code catch} or {@code finally} block, whose {@code entryMethod} takes {@code
+   * tryCompletion}. Returns whether it contains an {@code await}.
    */
-  private boolean compileCleanup(Block block, Operand cleanup, Operand tryCompletion) {
+  private boolean compileCleanup(
+      String entryMethod, Block block, Operand cleanup, Operand tryCompletion) {
     int earlierAwaitCount = emitter.awaitCount;
-    emitter.invoke(CompiledCode.class, "enterCleanup", Operand.CODE, cleanup, tryCompletion);
+    emitter.invoke(CompiledCode.class, entryMethod, Operand.CODE, cleanup, tryCompletion);
+    Operand entered = emitter.popToLocal();
     flow.withFinalizer(
         () -> compileBlock(block),
         completion ->
-            emitter.invoke(CompiledCode.class, "exitCleanup", Operand.CODE, cleanup, completion));
+            emitter.invoke(CompiledCode.class, "exitCleanup", Operand.CODE, entered, completion));
     return emitter.awaitCount > earlierAwaitCount;
   }
 
   private void emitTryStart(
-      Operand cleanup, AtomicBoolean hasAwaitingCleanup, boolean alwaysThrows) {
+      String method, Operand cleanup, AtomicBoolean hasAwaitingCleanup, boolean lastArgument) {
     emitter.invoke(
         CompiledCode.class,
-        "beginTry",
+        method,
         Operand.CODE,
         cleanup,
         emitter.addField(Object.class, _ -> hasAwaitingCleanup.get()),
-        emitter.addField(Object.class, _ -> alwaysThrows));
+        emitter.addField(Object.class, _ -> lastArgument));
   }
 
   /** Returns whether {@code block} ends with {@code throw} and has no other jump. */
@@ -395,9 +401,16 @@ final class StatementCompiler {
     emitter.catchExceptions(
         () -> {
           if (isAsync) {
-            emitTryStart(cleanup, hasAwaitingCatch, alwaysThrows(clause.getBody()));
+            flow.withFinalizer(
+                () -> {
+                  emitTryStart(
+                      "enterTry", cleanup, hasAwaitingCatch, alwaysThrows(clause.getBody()));
+                  compileBlock(node.getBody());
+                },
+                _ -> emitter.invoke(CompiledCode.class, "exitTry", Operand.CODE, cleanup));
+          } else {
+            compileBlock(node.getBody());
           }
-          compileBlock(node.getBody());
           code.goto_(end);
         });
     emitter.checkStopped();
@@ -417,11 +430,7 @@ final class StatementCompiler {
           if (parameter != null) {
             expressions.assignments.evaluateTarget(parameter, true).writer().accept(thrown);
           }
-          if (!isAsync) {
-            compileBlock(clause.getBody());
-          } else {
-            hasAwaitingCatch.set(compileCleanup(clause.getBody(), cleanup, Operand.NULL));
-          }
+          hasAwaitingCatch.set(compileCleanup("enterCatch", clause.getBody(), cleanup, thrown));
         });
     canSuspend.set(emitter.awaitCount > earlierAwaitCount);
     emitter.bindLabel(end);

@@ -1,18 +1,14 @@
 package dev.leasehold.script.engine;
 
-import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.StepResult;
-import dev.leasehold.script.graal.Values;
+import dev.leasehold.script.engine.CleanupReport.Outcome;
 import dev.leasehold.script.graal.WriteRecorder.Location;
 import dev.leasehold.script.graal.WriteRecorder.Write;
 import dev.leasehold.script.replay.FirstRun;
 import dev.leasehold.script.replay.FirstRun.Change;
 import dev.leasehold.script.replay.StepInput;
-import dev.leasehold.script.state.InvalidValueException;
 import dev.leasehold.script.state.Numbers;
-import dev.leasehold.script.state.ObjectNode;
-import dev.leasehold.script.state.SortedMapNode;
 import dev.leasehold.script.state.Transaction;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,35 +49,29 @@ final class CleanupFilter extends CleanupRecorder {
   /** A cleanup may poll until it gets a real response. */
   static final int MAX_SKIPPED_OPERATIONS = 1000;
 
-  private static final int MAX_FINDING_COUNT = 32;
-  private static final int MAX_FINDING_LENGTH = 1024;
-
-  /** Sums of fractions depend on the number that they were added to. */
-  private static final double INCREMENT_TOLERANCE = 1e-6;
-
-  private final Transaction transaction;
-
-  /** Null if the first run ended before its cleanups. Changes are only reported then. */
+  /** Null if no first run has reached the cleanups. Changes are only reported then. */
   private final @Nullable Allowance allowance;
-
-  private final List<String> findings = new ArrayList<>();
-  private int skippedOperationCount;
 
   /** Whether the handler's local variables differ from those of the first run. */
   private boolean hasOtherLocals = true;
 
   private CleanupFilter(Step step, Transaction transaction, @Nullable Allowance allowance) {
     super(step, transaction);
-    this.transaction = transaction;
     this.allowance = allowance;
   }
 
-  /** Returns null unless {@code step} repeats or continues the cleanups of an undone step. */
+  /**
+   * Returns null unless {@code step} repeats or continues the cleanups of an undone step, or
+   * cancels a handler that has made a call.
+   */
   static @Nullable CleanupFilter createIfNeeded(Step step, Transaction transaction) {
     Continuation.Operation operation = step.findResumingOperation();
     Allowance allowance = operation == null ? null : operation.allowance;
     FirstRun firstRun = StepInput.findFirstRun(step.input);
-    if (firstRun == null && allowance == null) {
+    // A call may take effect although its cancelled handler never sees the response.
+    boolean isUncertainCancellation =
+        step.input instanceof StepInput.Cancel && step.continuation.mayHaveSuccessfulCall();
+    if (firstRun == null && allowance == null && !isUncertainCancellation) {
       return null;
     }
     if (allowance != null) {
@@ -108,13 +98,13 @@ final class CleanupFilter extends CleanupRecorder {
     long granted = Math.clamp(difference, Math.min(0, limit), Math.max(0, limit));
     allowed.add(new Change(name.hashCode(), 0, (double) (limit - granted)));
     if (granted != difference) {
-      addFinding(name + " " + Math.abs(difference - granted));
+      step.getReport().addBalanceChange(Outcome.WITHHELD, currency, difference - granted);
     }
     return granted;
   }
 
-  /** Follows the step's jobs. A withheld operation resolves to {@code undefined} at once. */
-  void filterEffects() {
+  /** Follows the step's jobs. */
+  void compareLocals() {
     if (step.input instanceof StepInput.Rerun rerun && rerun.firstRun() != null) {
       // The result is logged, because compiled and interpreted code have different checksums.
       int firstChecksum = rerun.firstRun().localsChecksum();
@@ -122,6 +112,10 @@ final class CleanupFilter extends CleanupRecorder {
           step.hostAccess.observeNumber(_ -> step.hashWaitingLocals() == firstChecksum ? 0 : 1)
               == 1;
     }
+  }
+
+  /** Follows {@link #compareLocals}. */
+  void filterEffects() {
     while (allowance != null && !operationIndexes.isEmpty()) {
       for (var entry : operationIndexes.entrySet()) {
         filterEffect(entry.getKey(), entry.getValue(), allowance);
@@ -140,18 +134,7 @@ final class CleanupFilter extends CleanupRecorder {
             && !(effect.isExchange() && hasOtherLocals))) {
       return;
     }
-    addFinding(effect.target() + " " + effect.arguments());
-    step.hostAccess.discardEffect(effectIndex);
-    // A cancellation has already rejected the operation.
-    if (effect.beginsOperation() && step.continuation.findOperation(operationIndex) != null) {
-      if (++skippedOperationCount > MAX_SKIPPED_OPERATIONS) {
-        throw new InvalidValueException(
-            "The cleanups of a failed turn began over "
-                + MAX_SKIPPED_OPERATIONS
-                + " operations that were withheld");
-      }
-      step.skipOperation(operationIndex);
-    }
+    step.withholdEffect(effectIndex, operationIndex);
   }
 
   private void filterWrites() {
@@ -184,64 +167,44 @@ final class CleanupFilter extends CleanupRecorder {
     double limit = allowed.stream().mapToDouble(Change::increment).filter(Double::isFinite).sum();
     double granted = Math.clamp(write.increment, Math.min(0, limit), Math.max(0, limit));
     double excess = write.increment - granted;
-    boolean isExcessive = Math.abs(excess) > INCREMENT_TOLERANCE;
+    boolean isExcessive = Math.abs(excess) > Compensations.TOLERANCE;
     boolean isAllowed =
         key == null
             ? !isExcessive
                 && write.elements.stream().map(this::hashValue).allMatch(valueHashes::contains)
             : write.value instanceof Number || valueHashes.contains(valueHash);
     if (allowed.isEmpty() || !isAllowed) {
-      addWriteFinding(location, write, write.increment);
-      restoreValue(location, write.originalValue);
+      reportWrite(Outcome.WITHHELD, location, write, write.increment);
+      step.restoreValue(location, write.originalValue);
       return;
     }
     if (isExcessive
         && !valueHashes.contains(valueHash)
         && location.readValue() instanceof Number number) {
-      addWriteFinding(location, write, excess);
-      restoreValue(location, Numbers.boxNumber(number.doubleValue() - excess));
+      reportWrite(Outcome.WITHHELD, location, write, excess);
+      step.restoreValue(location, Numbers.boxNumber(number.doubleValue() - excess));
     }
     // A later step must not add the same amount again.
     allowed.add(new Change(allowed.getFirst().target(), allowed.getFirst().value(), -granted));
   }
 
-  private void restoreValue(Location location, @Nullable Object value) {
-    String key = location.key();
-    if (key == null) {
-      transaction.undoChange(location.node());
-    } else if (location.node() instanceof SortedMapNode map) {
-      map.put(transaction, key, value);
-    } else if (value == null) {
-      ((ObjectNode) location.node()).delete(transaction, key);
-    } else {
-      ((ObjectNode) location.node()).restoreEntry(transaction, key, value);
-    }
-  }
-
   /**
    * Filters the state changes. Requires that recording has stopped, and that the views are flushed.
-   * Returns the report of all differences, or null if there is none.
    */
-  @Nullable Failure finishStep() {
+  void finishStep() {
     if (allowance == null) {
       reportUncomparedChanges();
     } else {
       filterWrites();
-      allowance.isExceeded |= !findings.isEmpty();
+      allowance.isExceeded |= step.getReport().hasFinding(Outcome.WITHHELD);
       if (hasOtherLocals || allowance.isExceeded) {
         step.listNewOperations().forEach(operation -> operation.allowance = allowance);
       }
     }
-    if (findings.isEmpty()) {
-      return null;
-    }
-    return createFailure(
-        step,
-        (allowance == null
-                ? "Check whether that call required these changes, which were saved: "
-                : "Check whether that call requires these changes, which were withheld: ")
-            + String.join("; ", findings)
-            + (findings.size() == MAX_FINDING_COUNT ? "; ..." : ""));
+  }
+
+  boolean hasAllowance() {
+    return allowance != null;
   }
 
   /** Follows {@link #finishStep}, and includes the handler's earlier steps. */
@@ -250,25 +213,22 @@ final class CleanupFilter extends CleanupRecorder {
   }
 
   private void reportUncomparedChanges() {
-    state.writes.forEach((location, write) -> addWriteFinding(location, write, write.increment));
-    balanceChanges.forEach((name, sum) -> addFinding(name + " " + Math.abs(sum)));
+    state.writes.forEach(
+        (location, write) -> reportWrite(Outcome.SAVED, location, write, write.increment));
+    balanceChanges.forEach(
+        (name, sum) -> step.getReport().addFinding(Outcome.SAVED, name + " " + Math.abs(sum)));
     for (int effectIndex : operationIndexes.keySet()) {
-      EffectDescription effect = step.hostAccess.describeEffect(effectIndex);
-      if (!effect.isBalanceChange()) {
-        addFinding(effect.target() + " " + effect.arguments());
+      if (!step.hostAccess.describeEffect(effectIndex).isBalanceChange()
+          && !step.hostAccess.isDiscarded(effectIndex)) {
+        step.getReport().addEffect(Outcome.SAVED, effectIndex);
       }
     }
   }
 
-  static Failure createFailure(Step step, String consequence) {
-    return new Failure(
-        ErrorCode.SCRIPT_ERROR,
-        "A turn failed after a call had succeeded. " + consequence + step.describeLocation(),
-        StepResult.AMBIGUOUS_CLEANUP_REASON,
-        null);
-  }
-
-  /** Appends {@code other} to a result of {@link #finishStep}, or else returns {@code other}. */
+  /**
+   * Appends {@code other} to a result of {@link CleanupReport#toFailure}, or else returns {@code
+   * other}.
+   */
   static @Nullable Failure mergeReport(@Nullable Failure report, @Nullable Failure other) {
     if (report == null || !StepResult.AMBIGUOUS_CLEANUP_REASON.equals(report.reason())) {
       return other;
@@ -282,33 +242,14 @@ final class CleanupFilter extends CleanupRecorder {
             other.details());
   }
 
-  private void addWriteFinding(Location location, Write write, double increment) {
-    // Finding a path takes linear time.
-    if (findings.size() < MAX_FINDING_COUNT) {
-      String key = location.key();
-      addFinding(
-          location.node().findPath().replaceFirst("^\\.", "")
-              + (key == null ? ".length" : InvalidValueException.formatEntry(key, 0))
-              + (write.value instanceof Number
-                  ? " += " + Numbers.boxNumber(increment)
-                  : " = " + describeValue(write.value))
-              + (write.elements.isEmpty()
-                  ? ""
-                  : " "
-                      + write.elements.stream()
-                          .limit(MAX_FINDING_COUNT)
-                          .map(this::describeValue)
-                          .toList()));
-    }
-  }
-
-  private String describeValue(@Nullable Object value) {
-    return Values.describe(step.continuation.views.toScriptValue(value));
-  }
-
-  private void addFinding(String text) {
-    if (findings.size() < MAX_FINDING_COUNT) {
-      findings.add(text.substring(0, Math.min(text.length(), MAX_FINDING_LENGTH)));
+  private void reportWrite(Outcome outcome, Location location, Write write, double increment) {
+    CleanupReport report = step.getReport();
+    if (location.key() == null) {
+      report.addArrayChange(outcome, location, increment, write.elements);
+    } else if (write.value instanceof Number) {
+      report.addIncrement(outcome, location, increment);
+    } else {
+      report.addAssignment(outcome, location, write.originalValue);
     }
   }
 }

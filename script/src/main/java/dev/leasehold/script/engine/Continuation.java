@@ -46,6 +46,9 @@ final class Continuation {
 
   @Nullable SplittableRandom random;
 
+  /** Null until a step of the handler has been undone in part. */
+  @Nullable Compensations compensations;
+
   /** A call, creation, destruction or exchange that the handler began. */
   static final class Operation {
     final Object promise;
@@ -60,6 +63,9 @@ final class Continuation {
     @Nullable Object thrownValue;
 
     boolean isSleep;
+
+    /** Whether the cleanups of a failed step began it, or the code that follows them. */
+    boolean continuesCleanup;
 
     /** Not null if the step that this operation resumes needs a {@link CleanupFilter}. */
     CleanupFilter.@Nullable Allowance allowance;
@@ -77,6 +83,12 @@ final class Continuation {
 
   @Nullable Operation findOperation(int index) {
     return index >= 0 && index < operations.size() ? operations.get(index) : null;
+  }
+
+  /** Like {@link #hasSuccessfulCall}, but includes the outstanding operations. */
+  boolean mayHaveSuccessfulCall() {
+    return hasSuccessfulCall
+        || operations.stream().anyMatch(operation -> operation != null && !operation.isSleep);
   }
 
   /** Lists the script values from which all others of the handler can be reached. */

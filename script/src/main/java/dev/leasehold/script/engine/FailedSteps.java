@@ -1,18 +1,23 @@
 package dev.leasehold.script.engine;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.graal.CleanupTracker;
+import dev.leasehold.script.graal.Promises;
 import dev.leasehold.script.graal.StepTrace;
 import dev.leasehold.script.graal.TryTracker;
 import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.replay.FirstRun;
+import dev.leasehold.script.replay.RunHistory;
 import dev.leasehold.script.replay.StepInput;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,32 +67,84 @@ final class FailedSteps {
 
   /**
    * A cleanup that awaits ends the step before its error has reached the caller. The changes that
-   * led to the error are undone, unless a {@code catch} can recover and it is not a refusal.
+   * led to the error are undone, unless the handler may recover and it is not a refusal.
    */
   static void undoChangesBeforeSuspendedError(Step step) {
-    Failures failures = step.release.failures;
     for (CleanupTracker.SuspendedError error : step.release.realm.cleanups.listSuspendedErrors()) {
-      Object value = error.value();
-      if (!error.canRecover() || failures.isRefusal(value)) {
-        String text = failures.encodeThrownValue(step.release, value);
-        step.rerun =
-            createRerun(
-                step,
-                error.segmentIds(),
-                failures.toFailure(step, value, value),
-                new StepInput.ContinuedError(
-                    error.cleanupDepth(), text.length() > MAX_CAUGHT_VALUES_LENGTH ? "" : text));
-        step.undo();
+      if (isFailure(step, error.value(), error.canRecover())) {
+        unwindBranch(step, error.value(), error.segmentIds(), error.cleanupDepth());
         return;
       }
     }
     List<TryTracker.FailedTry> failedTries =
         step.release.realm.cleanups.tries.listSuspendedTries().stream()
-            .filter(failed -> !failed.canRecover() || failures.isRefusal(failed.error()))
+            .filter(failed -> isFailure(step, failed.error(), failed.canRecover()))
             .toList();
     if (!failedTries.isEmpty()) {
       step.rerun = skipTries(step, failedTries);
       step.undo();
+    }
+  }
+
+  /** {@code canRecover} concerns the cleanup that {@code error} has reached. */
+  private static boolean isFailure(Step step, Object error, boolean canRecover) {
+    return step.release.failures.isRefusal(error)
+        || !(canRecover || step.continuation.cleanups.mayRecover());
+  }
+
+  private static void unwindBranch(
+      Step step, Object error, List<Long> segmentIds, int cleanupDepth) {
+    Failures failures = step.release.failures;
+    String text = failures.encodeThrownValue(step.release, error);
+    step.rerun =
+        createRerun(
+            step,
+            segmentIds,
+            failures.toFailure(step, error, error),
+            new StepInput.ContinuedError(
+                cleanupDepth, text.length() > MAX_CAUGHT_VALUES_LENGTH ? "" : text));
+    step.undo();
+  }
+
+  /**
+   * A branch that makes changes and throws after its {@code Promise.all} or {@code Promise.race}
+   * has settled counts as an unhandled rejection that nothing can await later.
+   */
+  static void undoDiscardedBranches(Step step) {
+    List<Promises.DiscardedError> errors = step.release.promises.listDiscardedErrors();
+    if (errors.isEmpty()) {
+      return;
+    }
+    StepTrace trace = step.release.realm.cleanups.getTrace();
+    List<Long> segmentIds = trace == null ? List.of() : trace.listChangesLeadingTo(errors);
+    if (trace == null ? step.getChangeStamp() == 0 : segmentIds.isEmpty()) {
+      return;
+    }
+    Object error = errors.getFirst().value();
+    Failure failure = step.release.failures.toFailure(step, error, error);
+    if (trace == null) {
+      // Only a traced run shows whose changes they are.
+      step.rerun =
+          new StepInput.Rerun(
+              step.input,
+              failure,
+              List.of(),
+              Map.of(),
+              null,
+              Map.of(),
+              null,
+              step.getSamples().createHistory(null));
+      step.undo();
+    } else if (step.result != null
+        || step.listNewOperations().stream()
+            .anyMatch(operation -> Promises.isHandled(operation.promise))) {
+      // The changes may be those of code that has rejected the branch on purpose, and continues.
+      step.reportUnhandledFailure(failure);
+    } else if (step.hadReplied) {
+      step.failure = failure;
+      undoFailedChanges(step, errors);
+    } else {
+      unwindBranch(step, error, segmentIds, StepInput.ContinuedError.ALL_CLEANUPS);
     }
   }
 
@@ -99,7 +156,8 @@ final class FailedSteps {
     }
     long totalLength = 0;
     for (TryTracker.FailedTry failed : failedTries) {
-      String text = failures.encodeThrownValue(step.release, failed.error());
+      Object error = requireNonNullElse(failed.caughtValue(), failed.error());
+      String text = failures.encodeThrownValue(step.release, error);
       totalLength += text.length();
       if (totalLength > MAX_CAUGHT_VALUES_LENGTH
           || (failed.containsOthers() && skipped.size() >= MAX_INTERLEAVED_TRIES)) {
@@ -110,14 +168,16 @@ final class FailedSteps {
           failed.number(),
           new StepInput.SkippedTry(
               text,
-              failures.toFailure(step, failed.error(), failed.error()),
-              failed.randomPosition()));
+              failures.toFailure(step, error, error),
+              failed.randomPosition(),
+              failed.caughtValue() != null));
       if (failed.containsOthers()) {
         // Skipping it changes the numbers of later blocks.
         skipped.tailMap(failed.number(), false).clear();
         break;
       }
     }
+    RunHistory history = createHistory(step);
     return step.input instanceof StepInput.Rerun previous
         ? new StepInput.Rerun(
             previous.input(),
@@ -127,7 +187,7 @@ final class FailedSteps {
             previous.continuedError(),
             skipped,
             previous.firstRun(),
-            step.getSamples().createHistory())
+            history)
         : new StepInput.Rerun(
             step.input,
             skipped.firstEntry().getValue().failure(),
@@ -136,7 +196,7 @@ final class FailedSteps {
             null,
             skipped,
             null,
-            step.getSamples().createHistory());
+            history);
   }
 
   private static StepInput.Rerun createRerun(
@@ -158,53 +218,51 @@ final class FailedSteps {
       totalLength += text.length();
       caughtValues.put(caught.getKey(), totalLength > MAX_CAUGHT_VALUES_LENGTH ? "" : text);
     }
+    // Only a call that has succeeded can be compensated for by mistake.
+    FirstRun firstRun = StepInput.findFirstRun(step.input);
+    boolean needsFirstRun = firstRun == null && step.continuation.hasSuccessfulCall;
+    int checksum = needsFirstRun ? step.hashWaitingLocals() : 0;
+    if (needsFirstRun) {
+      step.getRecorder().recordAllCode();
+    }
+    RunHistory history = createHistory(step);
+    if (needsFirstRun) {
+      firstRun = new FirstRun(step.getTimeMillis(), checksum, step.getRecorder().listChanges());
+    }
     return new StepInput.Rerun(
-        input,
-        failure,
-        allSegmentIds,
-        caughtValues,
-        continuedError,
-        Map.of(),
-        summarizeRun(step),
-        step.getSamples().createHistory());
+        input, failure, allSegmentIds, caughtValues, continuedError, Map.of(), firstRun, history);
   }
 
-  /**
-   * Must precede the undoing of {@code step}. Returns null if no call has succeeded, which a
-   * cleanup could compensate for by mistake.
-   */
-  private static @Nullable FirstRun summarizeRun(Step step) {
-    if (StepInput.findFirstRun(step.input) != null || !step.continuation.hasSuccessfulCall) {
-      return StepInput.findFirstRun(step.input);
+  /** Must be the last use of the script values of {@code step}, and precede its undoing. */
+  private static RunHistory createHistory(Step step) {
+    ChangeTracker tracker = step.hostAccess.tracker;
+    if (tracker != null) {
+      continueCleanups(step, tracker);
+      tracker.stopTracking();
     }
-    int checksum = step.hashWaitingLocals();
-    continueCleanups(step);
-    return new FirstRun(step.getTimeMillis(), checksum, step.getRecorder().listChanges());
+    return step.getSamples().createHistory(step.summarizeChanges());
   }
 
   /**
    * Continues the waiting cleanups of a step that will be undone, and the code that follows them,
-   * with {@code undefined} as each response.
+   * with {@code undefined} as each response. Other operations belong to the failed code or to other
+   * branches, so their callbacks must not run.
    */
-  private static void continueCleanups(Step step) {
+  private static void continueCleanups(Step step, ChangeTracker tracker) {
     Continuation continuation = step.continuation;
-    CleanupRecorder recorder = step.getRecorder();
-    // The operations of the failed code are undone, so their callbacks must not run.
-    int firstIndex =
-        recorder.operationIndexes.values().stream()
-            .findFirst()
-            .orElse(continuation.operations.size());
+    ArrayDeque<Integer> indexes = new ArrayDeque<>(step.markCleanupOperations(tracker));
     long maxAllocatedBytes = step.getAllocatedBytes() + MAX_CONTINUATION_BYTES;
-    recorder.recordAllCode();
+    step.beginContinuation();
     step.hostAccess.suppressOutput();
-    for (int index = firstIndex; index < continuation.operations.size(); index++) {
-      if (index - firstIndex == CleanupFilter.MAX_SKIPPED_OPERATIONS
-          || step.getAllocatedBytes() > maxAllocatedBytes) {
-        return;
-      } else if (continuation.findOperation(index) != null) {
-        step.skipOperation(index);
-        step.release.promises.runJobs();
-      }
+    for (int count = 0;
+        !indexes.isEmpty()
+            && count < CleanupFilter.MAX_SKIPPED_OPERATIONS
+            && step.getAllocatedBytes() <= maxAllocatedBytes;
+        count++) {
+      int nextIndex = continuation.operations.size();
+      step.skipOperation(indexes.remove());
+      step.release.promises.runJobs();
+      IntStream.range(nextIndex, continuation.operations.size()).forEach(indexes::add);
     }
   }
 }

@@ -7,6 +7,7 @@ import dev.leasehold.script.ScriptHost;
 import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.replay.Observation;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,14 @@ final class HostAccess {
 
   /** Not null while it records. */
   @Nullable CleanupRecorder recorder;
+
+  @Nullable ChangeTracker tracker;
+
+  /** Applies only once {@link #tracker} is set. */
+  @Nullable CompensationFilter compensationFilter;
+
+  /** The indexes in {@link #effects} of those that are withheld; null if there is none. */
+  private @Nullable BitSet discardedEffects;
 
   HostAccess(ScriptHost host) {
     this.host = host;
@@ -137,14 +146,21 @@ final class HostAccess {
   }
 
   void changeBalance(String currency, long requestedDifference) {
-    long difference =
+    long allowed =
         recorder == null
             ? requestedDifference
             : recorder.recordBalanceChange(currency, requestedDifference);
+    if (tracker != null) {
+      tracker.recordBalanceChange(currency, allowed);
+    }
+    long difference =
+        tracker == null || compensationFilter == null || allowed == 0
+            ? allowed
+            : compensationFilter.filterBalanceChange(currency, allowed, tracker.getOrigin());
     if (difference == 0 && requestedDifference != 0) {
       return;
     }
-    addEffect(
+    appendEffect(
         1,
         0,
         currency.hashCode() + Long.hashCode(difference),
@@ -160,6 +176,13 @@ final class HostAccess {
    * what the script did.
    */
   void addEffect(int count, int byteCount, int hash, Consumer<ScriptHost> effect) {
+    appendEffect(count, byteCount, hash, effect);
+    if (tracker != null) {
+      tracker.recordEffect(effects.size() - 1);
+    }
+  }
+
+  private void appendEffect(int count, int byteCount, int hash, Consumer<ScriptHost> effect) {
     if (effectCount + count > MAX_EFFECT_COUNT) {
       throw Values.createRangeError(
           "A turn can have at most "
@@ -188,7 +211,14 @@ final class HostAccess {
   }
 
   void discardEffect(int index) {
-    effects.set(index, _ -> {});
+    if (discardedEffects == null) {
+      discardedEffects = new BitSet();
+    }
+    discardedEffects.set(index);
+  }
+
+  boolean isDiscarded(int index) {
+    return discardedEffects != null && discardedEffects.get(index);
   }
 
   /** Counts a timer whose name, method and arguments have {@code byteCount} bytes. */
@@ -220,7 +250,9 @@ final class HostAccess {
 
   void applyEffects() {
     for (int index = 0; index < effects.size(); index++) {
-      effects.get(index).accept(requireNonNull(host));
+      if (!isDiscarded(index)) {
+        effects.get(index).accept(requireNonNull(host));
+      }
     }
   }
 

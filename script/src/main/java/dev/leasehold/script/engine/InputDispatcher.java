@@ -56,7 +56,7 @@ final class InputDispatcher {
         planUnwinding(step, rerun);
         dispatchInput(step, rerun.input());
       }
-      case StepInput.Cancel(Failure cause, _) -> unwindHandler(step, cause);
+      case StepInput.Cancel(Failure cause, _, _) -> unwindHandler(step, cause);
     }
   }
 
@@ -76,7 +76,8 @@ final class InputDispatcher {
                     number,
                     new TryTracker.Skip(
                         copyError(step, skipped.value(), skipped.failure()),
-                        skipped.randomPosition())));
+                        skipped.randomPosition(),
+                        skipped.isCaught())));
     release.realm.cleanups.tries.skipTries(skips);
     Map<Integer, Object> caughtValues = new HashMap<>();
     rerun

@@ -8,22 +8,32 @@ import dev.leasehold.script.AbandonedStepError;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.Invocation;
 import dev.leasehold.script.ScriptHost;
+import dev.leasehold.script.graal.Cleanup;
+import dev.leasehold.script.graal.CleanupTracker;
 import dev.leasehold.script.graal.Execution;
 import dev.leasehold.script.graal.Promises;
 import dev.leasehold.script.graal.ScriptErrors;
 import dev.leasehold.script.graal.StateImporter;
 import dev.leasehold.script.graal.StepTrace;
 import dev.leasehold.script.graal.Values;
+import dev.leasehold.script.graal.WriteRecorder.Location;
 import dev.leasehold.script.limits.HeapUsage;
+import dev.leasehold.script.replay.ChangeSummary;
+import dev.leasehold.script.replay.ChangeSummary.Origin;
 import dev.leasehold.script.replay.FirstRun;
 import dev.leasehold.script.replay.RunHistory;
 import dev.leasehold.script.replay.StepInput;
 import dev.leasehold.script.state.InvalidValueException;
+import dev.leasehold.script.state.Node;
+import dev.leasehold.script.state.ObjectNode;
+import dev.leasehold.script.state.SortedMapNode;
 import dev.leasehold.script.state.StateTree;
 import dev.leasehold.script.state.Transaction;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +65,14 @@ final class Step implements StepTrace.Observer {
    */
   final boolean hadOpenFinally;
 
-  private final boolean hadReplied;
+  final boolean hadReplied;
+
+  /** Whether the step continues the cleanups of an earlier failed step. */
+  final boolean continuesCleanup;
+
+  /** See {@link CleanupTracker#getSequence}. */
+  final long startSequence;
+
   private final StateTree tree;
   private final Transaction transaction;
   private final int firstOperationIndex;
@@ -93,6 +110,14 @@ final class Step implements StepTrace.Observer {
 
   private @Nullable StepSamples samples;
   private @Nullable Long timeMillis;
+  private @Nullable CleanupReport report;
+  private int withheldOperationCount;
+
+  /** The arrays that the step wrote before it began to track its changes. */
+  private Set<Node> untrackedArrays = Set.of();
+
+  /** Not 0 once a step that will be undone continues with invented responses. */
+  private long continuationSequence;
 
   Step(
       LoggedInstance instance,
@@ -116,6 +141,12 @@ final class Step implements StepTrace.Observer {
     hadReplied =
         continuation.returnedValue == null
             && !(StepInput.getOriginal(input) instanceof StepInput.Start);
+    Continuation.Operation operation = findResumingOperation();
+    continuesCleanup =
+        continuation.compensations != null
+            && (input instanceof StepInput.Cancel
+                || (operation != null && operation.continuesCleanup));
+    startSequence = release.realm.cleanups.getSequence();
     if (input instanceof StepInput.Plan) {
       readOnlyScope = "an exchange's plan";
     } else if (invocation.kind() == HandlerKind.QUERY) {
@@ -139,6 +170,11 @@ final class Step implements StepTrace.Observer {
       continuation.views.beginStep(transaction, readOnlyScope);
       release.sharedData.setPatternIndexes(continuation.patternIndexes);
       release.realm.cleanups.beginStep(continuation.cleanups, createTrace(), this);
+      hostAccess.compensationFilter =
+          isExchangeCallback() ? null : CompensationFilter.createIfNeeded(this);
+      if (!isFirstStep()) {
+        beginTracking();
+      }
       recorder = CleanupFilter.createIfNeeded(this, transaction);
       runWatched();
       if (rerun != null && rerun.history().runCount() > MAX_RERUN_COUNT) {
@@ -186,6 +222,145 @@ final class Step implements StepTrace.Observer {
       continuation.views.endStep();
       release.leave();
     }
+    if (undone && !hostAccess.isReplay() && !isFirstStep() && !needsReplacement()) {
+      reportUndoneCleanups();
+    }
+  }
+
+  private boolean isFirstStep() {
+    return StepInput.getOriginal(input) instanceof StepInput.Start;
+  }
+
+  /** A cleanup of a step that is undone as a whole may have compensated for an earlier step. */
+  private void reportUndoneCleanups() {
+    ChangeTracker tracker = hostAccess.tracker;
+    if (tracker != null && (tracker.hasRunCleanup() || continuesCleanup)) {
+      report = null;
+      new CompensationFilter(this, summarizeChanges()).reportLostChanges();
+      unhandledFailure = CleanupFilter.mergeReport(getReport().toFailure(), unhandledFailure);
+    }
+  }
+
+  /** Returns the summary of the step's first run, or null if that tracked no changes. */
+  @Nullable ChangeSummary summarizeChanges() {
+    ChangeSummary summary = StepInput.findSummary(input);
+    ChangeTracker tracker = hostAccess.tracker;
+    return summary != null || tracker == null ? summary : tracker.createSummary();
+  }
+
+  /** A first step can only be undone in part from a numbered {@code try} on. */
+  @Override
+  public void onNumberedTry() {
+    beginTracking();
+  }
+
+  private void beginTracking() {
+    if (hostAccess.tracker != null || (hostAccess.compensationFilter == null && !canRerun())) {
+      return;
+    }
+    if (isFirstStep()) {
+      untrackedArrays = new HashSet<>();
+      transaction.forEachWrittenKey(
+          (node, key) -> {
+            if (key == null) {
+              untrackedArrays.add(node);
+            }
+          });
+    }
+    hostAccess.tracker = new ChangeTracker(this);
+    transaction.listener = hostAccess.tracker;
+    onRunningCleanup(release.realm.cleanups.getRunningCleanup());
+  }
+
+  @Override
+  public void onRunningCleanup(@Nullable Cleanup cleanup) {
+    if (hostAccess.tracker != null) {
+      hostAccess.tracker.setOrigin(findOrigin(cleanup));
+    }
+  }
+
+  private Origin findOrigin(@Nullable Cleanup cleanup) {
+    boolean isContinued = continuationSequence != 0;
+    Compensations earlier = continuesCleanup ? continuation.compensations : null;
+    if (cleanup != null) {
+      if (earlier != null && cleanup.followsStep(earlier.startSequence, earlier.endSequence)) {
+        return Origin.FILTERED_CLEANUP;
+      } else if (cleanup.followsStep(
+          startSequence, isContinued ? continuationSequence : Long.MAX_VALUE)) {
+        return Origin.CLEANUP;
+      } else if (!isContinued && cleanup.wasEnteredBy(startSequence)) {
+        return Origin.RESUMED_CLEANUP;
+      }
+    }
+    return isContinued ? Origin.RECOVERY : Origin.ORDINARY;
+  }
+
+  /** What the step runs from now on stands for later steps. */
+  void beginContinuation() {
+    continuationSequence = release.realm.cleanups.getSequence();
+  }
+
+  /** Marks the outstanding operations that cleanups have begun, and returns their indexes. */
+  List<Integer> markCleanupOperations(ChangeTracker tracker) {
+    List<Integer> indexes = new ArrayList<>();
+    for (ChangeTracker.Effect effect : tracker.effects) {
+      Continuation.Operation operation = continuation.findOperation(effect.operationIndex());
+      if (operation != null
+          && effect.origin().isCleanup()
+          && hostAccess.describeEffect(effect.index()).beginsOperation()) {
+        operation.continuesCleanup = true;
+        indexes.add(effect.operationIndex());
+      }
+    }
+    return indexes;
+  }
+
+  CleanupReport getReport() {
+    if (report == null) {
+      report = new CleanupReport(this, tree);
+    }
+    return report;
+  }
+
+  /** Returns whether a {@link CleanupFilter} withholds what exceeds a first run. */
+  boolean hasAllowance() {
+    return recorder instanceof CleanupFilter filter && filter.hasAllowance();
+  }
+
+  /** Discards and reports an effect. Its operation resolves to {@code undefined} at once. */
+  void withholdEffect(int effectIndex, int operationIndex) {
+    getReport().addEffect(CleanupReport.Outcome.WITHHELD, effectIndex);
+    hostAccess.discardEffect(effectIndex);
+    // A cancellation has already rejected the operation.
+    if (hostAccess.describeEffect(effectIndex).beginsOperation()
+        && continuation.findOperation(operationIndex) != null) {
+      if (++withheldOperationCount > CleanupFilter.MAX_SKIPPED_OPERATIONS) {
+        throw new InvalidValueException(
+            "The cleanups of a failed turn began over "
+                + CleanupFilter.MAX_SKIPPED_OPERATIONS
+                + " operations that were withheld");
+      }
+      skipOperation(operationIndex);
+    }
+  }
+
+  /** Returns whether {@link #restoreValue} would undo only tracked changes of {@code array}. */
+  boolean canRestoreArray(Node array) {
+    return array.isSaved() && !untrackedArrays.contains(array);
+  }
+
+  /** Sets an entry to {@code value}, or deletes it if that is null. Undoes an array as a whole. */
+  void restoreValue(Location location, @Nullable Object value) {
+    String key = location.key();
+    if (key == null) {
+      transaction.undoChange(location.node());
+    } else if (location.node() instanceof SortedMapNode map) {
+      map.put(transaction, key, value);
+    } else if (value == null) {
+      ((ObjectNode) location.node()).delete(transaction, key);
+    } else {
+      ((ObjectNode) location.node()).restoreEntry(transaction, key, value);
+    }
   }
 
   /** Returns null if no part of the step could outlast its failure. */
@@ -202,6 +377,11 @@ final class Step implements StepTrace.Observer {
   @Override
   public long getChangeStamp() {
     return continuation.views.computeChangeStamp() + hostAccess.getEffectCount();
+  }
+
+  @Override
+  public long peekChangeStamp() {
+    return continuation.views.peekChangeStamp() + hostAccess.getEffectCount();
   }
 
   @Override
@@ -279,24 +459,32 @@ final class Step implements StepTrace.Observer {
 
   /** Returns the input that must run after a replay in place of this step, or null. */
   @Nullable StepInput findReplacement() {
-    if (rerun != null) {
+    if (rerun != null || !needsReplacement()) {
       return rerun;
-    }
-    if (!aborted || !undone || !hadOpenFinally || input instanceof StepInput.Cancel) {
-      return null;
     }
     FirstRun firstRun = StepInput.findFirstRun(input);
     if (firstRun == null && continuation.hasSuccessfulCall) {
       firstRun = new FirstRun(getTimeMillis(), 0, abortedCleanupChanges);
     }
-    return new StepInput.Cancel(requireNonNull(failure), firstRun);
+    return new StepInput.Cancel(requireNonNull(failure), firstRun, summarizeChanges());
+  }
+
+  private boolean needsReplacement() {
+    return rerun != null
+        || (aborted && undone && hadOpenFinally && !(input instanceof StepInput.Cancel));
   }
 
   void commit() {
     transaction.commit();
+    if (hostAccess.compensationFilter != null && !undone) {
+      continuation.compensations = hostAccess.compensationFilter.compensations;
+    }
   }
 
   void undo() {
+    if (hostAccess.tracker != null) {
+      hostAccess.tracker.abandonTracking();
+    }
     undone = true;
     result = null;
     legs = null;
@@ -340,13 +528,14 @@ final class Step implements StepTrace.Observer {
     try {
       InputDispatcher.dispatchInput(this, input);
       release.promises.runJobs();
-      if (recorder instanceof CleanupFilter filter) {
-        filter.filterEffects();
-      }
+      filterEffects();
       Execution.checkStopped(release.realm);
       if (release.realm.cleanups.hasUnwound()) {
         completeUnwinding();
       } else {
+        if (!hostAccess.isReplay()) {
+          release.realm.cleanups.markResumedCleanups();
+        }
         if (!isExchangeCallback()) {
           takeReply();
         }
@@ -356,10 +545,41 @@ final class Step implements StepTrace.Observer {
             && canRerun()) {
           FailedSteps.undoChangesBeforeSuspendedError(this);
         }
+        checkDiscardedErrors();
       }
       reportEarlierRejections();
     } catch (RuntimeException error) {
       failWithException(error);
+    }
+  }
+
+  private void filterEffects() {
+    if (recorder instanceof CleanupFilter filter) {
+      filter.compareLocals();
+    }
+    while (true) {
+      if (recorder instanceof CleanupFilter filter) {
+        filter.filterEffects();
+      }
+      if (hostAccess.compensationFilter == null
+          || hostAccess.tracker == null
+          || !hostAccess.compensationFilter.filterEffects(hostAccess.tracker)) {
+        return;
+      }
+      release.promises.runJobs();
+    }
+  }
+
+  private void checkDiscardedErrors() {
+    if (failure == null && canRerun()) {
+      FailedSteps.undoDiscardedBranches(this);
+    } else if (wasUndoneWhenLogged
+        && !undone
+        && !release.promises.listDiscardedErrors().isEmpty()) {
+      undo();
+    }
+    if (input instanceof StepInput.Rerun previous && previous.isForDiscardedError()) {
+      reportUnhandledFailure(previous.failure());
     }
   }
 
@@ -472,7 +692,11 @@ final class Step implements StepTrace.Observer {
   }
 
   private void reportUnhandledRejection(Object reason) {
-    unhandledFailure = release.failures.toFailure(this, reason, reason);
+    reportUnhandledFailure(release.failures.toFailure(this, reason, reason));
+  }
+
+  void reportUnhandledFailure(Failure cause) {
+    unhandledFailure = cause;
     hostAccess.log("script_error", "Unhandled rejection: " + unhandledFailure.message());
   }
 
@@ -480,15 +704,11 @@ final class Step implements StepTrace.Observer {
     if (recorder != null) {
       recorder.stopRecording();
     }
-    continuation.views.flush();
-    if (recorder instanceof CleanupFilter filter) {
-      unhandledFailure = CleanupFilter.mergeReport(filter.finishStep(), unhandledFailure);
-      if (result != null && filter.hasWithheldChange()) {
-        // The result could describe a change that was not saved.
-        result = null;
-        failure = CleanupFilter.createFailure(this, "The handler's changes are incomplete");
-      }
+    if (hostAccess.tracker != null) {
+      hostAccess.tracker.stopTracking();
     }
+    continuation.views.flush();
+    filterWrites();
     // No script code runs from here on, and the size limits bound the remaining work.
     release.endWatch();
     if (!isHandlerFinished()) {
@@ -507,6 +727,26 @@ final class Step implements StepTrace.Observer {
         && handler.id >= 0
         && hostAccess.needsChecksum()) {
       hostAccess.observeChecksum(release.computeChecksum(continuation));
+    }
+  }
+
+  private void filterWrites() {
+    boolean hasWithheldChange = false;
+    if (hostAccess.compensationFilter != null && hostAccess.tracker != null) {
+      hostAccess.compensationFilter.finishStep(hostAccess.tracker);
+      hasWithheldChange = hostAccess.compensationFilter.compensations.hasReportedWithheldChange;
+    }
+    if (recorder instanceof CleanupFilter filter) {
+      filter.finishStep();
+      hasWithheldChange |= filter.hasWithheldChange();
+    }
+    if (report != null) {
+      unhandledFailure = CleanupFilter.mergeReport(report.toFailure(), unhandledFailure);
+    }
+    if (result != null && hasWithheldChange) {
+      // The result could describe a change that was not saved.
+      result = null;
+      failure = getReport().createFailure("The handler's changes are incomplete");
     }
   }
 

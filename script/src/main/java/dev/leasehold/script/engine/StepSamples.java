@@ -2,6 +2,7 @@ package dev.leasehold.script.engine;
 
 import dev.leasehold.script.ScriptHost;
 import dev.leasehold.script.graal.StepTrace;
+import dev.leasehold.script.replay.ChangeSummary;
 import dev.leasehold.script.replay.RunHistory;
 import dev.leasehold.script.replay.RunHistory.Sample;
 import dev.leasehold.script.replay.RunHistory.Source;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each run of a step the same times and random values. A rerun omits the random values of the
@@ -101,7 +103,7 @@ final class StepSamples {
   }
 
   /** Includes this run, which must have ended. */
-  RunHistory createHistory() {
-    return new RunHistory(earlierRunCount + 1, samples, randomPositions);
+  RunHistory createHistory(@Nullable ChangeSummary summary) {
+    return new RunHistory(earlierRunCount + 1, samples, randomPositions, summary);
   }
 }

@@ -31,10 +31,14 @@ public final class AsyncCall {
   /** The context of the latest {@code await}. See {@link CleanupTracker#beginJob}. */
   AsyncContext context = AsyncContext.empty();
 
+  /** The cleanup that the caller belongs to, until the call first suspends. */
+  private @Nullable Cleanup callerCleanup;
+
   AsyncCall(Promises promises, FunctionCode code, Object function) {
     this.promises = promises;
     this.code = code;
     this.function = function;
+    callerCleanup = promises.realm.cleanups.getRunningCleanup();
   }
 
   /**
@@ -44,7 +48,8 @@ public final class AsyncCall {
     // No call may follow awaitValue: after a stack overflow there, the function would both run its
     // catch block and be resumed.
     JSPromiseObject result = getPromise();
-    promises.awaitValue(value, this);
+    promises.awaitValue(value, this, callerCleanup);
+    callerCleanup = null;
     awaitIndex = index;
     locals = savedLocals;
     return result;

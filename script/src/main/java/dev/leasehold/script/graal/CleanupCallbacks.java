@@ -53,14 +53,21 @@ final class CleanupCallbacks {
     realm.wrapFunction(
         prototype,
         "then",
-        (builtIn, arguments) ->
-            FunctionCode.INTERPRETED.call(
-                builtIn,
-                arguments.thisValue(),
-                arguments.get(0),
-                track.apply(arguments.get(1), null),
-                null,
-                null));
+        (builtIn, arguments) -> {
+          Object onRejected = arguments.get(1);
+          Object promise =
+              FunctionCode.INTERPRETED.call(
+                  builtIn,
+                  arguments.thisValue(),
+                  arguments.get(0),
+                  track.apply(onRejected, null),
+                  null,
+                  null);
+          if (isScriptCallback(realm, onRejected) || Promises.collectsRejection(onRejected)) {
+            realm.cleanups.addRecoveringPromise(promise);
+          }
+          return promise;
+        });
     realm.wrapFunction(
         prototype,
         "finally",

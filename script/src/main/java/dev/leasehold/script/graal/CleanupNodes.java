@@ -7,11 +7,11 @@ import com.oracle.truffle.api.nodes.ControlFlowException;
 import com.oracle.truffle.api.nodes.NodeUtil;
 import com.oracle.truffle.js.nodes.JavaScriptNode;
 import com.oracle.truffle.js.nodes.control.AbstractAwaitNode;
-import com.oracle.truffle.js.nodes.control.AbstractBlockNode;
 import com.oracle.truffle.js.nodes.control.BreakNode;
 import com.oracle.truffle.js.nodes.control.ContinueNode;
 import com.oracle.truffle.js.nodes.control.ResumableNode;
 import com.oracle.truffle.js.nodes.control.ReturnNode;
+import com.oracle.truffle.js.nodes.control.SequenceNode;
 import com.oracle.truffle.js.nodes.control.ThrowNode;
 import com.oracle.truffle.js.nodes.control.YieldException;
 import com.oracle.truffle.js.nodes.function.BlockScopeNode;
@@ -50,7 +50,7 @@ final class CleanupNodes {
 
   private static boolean endsWithThrow(JavaScriptNode node) {
     return switch (node) {
-      case AbstractBlockNode block ->
+      case SequenceNode block ->
           endsWithThrow(block.getStatements()[block.getStatements().length - 1]);
       case BlockScopeNode scope -> endsWithThrow(scope.getBlock());
       default -> node instanceof ThrowNode;
@@ -76,11 +76,16 @@ final class CleanupNodes {
     private final boolean hasAwaitingCleanup;
     private final boolean cleanupAlwaysThrows;
 
+    /** Whether the statement has both a {@code catch} and a {@code finally}. */
+    private final boolean containsCatch;
+
     ProtectedBlock(
         JavaScriptNode body,
         boolean hasFinally,
         boolean hasAwaitingCleanup,
-        boolean cleanupAlwaysThrows) {
+        boolean cleanupAlwaysThrows,
+        boolean containsCatch) {
+      this.containsCatch = containsCatch;
       this.cleanupAlwaysThrows = cleanupAlwaysThrows;
       this.hasAwaitingCleanup = hasAwaitingCleanup;
       this.body = body;
@@ -89,9 +94,8 @@ final class CleanupNodes {
 
     @Override
     public Object execute(VirtualFrame frame) {
-      return hasAwaitingCleanup
-          ? executeBody(frame, tracker.createCleanup(hasFinally), true)
-          : body.execute(frame);
+      return executeBody(
+          frame, hasAwaitingCleanup ? tracker.createCleanup(hasFinally) : null, true);
     }
 
     @Override
@@ -106,22 +110,26 @@ final class CleanupNodes {
       }
     }
 
-    private Object executeBody(VirtualFrame frame, Cleanup cleanup, boolean isStart) {
+    private Object executeBody(VirtualFrame frame, @Nullable Cleanup cleanup, boolean isStart) {
+      boolean isSuspended = false;
       boolean entersCleanup = hasFinally;
       Throwable exception = null;
       try {
-        if (isStart && hasAwaitingCleanup) {
-          tracker.tries.beginTry(cleanup, cleanupAlwaysThrows);
+        if (isStart && !hasFinally) {
+          tracker.enterTry(cleanup, hasAwaitingCleanup, cleanupAlwaysThrows);
+        } else if (isStart && hasAwaitingCleanup && cleanup != null) {
+          tracker.tries.beginTry(cleanup, containsCatch);
         }
         return body.execute(frame);
       } catch (YieldException suspension) {
         entersCleanup = false;
+        isSuspended = true;
         throw suspension;
       } catch (AbstractTruffleException | StackOverflowError error) {
         entersCleanup = true;
         exception = error;
         Object thrown = hasFinally ? null : ScriptErrors.getThrownValue(error);
-        if (thrown == null) {
+        if (thrown == null || cleanup == null) {
           throw error;
         }
         Object caught = tracker.selectCaughtValue(cleanup, thrown);
@@ -130,6 +138,9 @@ final class CleanupNodes {
         }
         throw error;
       } finally {
+        if (!isSuspended && !hasFinally) {
+          tracker.exitTry(cleanup);
+        }
         if (entersCleanup) {
           nextCleanup = cleanup;
           nextException = exception;
@@ -143,7 +154,8 @@ final class CleanupNodes {
           cloneUninitialized(body, materializedTags),
           hasFinally,
           hasAwaitingCleanup,
-          cleanupAlwaysThrows);
+          cleanupAlwaysThrows,
+          containsCatch);
     }
   }
 
@@ -159,9 +171,15 @@ final class CleanupNodes {
 
     @Override
     public Object execute(VirtualFrame frame) {
-      Cleanup cleanup = takeNextCleanup();
+      return executeBody(frame, enterCleanup(takeNextCleanup()));
+    }
+
+    private @Nullable Cleanup enterCleanup(@Nullable Cleanup cleanup) {
+      if (cleanup == null) {
+        return tracker.enterSynchronousCleanup(isFinally, CleanupTracker.findError(nextException));
+      }
       tracker.enterCleanup(cleanup, nextException);
-      return executeBody(frame, cleanup);
+      return cleanup;
     }
 
     @Override
@@ -173,12 +191,13 @@ final class CleanupNodes {
         if (cleanup == null && isFinally) {
           cleanup = tracker.createCleanup(true);
         }
-        tracker.enterCleanup(cleanup, nextException);
+        cleanup = enterCleanup(cleanup);
       }
       try {
         return executeBody(frame, cleanup);
       } catch (YieldException suspension) {
         if (cleanup != null) {
+          tracker.setRunningCleanup(cleanup.enclosing);
           setState(frame, stateSlot, cleanup);
         }
         throw suspension;

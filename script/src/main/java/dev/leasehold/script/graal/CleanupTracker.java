@@ -2,6 +2,7 @@ package dev.leasehold.script.graal;
 
 import static java.util.Objects.requireNonNull;
 
+import com.oracle.truffle.js.runtime.JSAgent;
 import com.oracle.truffle.js.runtime.Strings;
 import com.oracle.truffle.js.runtime.Symbol;
 import com.oracle.truffle.js.runtime.objects.AsyncContext;
@@ -52,6 +53,12 @@ public final class CleanupTracker {
 
   private record ErrorEntry(Cleanup cleanup, Object error, StepTrace.Segment segment) {}
 
+  /** The keys of an {@link AsyncContext}, which a job inherits from its registration. */
+  private static final Symbol STEP_KEY = Symbol.createPrivateRegistered(Strings.constant("step"));
+
+  private static final Symbol CLEANUP_KEY =
+      Symbol.createPrivateRegistered(Strings.constant("cleanup"));
+
   public final TryTracker tries = new TryTracker();
   final CleanupNodes nodes = new CleanupNodes(this);
 
@@ -63,6 +70,20 @@ public final class CleanupTracker {
   private final List<ErrorEntry> errorEntries = new ArrayList<>();
   private long stepNumber;
   private Cleanup.@Nullable Counts counts;
+  private StepTrace.@Nullable Observer observer;
+  private long sequence;
+  private long jobNumber;
+
+  /** The innermost cleanup that the running code belongs to, in any step of its handler. */
+  private @Nullable Cleanup running;
+
+  private @Nullable Object latestCaughtValue;
+
+  /** Each {@code catch} that the step has entered and that can receive a promise's rejection. */
+  private final List<Cleanup> awaitingCatches = new ArrayList<>();
+
+  /** The cleanups that an earlier step entered, and that this traced step has continued. */
+  private final List<Cleanup> resumedCleanups = new ArrayList<>();
 
   // The following fields have their default values unless the step is traced.
   private @Nullable StepTrace trace;
@@ -70,9 +91,6 @@ public final class CleanupTracker {
   private boolean hasUnwound;
   private boolean hasRunCleanup;
   private @Nullable Object suppressedError;
-
-  /** Marks the reactions that a cleanup has registered in this step, whose jobs are part of it. */
-  private @Nullable AsyncContext cleanupContext;
 
   CleanupTracker(Realm realm) {
     this.realm = realm;
@@ -84,14 +102,20 @@ public final class CleanupTracker {
       @Nullable StepTrace stepTrace,
       StepTrace.@Nullable Observer changeStamps) {
     tries.changeStamps = changeStamps;
+    observer = changeStamps;
     stepNumber++;
+    jobNumber++;
     counts = handlerCounts;
     trace = stepTrace;
-    cleanupContext = null;
   }
 
   public void endStep() {
     counts = null;
+    observer = null;
+    running = null;
+    latestCaughtValue = null;
+    awaitingCatches.clear();
+    realm.jsRealm.getAgent().asyncContextSwap(AsyncContext.empty());
     nodes.discardNextCleanup();
     tries.endStep();
     if (trace != null) {
@@ -102,8 +126,79 @@ public final class CleanupTracker {
       suppressedError = null;
       enteredCatches.clear();
       errorEntries.clear();
-      realm.jsRealm.getAgent().asyncContextSwap(AsyncContext.empty());
+      resumedCleanups.clear();
     }
+  }
+
+  /** Returns a number that increases with each setup and each entry of a cleanup. */
+  public long getSequence() {
+    return sequence;
+  }
+
+  public @Nullable Cleanup getRunningCleanup() {
+    return running;
+  }
+
+  /** Also applies to the reactions that are registered from now on. */
+  void setRunningCleanup(@Nullable Cleanup cleanup) {
+    if (cleanup != running) {
+      running = cleanup;
+      JSAgent agent = realm.jsRealm.getAgent();
+      agent.asyncContextSwap(
+          agent
+              .getAsyncContextMapping()
+              .withMapping(CLEANUP_KEY, cleanup == null ? Values.UNDEFINED : cleanup));
+      if (observer != null) {
+        observer.onRunningCleanup(cleanup);
+      }
+    }
+  }
+
+  /** Precedes each job. {@code context} is from when the job's reaction was registered. */
+  void resumeContext(AsyncContext context) {
+    jobNumber++;
+    setRunningCleanup(
+        context.getOrDefault(CLEANUP_KEY, Values.UNDEFINED) instanceof Cleanup cleanup
+            ? cleanup
+            : null);
+    realm.jsRealm.getAgent().asyncContextSwap(context);
+    for (Cleanup cleanup = running;
+        trace != null && cleanup != null && cleanup.exitStep != stepNumber;
+        cleanup = cleanup.enclosing) {
+      if (cleanup.entryStep != stepNumber && cleanup.isSuspended()) {
+        cleanup.exitStep = stepNumber;
+        resumedCleanups.add(cleanup);
+      }
+    }
+  }
+
+  /**
+   * Follows the jobs of a live step. The rest of a cleanup that has awaited is a cleanup too,
+   * unless it was a fallback with a failure of its own.
+   */
+  public void markResumedCleanups() {
+    if (trace != null
+        && !resumedCleanups.isEmpty()
+        && resumedCleanups.stream().anyMatch(Cleanup::hasPassedOutcome)) {
+      hasRunCleanup = true;
+      trace.markResumedCleanups(
+          cleanup -> cleanup.exitStep == stepNumber && cleanup.hasPassedOutcome());
+    }
+  }
+
+  /** See {@link Cleanup.Counts#addRecoveringPromise}. */
+  void addRecoveringPromise(Object promise) {
+    if (counts != null) {
+      counts.addRecoveringPromise(promise);
+    }
+  }
+
+  /** Lists the errors that a {@code catch} has received in this step and has not thrown again. */
+  List<Object> listHandledErrors() {
+    return awaitingCatches.stream()
+        .filter(cleanup -> !cleanup.hasPassedOutcome())
+        .map(cleanup -> requireNonNull(cleanup.caughtValue))
+        .toList();
   }
 
   public void planUnwinding(Unwinding plan) {
@@ -112,7 +207,8 @@ public final class CleanupTracker {
 
   /** Runs only {@code finally} from now on, also one that the step itself has set up so far. */
   public void unwindAll(Object error) {
-    beginStep(requireNonNull(counts), new StepTrace(() -> 0), null);
+    beginStep(requireNonNull(counts), new StepTrace(() -> 0), observer);
+    tries.changeStamps = null;
     unwinding = new Unwinding(error, Set.of(), true, Map.of(), 0);
     hasUnwound = true;
   }
@@ -164,11 +260,83 @@ public final class CleanupTracker {
   /** Called when a {@code try} begins or a callback is registered. */
   public Cleanup createCleanup(boolean isFinally) {
     if (counts == null) {
-      return new Cleanup(0, stepNumber);
+      return new Cleanup(0, stepNumber, 0);
     } else if (isFinally) {
       counts.openFinallyCount++;
     }
-    return new Cleanup(isFinally ? 0 : ++counts.catchCount, stepNumber);
+    return new Cleanup(isFinally ? 0 : ++counts.catchCount, stepNumber, ++sequence);
+  }
+
+  /**
+   * Called inside the {@code try} block of a {@code catch}, before its first statement. {@code
+   * cleanup} is null if the statement cannot suspend.
+   */
+  public void enterTry(@Nullable Cleanup cleanup, boolean hasAwaitingCatch, boolean alwaysThrows) {
+    if (cleanup != null) {
+      cleanup.alwaysThrows = alwaysThrows;
+      countRecoveringBlock(cleanup, 1);
+    }
+    tries.throwPendingError();
+    if (cleanup != null && hasAwaitingCatch) {
+      tries.beginTry(cleanup, false);
+    }
+  }
+
+  /** Called when the block of {@link #enterTry} ends in any way. */
+  public void exitTry(@Nullable Cleanup cleanup) {
+    if (cleanup != null) {
+      countRecoveringBlock(cleanup, -1);
+    }
+  }
+
+  private void countRecoveringBlock(Cleanup cleanup, int difference) {
+    if (counts != null && cleanup.canRecover()) {
+      counts.recoveringBlockCount += difference;
+    }
+  }
+
+  /**
+   * Enters a block whose {@code try} cannot suspend, with the value {@code error}. Returns the
+   * argument for {@link #exitCleanup}, or null if that need not be called.
+   */
+  public @Nullable Cleanup enterSynchronousCleanup(boolean isFinally, @Nullable Object error) {
+    if (error == null || counts == null) {
+      return null;
+    }
+    Cleanup cleanup = new Cleanup(isFinally ? 0 : -1, stepNumber, ++sequence);
+    cleanup.isSynchronous = true;
+    cleanup.entryStep = stepNumber;
+    cleanup.caughtValue = isFinally ? null : error;
+    beginRunning(cleanup, true);
+    return cleanup;
+  }
+
+  private void beginRunning(Cleanup cleanup, boolean hasError) {
+    cleanup.entrySequence = ++sequence;
+    cleanup.enclosing = running;
+    cleanup.isCompensating = hasError || cleanup.setupStep != stepNumber;
+    setRunningCleanup(cleanup);
+    if (hasError
+        && cleanup.setupStep == stepNumber
+        && observer != null
+        && (trace != null || tries.hasNumberedTry())) {
+      cleanup.measuredJob = jobNumber;
+      cleanup.entryChangeStamp = observer.peekChangeStamp() - tries.passedStamp;
+    }
+  }
+
+  private void endRunning(Cleanup cleanup) {
+    setRunningCleanup(cleanup.enclosing);
+    latestCaughtValue = cleanup.caughtValue;
+    if (cleanup.measuredJob == jobNumber
+        && observer != null
+        && (cleanup.isFinally() || cleanup.findThrownValue() != null)) {
+      long difference = observer.peekChangeStamp() - tries.passedStamp - cleanup.entryChangeStamp;
+      tries.passedStamp += difference;
+      if (trace != null) {
+        trace.passedStamp += difference;
+      }
+    }
   }
 
   /** Returns the value for the parameter of a {@code catch}. */
@@ -182,15 +350,12 @@ public final class CleanupTracker {
   }
 
   /**
-   * Throws if unwinding skips {@code cleanup}, which is null if its {@code try} cannot suspend.
+   * Throws if unwinding skips {@code cleanup}.
    *
    * @param completion for a {@code finally}: the exception or rejected promise that leads to it, or
    *     any other value
    */
-  public void enterCleanup(@Nullable Cleanup cleanup, @Nullable Object completion) {
-    if (cleanup == null) {
-      return;
-    }
+  public void enterCleanup(Cleanup cleanup, @Nullable Object completion) {
     cleanup.entryStep = stepNumber;
     boolean isFromEarlierStep = cleanup.setupStep != stepNumber;
     if (unwinding != null
@@ -200,8 +365,12 @@ public final class CleanupTracker {
     }
     Object error = cleanup.isFinally() ? findError(completion) : cleanup.caughtValue;
     if (error != null && !isFromEarlierStep) {
-      tries.recordError(cleanup, error);
+      tries.recordError(cleanup, error, latestCaughtValue);
     }
+    if (!cleanup.isFinally() && cleanup.caughtValue != null && counts != null) {
+      awaitingCatches.add(cleanup);
+    }
+    beginRunning(cleanup, error != null);
     if (trace != null && isFromEarlierStep && !trace.current.isCleanup) {
       cleanup.ownsSegment = true;
       hasRunCleanup = true;
@@ -221,7 +390,8 @@ public final class CleanupTracker {
     }
   }
 
-  private static @Nullable Object findError(@Nullable Object completion) {
+  /** Returns the error in {@code completion}, as in {@link #enterCleanup}, or null. */
+  public static @Nullable Object findError(@Nullable Object completion) {
     if (completion instanceof Throwable exception) {
       return ScriptErrors.getThrownValue(exception);
     }
@@ -235,11 +405,17 @@ public final class CleanupTracker {
    * any other value.
    */
   public void exitCleanup(Cleanup cleanup, @Nullable Object completion) {
-    if (counts != null && cleanup.isFinally()) {
+    if (counts != null && cleanup.isFinally() && !cleanup.isSynchronous) {
       counts.openFinallyCount--;
     }
     cleanup.result = completion == null ? Values.UNDEFINED : completion;
-    if (trace == null || (cleanup.entryStep == stepNumber && !cleanup.ownsSegment)) {
+    if (counts != null && cleanup.isSuspended()) {
+      counts.hasAwaitedInCallback = true;
+    }
+    endRunning(cleanup);
+    if (trace == null
+        || cleanup.isSynchronous
+        || (cleanup.entryStep == stepNumber && !cleanup.ownsSegment)) {
       return;
     }
     Object thrown =
@@ -265,17 +441,23 @@ public final class CleanupTracker {
    */
   @Nullable Object beginJob(AsyncContext context) {
     requireNonNull(trace).beginJob(jobs.size());
-    beginSegment(trace.current, context == cleanupContext);
+    beginSegment(
+        trace.current,
+        context.getOrDefault(STEP_KEY, Values.UNDEFINED) instanceof Long number
+            && number == stepNumber);
     return findUnwindingError();
   }
 
   private void beginSegment(StepTrace.Segment segment, boolean isCleanup) {
     segment.isCleanup = isCleanup;
-    if (isCleanup && cleanupContext == null) {
-      cleanupContext =
-          AsyncContext.empty().withMapping(Symbol.create(Strings.constant("cleanup")), true);
-    }
-    realm.jsRealm.getAgent().asyncContextSwap(isCleanup ? cleanupContext : AsyncContext.empty());
+    segment.cleanup = running;
+    // The jobs of the reactions that a cleanup registers in this step are part of it.
+    AsyncContext context =
+        isCleanup ? AsyncContext.empty().withMapping(STEP_KEY, stepNumber) : AsyncContext.empty();
+    realm
+        .jsRealm
+        .getAgent()
+        .asyncContextSwap(running == null ? context : context.withMapping(CLEANUP_KEY, running));
     if (unwinding != null && unwinding.segmentIds.contains(segment.id)) {
       segment.isUnwinding = true;
       hasUnwound = true;

@@ -50,7 +50,7 @@ public final class LocalsChecksum {
    * Checksums of different versions are not compared. Increase it with a change to this class, to
    * the compiler's local variables or to the version of GraalJS.
    */
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
 
   /** Bounds the time of one checksum, which the turn's CPU limit does not cover. */
   private static final int MAX_VALUE_COUNT = 1_000_000;

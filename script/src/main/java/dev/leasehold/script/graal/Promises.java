@@ -9,6 +9,8 @@ import com.oracle.truffle.js.nodes.access.PropertyGetNode;
 import com.oracle.truffle.js.nodes.control.AbstractAwaitNode;
 import com.oracle.truffle.js.nodes.control.AwaitResumeNode;
 import com.oracle.truffle.js.nodes.promise.CreateResolvingFunctionNode;
+import com.oracle.truffle.js.nodes.promise.PerformPromiseAllNode;
+import com.oracle.truffle.js.nodes.promise.PerformPromiseAnyNode;
 import com.oracle.truffle.js.nodes.promise.PromiseReactionJobNode;
 import com.oracle.truffle.js.nodes.promise.PromiseResolveNode;
 import com.oracle.truffle.js.runtime.JSAgent;
@@ -31,6 +33,7 @@ import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and settles promises, runs their jobs, and tracks the rejections of the current step. */
@@ -44,7 +47,17 @@ public final class Promises {
   private static final HiddenKey ASYNC_CONTEXT = findAwaitKey("ASYNC_CONTEXT");
   private static final HiddenKey ASYNC_GENERATOR = findAwaitKey("ASYNC_GENERATOR");
 
-  private final Realm realm;
+  private static final HiddenKey RESOLVED_PROMISE =
+      findKey(CreateResolvingFunctionNode.class, "PROMISE_KEY");
+  private static final HiddenKey ALL_ELEMENT =
+      findKey(PerformPromiseAllNode.class, "RESOLVE_ELEMENT_ARGS_KEY");
+  private static final HiddenKey ANY_ELEMENT =
+      findKey(PerformPromiseAnyNode.class, "REJECT_ELEMENT_ARGS_KEY");
+
+  /** The error of a branch whose {@code Promise.all} or {@code Promise.race} had settled. */
+  public record DiscardedError(Object value, Object combinedPromise) {}
+
+  final Realm realm;
   private final Shape promiseShape;
   private final JSDynamicObject promisePrototype;
   private final PromiseReactionJobNode jobFactory;
@@ -62,6 +75,13 @@ public final class Promises {
   private final Deque<Object> jobs;
 
   private final List<JSPromiseObject> rejections = new ArrayList<>();
+  private final List<DiscardedError> discardedErrors = new ArrayList<>();
+
+  /**
+   * The promises that this step has settled with another one's outcome, and the errors that {@code
+   * Promise.allSettled} or {@code Promise.any} has collected in it.
+   */
+  private final List<Object> forwardedValues = new ArrayList<>();
 
   public Promises(Realm realm) {
     this.realm = realm;
@@ -104,13 +124,30 @@ public final class Promises {
   }
 
   private static PropertyGetNode createJobFieldReader(Realm realm, String keyName) {
-    HiddenKey key =
-        (HiddenKey) PrivateFields.findField(PromiseReactionJobNode.class, keyName).get();
+    HiddenKey key = findKey(PromiseReactionJobNode.class, keyName);
     return realm.adoptNode(PropertyGetNode.createGetHidden(key, realm.context));
   }
 
   private static HiddenKey findAwaitKey(String name) {
-    return (HiddenKey) PrivateFields.findField(AbstractAwaitNode.class, name).get();
+    return findKey(AbstractAwaitNode.class, name);
+  }
+
+  private static HiddenKey findKey(Class<?> owner, String name) {
+    return (HiddenKey) PrivateFields.findField(owner, name).get();
+  }
+
+  /**
+   * Returns whether {@code Promise.allSettled} or {@code Promise.any} has made {@code callback}.
+   */
+  static boolean collectsRejection(Object callback) {
+    return callback instanceof JSObject function
+        && (function.getShape().hasProperty(ALL_ELEMENT)
+            || function.getShape().hasProperty(ANY_ELEMENT));
+  }
+
+  /** Returns null unless {@code value} is a rejected promise. Does not mark it as handled. */
+  static @Nullable Object findRejectionReason(@Nullable Object value) {
+    return value != null && isRejected(value) ? ((JSPromiseObject) value).getPromiseResult() : null;
   }
 
   private void addRejection(Object promise) {
@@ -199,8 +236,10 @@ public final class Promises {
     return false;
   }
 
-  /** Makes {@code call} resume when {@code value} has settled. */
-  void awaitValue(Object value, AsyncCall call) {
+  /**
+   * Makes {@code call} resume when {@code value} has settled, and returns to {@code callerCleanup}.
+   */
+  void awaitValue(Object value, AsyncCall call, @Nullable Cleanup callerCleanup) {
     JSPromiseObject promise =
         (value instanceof JSPromiseObject plain && plain.getShape().equals(promiseShape))
             ? plain
@@ -208,6 +247,7 @@ public final class Promises {
                 promiseConverter.execute(realm.jsRealm.getPromiseConstructor(), value);
     promise.setIsHandled(true);
     call.context = realm.jsRealm.getAgent().getAsyncContextMapping();
+    realm.cleanups.setRunningCleanup(callerCleanup);
     if (JSPromise.isPending(promise)) {
       JobCallback callback = new JobCallback(call, AsyncContext.empty());
       promise
@@ -288,8 +328,12 @@ public final class Promises {
   public void runJobs() {
     for (Object job = jobs.pollLast(); job != null; job = jobs.pollLast()) {
       AsyncCall call = job instanceof AsyncCall direct ? direct : unwrapJob(job);
+      int discardedCount = discardedErrors.size();
+      realm.cleanups.resumeContext(call != null ? call.context : recordReaction(job));
       if (realm.cleanups.getTrace() != null && !beginTracedJob(job, call)) {
         continue;
+      } else if (discardedErrors.size() > discardedCount) {
+        realm.cleanups.recordRejection(discardedErrors.getLast());
       }
       if (call != null) {
         // As in the interpreter, a resumption does not count as a call.
@@ -300,6 +344,43 @@ public final class Promises {
         JSFunction.call(JSArguments.createZeroArg(Undefined.instance, job));
       }
     }
+    realm.cleanups.setRunningCleanup(null);
+  }
+
+  /** Notes what {@code job} forwards to another promise. Returns the context of its reaction. */
+  private AsyncContext recordReaction(Object job) {
+    if (!(reactionReader.getValue(job) instanceof PromiseReactionRecord reaction)
+        || reaction.getHandler() == null) {
+      return AsyncContext.empty();
+    }
+    if (reaction.getHandler().callback() instanceof JSObject callback) {
+      Object target = JSDynamicObject.getOrNull(callback, RESOLVED_PROMISE);
+      if (target != null && isPending(target)) {
+        forwardedValues.add(target);
+      } else if (target != null && !reaction.isFulfill()) {
+        discardedErrors.add(new DiscardedError(argumentReader.getValue(job), target));
+      } else if (!reaction.isFulfill() && collectsRejection(callback)) {
+        forwardedValues.add(argumentReader.getValue(job));
+      }
+    }
+    return reaction.getHandler().asyncContextSnapshot();
+  }
+
+  /**
+   * Lists the errors that no script code receives because an earlier step has settled their
+   * combined promise. The step's trace knows each as it knows a rejected promise.
+   */
+  public List<DiscardedError> listDiscardedErrors() {
+    if (discardedErrors.isEmpty()) {
+      return List.of();
+    }
+    Set<Object> received = References.createIdentitySet();
+    received.addAll(forwardedValues);
+    received.addAll(realm.cleanups.listHandledErrors());
+    return discardedErrors.stream()
+        .filter(
+            error -> !received.contains(error.value) && !received.contains(error.combinedPromise))
+        .toList();
   }
 
   /** Returns false if unwinding has replaced {@code job} with a rejection. */
@@ -356,5 +437,7 @@ public final class Promises {
   public void endStep() {
     jobs.clear();
     rejections.clear();
+    discardedErrors.clear();
+    forwardedValues.clear();
   }
 }

@@ -17,6 +17,7 @@ import com.oracle.truffle.js.nodes.access.WriteElementNode;
 import com.oracle.truffle.js.nodes.access.WritePropertyNode;
 import com.oracle.truffle.js.nodes.control.EmptyNode;
 import com.oracle.truffle.js.nodes.control.SuspendNode;
+import com.oracle.truffle.js.nodes.control.TryCatchNode;
 import com.oracle.truffle.js.nodes.function.BlockScopeNode;
 import com.oracle.truffle.js.nodes.function.FunctionBodyNode;
 import com.oracle.truffle.js.runtime.JSContext;
@@ -66,7 +67,8 @@ class ScriptNodeFactory extends NodeFactory {
             tryBlock,
             false,
             CleanupNodes.containsAwait(catchBlock),
-            CleanupNodes.alwaysThrows(catchBlock)),
+            CleanupNodes.alwaysThrows(catchBlock),
+            false),
         createExprBlock(new StopCheck(), realm.cleanups.nodes.new CleanupBlock(catchBlock, false)),
         writeErrorVariable,
         blockScope,
@@ -82,7 +84,13 @@ class ScriptNodeFactory extends NodeFactory {
     }
     CleanupNodes nodes = realm.cleanups.nodes;
     return super.createTryFinally(
-        nodes.new ProtectedBlock(tryBlock, true, CleanupNodes.containsAwait(finallyBlock), false),
+        nodes
+        .new ProtectedBlock(
+            tryBlock,
+            true,
+            CleanupNodes.containsAwait(finallyBlock),
+            false,
+            tryBlock instanceof TryCatchNode),
         createExprBlock(new StopCheck(), nodes.new CleanupBlock(finallyBlock, true)));
   }
 

@@ -6,6 +6,8 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,12 @@ public final class StepTrace {
     private int childCount;
     boolean isCleanup;
     boolean isUnwinding;
+
+    /** The innermost cleanup that was running at its start, or null. */
+    @Nullable Cleanup cleanup;
+
+    /** Whether all its changes are those of cleanups that an error has passed through. */
+    private boolean hasOnlyPassedChanges;
 
     /** How many cleanups of earlier steps were entered on the path from the root. */
     int cleanupDepth;
@@ -43,6 +51,17 @@ public final class StepTrace {
     /** {@code isLateCleanup} if the segment is in a cleanup that follows a change or unwinds. */
     default void onSegment(boolean isLateCleanup) {}
 
+    /** Like {@link #getChangeStamp}, but has no influence on a replay. */
+    default long peekChangeStamp() {
+      return 0;
+    }
+
+    /** Precedes a {@code try} block whose cleanup contains an {@code await}. */
+    default void onNumberedTry() {}
+
+    /** {@code cleanup} is the innermost one that the code from now on belongs to, or null. */
+    default void onRunningCleanup(@Nullable Cleanup cleanup) {}
+
     /** Identifies the next random value of the step. */
     default long getRandomPosition() {
       return 0;
@@ -54,6 +73,10 @@ public final class StepTrace {
 
   final Observer observer;
   private long changeStamp;
+
+  /** What cleanups that an error has passed through have added to the current segment's stamp. */
+  long passedStamp;
+
   Segment current = new Segment(null);
   private final ArrayDeque<Segment> queuedJobs = new ArrayDeque<>(2);
   private final List<Segment> changedSegments = new ArrayList<>(0);
@@ -98,15 +121,25 @@ public final class StepTrace {
     // The root only settles a promise.
     long stamp = current.parent == null ? changeStamp : observer.getChangeStamp();
     if (stamp != changeStamp) {
+      current.hasOnlyPassedChanges = stamp - changeStamp == passedStamp;
       changeStamp = stamp;
       changedSegments.add(current);
     }
+    passedStamp = 0;
   }
 
   /** Attributes the current segment and its ancestors to a cleanup that has awaited them. */
   void markAncestorsAsCleanup() {
     for (Segment segment = current; segment != null; segment = segment.parent) {
       segment.isCleanup = true;
+    }
+  }
+
+  /** Attributes each changed segment to a cleanup if it ran within one that {@code isSaved}. */
+  void markResumedCleanups(Predicate<Cleanup> isSaved) {
+    endSegment(0);
+    for (Segment segment : changedSegments) {
+      segment.isCleanup |= segment.cleanup != null && segment.cleanup.isWithin(isSaved);
     }
   }
 
@@ -133,26 +166,29 @@ public final class StepTrace {
         addAncestors(segmentsByRejection.get(promise), failed);
       }
     }
-    return listExclusiveChanges(failed);
+    return listExclusiveChanges(failed).map(segment -> segment.id).toList();
   }
 
-  /** Like {@link #listChangesLeadingTo}, for {@code last}. */
+  /**
+   * Like {@link #listChangesLeadingTo}, for {@code last}. A cleanup that the error has passed
+   * through is no failed code.
+   */
   List<Long> listChangesBefore(Segment last) {
     Set<Segment> failed = new HashSet<>();
     addAncestors(last, failed);
-    return listExclusiveChanges(failed);
+    return listExclusiveChanges(failed)
+        .filter(segment -> !segment.hasOnlyPassedChanges)
+        .map(segment -> segment.id)
+        .toList();
   }
 
-  private List<Long> listExclusiveChanges(Set<Segment> failed) {
+  private Stream<Segment> listExclusiveChanges(Set<Segment> failed) {
     List<Segment> changes = listOrdinaryChanges();
     Set<Segment> kept = new HashSet<>();
     changes.stream()
         .filter(segment -> !failed.contains(segment))
         .forEach(segment -> addAncestors(segment, kept));
-    return changes.stream()
-        .filter(segment -> !kept.contains(segment))
-        .map(segment -> segment.id)
-        .toList();
+    return changes.stream().filter(segment -> !kept.contains(segment));
   }
 
   /** Omits unwinding segments: a rerun has nothing more to skip there, whatever the stamp says. */

@@ -1,7 +1,5 @@
 package dev.leasehold.script.graal;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,20 +12,40 @@ import org.jspecify.annotations.Nullable;
  * instead.
  */
 public final class TryTracker {
-  /** {@code containsOthers} if another numbered block began before this one threw. */
+  /**
+   * A block that has made changes and then thrown.
+   *
+   * @param error what has reached {@code cleanup}
+   * @param caughtValue what the statement's {@code catch} had received before that, or null
+   * @param containsOthers whether another numbered block began before this one threw
+   */
   public record FailedTry(
-      int number, Object error, boolean containsOthers, Cleanup cleanup, long randomPosition) {
+      int number,
+      Object error,
+      @Nullable Object caughtValue,
+      boolean containsOthers,
+      Cleanup cleanup,
+      long randomPosition) {
     public boolean canRecover() {
       return cleanup.canRecover();
     }
   }
 
-  /** What a block does instead of running. See {@link StepTrace.Observer#skipRandomValues}. */
-  public record Skip(Object error, long randomPosition) {}
+  /**
+   * What a block does instead of running.
+   *
+   * @param randomPosition see {@link StepTrace.Observer#skipRandomValues}
+   * @param isCaught whether {@code error} goes to the statement's {@code catch} first
+   */
+  public record Skip(Object error, long randomPosition, boolean isCaught) {}
 
   private final List<FailedTry> failedTries = new ArrayList<>();
   private Map<Integer, Skip> skipsByNumber = Map.of();
   private int tryCount;
+  private @Nullable Object pendingError;
+
+  /** What cleanups that an error has passed through have added to the change stamp. */
+  long passedStamp;
 
   /** Null outside a step. */
   StepTrace.@Nullable Observer changeStamps;
@@ -36,6 +54,7 @@ public final class TryTracker {
     changeStamps = null;
     if (tryCount > 0 || !skipsByNumber.isEmpty()) {
       tryCount = 0;
+      pendingError = null;
       skipsByNumber = Map.of();
       failedTries.clear();
     }
@@ -45,31 +64,54 @@ public final class TryTracker {
     skipsByNumber = skips;
   }
 
+  boolean hasNumberedTry() {
+    return tryCount > 0;
+  }
+
   /** Called inside the block, before its first statement. */
-  public void beginTry(Cleanup cleanup, boolean alwaysThrows) {
-    cleanup.alwaysThrows = alwaysThrows;
+  public void beginTry(Cleanup cleanup, boolean followsCatch) {
+    cleanup.followsCatch = followsCatch;
     if (changeStamps != null) {
+      changeStamps.onNumberedTry();
       Skip skip = skipsByNumber.get(++tryCount);
-      if (skip != null) {
-        changeStamps.skipRandomValues(skip.randomPosition);
-        throw Values.createThrow(skip.error);
+      if (skip == null) {
+        cleanup.tryNumber = tryCount;
+        cleanup.tryChangeStamp = changeStamps.getChangeStamp() - passedStamp;
+        return;
       }
-      cleanup.tryNumber = tryCount;
-      cleanup.tryChangeStamp = changeStamps.getChangeStamp();
+      changeStamps.skipRandomValues(skip.randomPosition);
+      pendingError = skip.error;
+      if (!skip.isCaught) {
+        throwPendingError();
+      }
     }
   }
 
-  /** Requires that the block has begun in this step. */
-  void recordError(Cleanup cleanup, Object error) {
+  /** Throws if the enclosing statement is skipped. */
+  void throwPendingError() {
+    Object error = pendingError;
+    if (error != null) {
+      pendingError = null;
+      throw Values.createThrow(error);
+    }
+  }
+
+  /**
+   * Requires that the block has begun in this step. {@code latestCaughtValue} belongs to the {@code
+   * catch} that has ended last.
+   */
+  void recordError(Cleanup cleanup, Object error, @Nullable Object latestCaughtValue) {
     if (cleanup.tryNumber != 0
-        && cleanup.tryChangeStamp != requireNonNull(changeStamps).getChangeStamp()) {
+        && changeStamps != null
+        && cleanup.tryChangeStamp != changeStamps.getChangeStamp() - passedStamp) {
       failedTries.add(
           new FailedTry(
               cleanup.tryNumber,
               error,
+              cleanup.followsCatch ? latestCaughtValue : null,
               tryCount > cleanup.tryNumber,
               cleanup,
-              requireNonNull(changeStamps).getRandomPosition()));
+              changeStamps.getRandomPosition()));
     }
   }
 

@@ -33,6 +33,7 @@ public final class ViewTable {
   private int viewCount;
   private int writeCount;
   private int scannedViewCount;
+  private int peekedViewCount;
   private @Nullable Transaction transaction;
   private @Nullable String readOnlyScope;
   private AdoptedObject.@Nullable Lookup latestLookup;
@@ -49,6 +50,7 @@ public final class ViewTable {
     readOnlyScope = scope;
     writeCount = 0;
     scannedViewCount = 0;
+    peekedViewCount = 0;
     for (int index = 0; index < viewCount; index++) {
       views[index].node.viewIndex = index;
       views[index].refresh();
@@ -74,6 +76,25 @@ public final class ViewTable {
     if (isScanLimitExceeded()) {
       return ++writeCount;
     }
+    return scanChanges();
+  }
+
+  /**
+   * Like {@link #computeChangeStamp}, but with a scan limit of its own, past which it ignores added
+   * keys. Calling it therefore changes nothing that a replay must repeat.
+   */
+  public long peekChangeStamp() {
+    int savedCount = scannedViewCount;
+    scannedViewCount = peekedViewCount;
+    try {
+      return isScanLimitExceeded() ? writeCount : scanChanges();
+    } finally {
+      peekedViewCount = scannedViewCount;
+      scannedViewCount = savedCount;
+    }
+  }
+
+  private long scanChanges() {
     scannedViewCount += viewCount;
     applyPendingWrite();
     long stamp = writeCount;
@@ -95,6 +116,12 @@ public final class ViewTable {
   Map<WriteRecorder.Location, @Nullable Object> listKeyChanges() {
     applyPendingWrite();
     scannedViewCount += viewCount;
+    return peekKeyChanges();
+  }
+
+  /** Like {@link #listKeyChanges}, but does not count toward {@link #isScanLimitExceeded}. */
+  public Map<WriteRecorder.Location, @Nullable Object> peekKeyChanges() {
+    applyPendingWrite();
     Map<WriteRecorder.Location, @Nullable Object> changes = new LinkedHashMap<>();
     for (int index = 0; index < viewCount; index++) {
       if (views[index] instanceof RecordView view && view.hasKeyChanges()) {

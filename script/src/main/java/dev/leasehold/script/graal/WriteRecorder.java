@@ -49,6 +49,9 @@ public final class WriteRecorder implements WriteListener {
 
   private Map<Location, @Nullable Object> startKeyChanges = new LinkedHashMap<>();
 
+  /** The listener that the open interval has replaced. */
+  private @Nullable WriteListener nextListener;
+
   public WriteRecorder(ViewTable views, Transaction transaction) {
     this.views = views;
     this.transaction = transaction;
@@ -56,11 +59,15 @@ public final class WriteRecorder implements WriteListener {
 
   public void beginInterval() {
     startKeyChanges = views.listKeyChanges();
+    nextListener = transaction.listener;
     transaction.listener = this;
   }
 
   @Override
   public void onWrite(Node node, @Nullable String key, @Nullable Object value) {
+    if (nextListener != null) {
+      nextListener.onWrite(node, key, value);
+    }
     Location location = new Location(node, key);
     saveStartValue(location);
     if (key == null && value != null) {
@@ -70,7 +77,7 @@ public final class WriteRecorder implements WriteListener {
 
   public void endInterval() {
     Map<Location, @Nullable Object> keyChanges = views.listKeyChanges();
-    transaction.listener = null;
+    transaction.listener = nextListener;
     for (var changes : List.of(startKeyChanges, keyChanges)) {
       for (Location location : changes.keySet()) {
         if (!Objects.equals(

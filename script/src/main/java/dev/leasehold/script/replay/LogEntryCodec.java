@@ -24,6 +24,7 @@ public final class LogEntryCodec {
   private static final Codec<RunHistory> HISTORY_CODEC = Codec.of(RunHistory.class);
   private static final Codec<StepInput.SkippedTry> SKIPPED_TRY_CODEC =
       Codec.of(StepInput.SkippedTry.class);
+  private static final Codec<ChangeSummary> SUMMARY_CODEC = Codec.of(ChangeSummary.class);
   private static final HandlerKind[] HANDLER_KINDS = HandlerKind.values();
 
   private static final int CHANGE = 0;
@@ -42,10 +43,11 @@ public final class LogEntryCodec {
   private static final int PLAN = 3;
   private static final int COMMIT = 4;
   private static final int FORMAT_3_RERUN = 5;
-  private static final int CANCEL = 6;
+  private static final int FORMAT_3_CANCEL = 6;
   private static final int FORMAT_3_CONTINUED_RERUN = 7;
   private static final int RERUN = 8;
   private static final int CONTINUED_RERUN = 9;
+  private static final int CANCEL = 10;
 
   private static final int NUMERIC = 0;
   private static final int IDS = 1;
@@ -177,6 +179,10 @@ public final class LogEntryCodec {
       output.writeByte(CANCEL);
       FAILURE_CODEC.write(output, cancel.failure());
       writeFirstRun(output, cancel.firstRun());
+      output.writeBoolean(cancel.summary() != null);
+      if (cancel.summary() != null) {
+        SUMMARY_CODEC.write(output, cancel.summary());
+      }
     } else if (input instanceof StepInput.Plan plan) {
       writeHeader(output, PLAN, plan.operationIndex());
     } else {
@@ -261,7 +267,7 @@ public final class LogEntryCodec {
       skippedTries.put(
           input.readInt(),
           isFormat3
-              ? new StepInput.SkippedTry(input.readString(), FAILURE_CODEC.read(input), 0)
+              ? new StepInput.SkippedTry(input.readString(), FAILURE_CODEC.read(input), 0, false)
               : SKIPPED_TRY_CODEC.read(input));
     }
     return new StepInput.Rerun(
@@ -291,7 +297,12 @@ public final class LogEntryCodec {
       case RESOLVE -> new StepInput.Resolve(input.readInt(), input.readBytes());
       case REJECT -> new StepInput.Reject(input.readInt(), FAILURE_CODEC.read(input));
       case PLAN -> new StepInput.Plan(input.readInt());
-      case CANCEL -> new StepInput.Cancel(FAILURE_CODEC.read(input), readFirstRun(input));
+      case CANCEL ->
+          new StepInput.Cancel(
+              FAILURE_CODEC.read(input),
+              readFirstRun(input),
+              input.readBoolean() ? SUMMARY_CODEC.read(input) : null);
+      case FORMAT_3_CANCEL -> new StepInput.Cancel(FAILURE_CODEC.read(input), readFirstRun(input));
       case COMMIT -> new StepInput.Commit(input.readInt());
       default -> throw new DecodingException("Unknown step input type " + type);
     };

@@ -2,16 +2,23 @@ package dev.leasehold.script.replay;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the undone runs of a step have observed, so that its rerun takes the same path.
  *
  * @param samples in the order of their first use
  * @param randomPositions by segment ID, the position of that segment's first random value
+ * @param summary of the first run that led to an undoing; null if no {@code CompensationFilter}
+ *     applies, as in format 3
  */
-public record RunHistory(int runCount, List<Sample> samples, Map<Long, Long> randomPositions) {
+public record RunHistory(
+    int runCount,
+    List<Sample> samples,
+    Map<Long, Long> randomPositions,
+    @Nullable ChangeSummary summary) {
   /** Also stands for the history that format 3 did not log. */
-  public static final RunHistory EMPTY = new RunHistory(0, List.of(), Map.of());
+  public static final RunHistory EMPTY = new RunHistory(0, List.of(), Map.of(), null);
 
   /** A source of values that can differ between two runs with the same input and state. */
   public enum Source {

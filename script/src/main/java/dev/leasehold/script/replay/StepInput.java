@@ -16,6 +16,13 @@ public sealed interface StepInput {
     return input instanceof Cancel cancel ? cancel.firstRun() : null;
   }
 
+  static @Nullable ChangeSummary findSummary(StepInput input) {
+    if (input instanceof Rerun rerun) {
+      return rerun.history().summary();
+    }
+    return input instanceof Cancel cancel ? cancel.summary() : null;
+  }
+
   record Start() implements StepInput {}
 
   record Resolve(int operationIndex, byte[] result) implements StepInput {}
@@ -45,21 +52,30 @@ public sealed interface StepInput {
       Map<Integer, SkippedTry> skippedTries,
       @Nullable FirstRun firstRun,
       RunHistory history)
-      implements StepInput {}
+      implements StepInput {
+    /** Returns whether no script code receives {@code failure}, so that it must be reported. */
+    public boolean isForDiscardedError() {
+      return continuedError != null && continuedError.cleanupDepth() == ContinuedError.ALL_CLEANUPS;
+    }
+  }
 
   /**
    * An error that unwinds only through {@code cleanupDepth} cleanups, and then propagates as usual.
    *
    * @param value encoded like a caught value
    */
-  record ContinuedError(int cleanupDepth, String value) {}
+  record ContinuedError(int cleanupDepth, String value) {
+    /** The depth of an error that unwinds its whole branch, but does not fail the handler. */
+    public static final int ALL_CLEANUPS = Integer.MAX_VALUE;
+  }
 
   /**
    * The error that a {@code try} block throws at its start, and the failure of its original.
    *
    * @param randomPosition follows the random values that the block had used
+   * @param isCaught whether the block is that of a {@code finally}, whose {@code catch} runs first
    */
-  record SkippedTry(String value, Failure failure, long randomPosition) {}
+  record SkippedTry(String value, Failure failure, long randomPosition, boolean isCaught) {}
 
   /** Returns the input of the step's first run. */
   static StepInput getOriginal(StepInput input) {
@@ -67,8 +83,13 @@ public sealed interface StepInput {
   }
 
   /**
-   * Runs each open {@code finally}, and ends the handler with {@code failure}. {@code firstRun} is
-   * as in a {@link Rerun} if this replaces a step, and otherwise null.
+   * Runs each open {@code finally}, and ends the handler with {@code failure}. {@code firstRun} and
+   * {@code summary} are as in a {@link Rerun} if this replaces a step, and otherwise null.
    */
-  record Cancel(Failure failure, @Nullable FirstRun firstRun) implements StepInput {}
+  record Cancel(Failure failure, @Nullable FirstRun firstRun, @Nullable ChangeSummary summary)
+      implements StepInput {
+    public Cancel(Failure failure, @Nullable FirstRun firstRun) {
+      this(failure, firstRun, null);
+    }
+  }
 }

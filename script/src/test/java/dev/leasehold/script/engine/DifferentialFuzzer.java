@@ -1,19 +1,14 @@
 package dev.leasehold.script.engine;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.LoadedRelease;
 import dev.leasehold.script.ScriptEngine;
 import dev.leasehold.script.StepResult;
 import dev.leasehold.script.state.StateJsonReader;
-import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -42,7 +37,7 @@ public final class DifferentialFuzzer implements AutoCloseable {
 
   private static final String PRELUDE = TestObject.readResource("fuzz-prelude.js");
 
-  private final Process node;
+  private final NodeProcess node;
   private final Totals totals;
 
   /** The results of all threads. */
@@ -57,14 +52,7 @@ public final class DifferentialFuzzer implements AutoCloseable {
 
   DifferentialFuzzer(Totals totals) throws IOException {
     this.totals = totals;
-    node =
-        new ProcessBuilder(
-                "node",
-                "--input-type=commonjs",
-                "--eval",
-                "'use strict';" + PRELUDE + TestObject.readResource("fuzz-reference.js"))
-            .redirectError(ProcessBuilder.Redirect.INHERIT)
-            .start();
+    node = new NodeProcess(PRELUDE + TestObject.readResource("fuzz-reference.js"));
   }
 
   public static void main(String[] arguments) throws InterruptedException {
@@ -113,7 +101,7 @@ public final class DifferentialFuzzer implements AutoCloseable {
   }
 
   private static String generateProgram(int seed) {
-    ProgramGenerator generator = new ProgramGenerator(seed);
+    ProgramGenerator generator = new ProgramGenerator("fuzz-grammar.txt", seed);
     return METHODS.stream()
         .map(name -> "async %s%d(ctx) {\n%s},\n".formatted(name, seed, generator.generateBody()))
         .collect(Collectors.joining());
@@ -138,7 +126,7 @@ public final class DifferentialFuzzer implements AutoCloseable {
         mixed.host.releases.put(compiled.getRelease().number(), interpreted);
         variants.put("begun compiled and replayed in the interpreter", mixed);
         String program = programs.get(seed - firstSeed);
-        String expected = runInNode(program);
+        String expected = node.runProgram(program);
         totals.programCount.incrementAndGet();
         totals.failedMethodCount.addAndGet(
             Collections.frequency(List.of(expected.split(" ")), "failed"));
@@ -237,15 +225,8 @@ public final class DifferentialFuzzer implements AutoCloseable {
     return message.contains("Internal error") || message.contains("replayed") ? message : "failed";
   }
 
-  private String runInNode(String program) throws IOException {
-    BufferedWriter requests = node.outputWriter(UTF_8);
-    requests.write(Base64.getEncoder().encodeToString(program.getBytes(UTF_8)) + "\n");
-    requests.flush();
-    return requireNonNull(node.inputReader(UTF_8).readLine(), "Node.js has ended");
-  }
-
   @Override
   public void close() {
-    node.destroy();
+    node.close();
   }
 }

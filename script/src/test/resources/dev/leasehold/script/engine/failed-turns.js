@@ -158,7 +158,7 @@ export default defineObject({
         }
       } catch (error) {
         record(ctx, error instanceof SoldOutError);
-        refuse("no");
+        throw refuse("no");
       }
     },
     async mintUnderLock(ctx) {

@@ -45,6 +45,8 @@ async function runAttempt(method, savedState, unwindings, skippedTries) {
   /** Its ID instead, if its `try` has begun in this turn too. */
   let suspendedTryId = 0;
   let suspendedTryError;
+  /** The IDs of the `catch` blocks and callbacks that may still handle an error. */
+  const openCatchIds = new Set();
   const getUnwindingError = () => planned?.error ?? new Error("unwinding");
 
   /** @param {boolean} isCatch */
@@ -52,7 +54,9 @@ async function runAttempt(method, savedState, unwindings, skippedTries) {
     const id = ++cleanupCount;
     const setupTurn = turn;
     let entryTurn;
+    if (isCatch) openCatchIds.add(id);
     return {
+      close: () => openCatchIds.delete(id),
       begin() {
         if (skippedTries.get(turn)?.has(id)) throw skippedTries.get(turn).get(id);
       },
@@ -64,6 +68,7 @@ async function runAttempt(method, savedState, unwindings, skippedTries) {
       },
       enter() {
         entryTurn = turn;
+        openCatchIds.delete(id);
         if (planned?.endId === id) isUnwinding = false;
         if (!isCatch || setupTurn === turn) return;
         if (isUnwinding && !planned.catchIds.includes(id)) throw getUnwindingError();
@@ -100,10 +105,10 @@ async function runAttempt(method, savedState, unwindings, skippedTries) {
     let isInvalid = false;
     forEachInvalidEntry(ctx.state, () => (isInvalid = true));
     const hasThrown = result === "failed" && !hasReplied;
-    if (suspended) {
+    if (suspended && openCatchIds.size === 0) {
       unwindings.set(turn, suspended);
       return null;
-    } else if (suspendedTryId) {
+    } else if (suspendedTryId && openCatchIds.size === 0) {
       skippedTries.set(turn, new Map(skippedTries.get(turn)).set(suspendedTryId, suspendedTryError));
       return null;
     }
@@ -139,10 +144,9 @@ async function serveRequests() {
   for await (const line of require("node:readline").createInterface({ input: process.stdin })) {
     const outputs = [];
     let state = {};
-    const source = String(Buffer.from(line, "base64")).replaceAll(
-      /finally \{ (c\w+)\?\.enter/g,
-      "catch (error) { $1.recordError(error); throw error; } $&",
-    );
+    const source = String(Buffer.from(line, "base64"))
+      .replaceAll(/finally \{ (c\w+)\?\.enter/g, "catch (error) { $1.recordError(error); throw error; } $&")
+      .replaceAll(/\/\* close (c\d+) \*\//g, "finally { $1.close(); }");
     for (const method of Object.values(eval(`({ ${source} })`))) {
       const outcome = await runHandler(method, state);
       state = outcome.state;

@@ -7,6 +7,7 @@ import com.oracle.truffle.js.runtime.builtins.JSErrorObject;
 import com.oracle.truffle.js.runtime.builtins.JSFunction;
 import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
 import dev.leasehold.script.graal.Cleanup;
+import dev.leasehold.script.graal.CleanupTracker;
 import dev.leasehold.script.graal.Execution;
 import dev.leasehold.script.graal.FunctionCode;
 import dev.leasehold.script.graal.Realm;
@@ -55,18 +56,40 @@ public abstract class CompiledCode extends FunctionCode {
     return realm.cleanups.createCleanup(true);
   }
 
-  public final void beginTry(Cleanup cleanup, Object hasAwaitingCleanup, Object alwaysThrows) {
-    if ((Boolean) hasAwaitingCleanup) {
-      realm.cleanups.tries.beginTry(cleanup, (Boolean) alwaysThrows);
+  public final void beginTry(Cleanup cleanup, Object hasAwaitingFinally, Object hasCatch) {
+    if ((Boolean) hasAwaitingFinally) {
+      realm.cleanups.tries.beginTry(cleanup, (Boolean) hasCatch);
     }
+  }
+
+  public final void enterTry(
+      @Nullable Cleanup cleanup, Object hasAwaitingCatch, Object alwaysThrows) {
+    realm.cleanups.enterTry(cleanup, (Boolean) hasAwaitingCatch, (Boolean) alwaysThrows);
+  }
+
+  public final void exitTry(@Nullable Cleanup cleanup) {
+    realm.cleanups.exitTry(cleanup);
   }
 
   public final Object selectCaughtValue(@Nullable Cleanup cleanup, Object thrown) {
     return cleanup == null ? thrown : realm.cleanups.selectCaughtValue(cleanup, thrown);
   }
 
-  public final void enterCleanup(@Nullable Cleanup cleanup, Object completion) {
+  /** Returns the argument for {@link #exitCleanup}, as does {@link #enterFinally}. */
+  public final @Nullable Object enterCatch(@Nullable Cleanup cleanup, Object thrown) {
+    if (cleanup == null) {
+      return realm.cleanups.enterSynchronousCleanup(false, thrown);
+    }
+    realm.cleanups.enterCleanup(cleanup, null);
+    return cleanup;
+  }
+
+  public final @Nullable Object enterFinally(@Nullable Cleanup cleanup, Object completion) {
+    if (cleanup == null) {
+      return realm.cleanups.enterSynchronousCleanup(true, CleanupTracker.findError(completion));
+    }
     realm.cleanups.enterCleanup(cleanup, completion);
+    return cleanup;
   }
 
   public final void exitCleanup(@Nullable Cleanup cleanup, Object completion) {

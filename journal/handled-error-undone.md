@@ -1,0 +1,16 @@
+# An error that the handler caught still undid changes
+
+Found by a model testing scripts.
+
+**Symptom.** A helper took 50 coins from a chest, threw a `TypeError`, and awaited in its `finally`. The method caught the error and succeeded, and the coins were gone.
+
+**Cause.** Only the cleanup that the error had reached was asked whether it can recover, and a `finally` never can.
+
+**Fix.** A handler counts its open `catch` blocks that can recover, and keeps the promises of its rejection callbacks, `Promise.allSettled` and `Promise.any`. While one
+is open, only a refusal is undone. The count is per handler, because a promise can be awaited anywhere. If a `catch` is set up only later and the handler returns a result, a dead
+letter reports the undoing.
+
+**Cost.** A `catch` in an unrelated branch also prevents the undoing; the changes then stay, as in Node.js. `FailedTurnTest`'s `catchAfterAwaitingFinally` relied on the old
+behavior with a `catch` that ends with `refuse()`, which the manual counts as able to recover. It now ends with `throw`, and has the same assertions.
+
+**Tests.** `RefundTest`: `catchAroundFinally`, `catchCallbackAfterFinally`, `settleAfterFinally`, `catchAroundFinallyOfSameTurn` and `endCatchBeforeFinally`.

@@ -1,0 +1,155 @@
+package dev.leasehold.script.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.script.HandlerKind;
+import dev.leasehold.script.LoadedRelease;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A payment and its refund are saved or undone together, or a dead letter reports it. */
+@ParameterizedClass
+@CsvSource({"true, NEVER", "false, FROM_DELTAS"})
+class RefundTest {
+  private static final String SOURCE = TestObject.readResource("refunds.js");
+  private static final LoadedRelease COMPILED =
+      TestObject.compile(new GraalEngine(null, true), SOURCE);
+  private static final LoadedRelease INTERPRETED =
+      TestObject.compile(new GraalEngine(null, false), SOURCE);
+  private static final List<String> ACCOUNTS =
+      List.of("balance", "property", "addedKey", "assignment");
+
+  private final LoadedRelease release;
+  private final ReloadMode mode;
+
+  RefundTest(boolean isCompiled, ReloadMode mode) {
+    release = isCompiled ? COMPILED : INTERPRETED;
+    this.mode = mode;
+  }
+
+  private static String formatArguments(String name, String account) {
+    return "{'name':'%s','account':'%s'}".formatted(name, account);
+  }
+
+  private TestObject runCase(String name, String account) {
+    TestObject object = new TestObject(release, mode);
+    Failure failure =
+        object.run(HandlerKind.METHOD, "runCase", formatArguments(name, account)).failure();
+    assertThat(String.valueOf(failure)).doesNotContain("replayed", "Internal error");
+    assertThat(object.instance.listHandlers()).isEmpty();
+    return object;
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "payInSameTurn, 100",
+    "refundInNextTurn, 100",
+    "refundBeforeAwaitingFinally, 100",
+    "payAfterSleep, 100",
+    "payTwiceAndRefundBoth, 100",
+    "refundOnlyIfPaid, 100",
+    "refundInCatchOfSameStatement, 100",
+    "refundInInnerCatch, 100",
+    "refundUnderLock, 100",
+    "payAndRefundInUndoneTurn, 100",
+    "refundInCatchCallback, 100",
+    "refundInFinallyCallback, 100",
+    "refundInParallel, 100",
+    "catchAroundFinally, 150",
+    "catchCallbackAfterFinally, 150",
+    "settleAfterFinally, 150",
+    "catchAroundFinallyOfSameTurn, 150",
+    "endCatchBeforeFinally, 100",
+    "timeOutAfterLosingRace, 101",
+    "settleBranchesAfterFailure, 200"
+  })
+  void savesExpectedTotalWithoutDeadLetter(String name, String expectedTotal) {
+    for (String account : ACCOUNTS) {
+      TestObject object = runCase(name, account);
+      assertThat(object.call("getTotal")).as(account).isEqualTo(expectedTotal);
+      assertThat(object.unhandledFailures).as(account).isEmpty();
+    }
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({"payAfterCall", "restoreInParallelTries", "payBeforeInvalidState"})
+  void withholdsRefundOfUndonePayment(String name) {
+    for (String account : ACCOUNTS) {
+      assertThat(runCase(name, account).call("getTotal")).as(account).isEqualTo("100");
+    }
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "refundAfterResponse, 100, withheld",
+    "refundByMessage, 100, withheld: send",
+    "refundByOrderId, 100, saved: send",
+    "refundAfterRecovery, 130, saved",
+    "refundUnderLockAfterChange, 70, undone",
+    "refundInUndoneTurn, 70, undone",
+    "refundBeforeOtherError, 70, undone",
+    "refundUnderUndoneFlag, 70, undone",
+    "refundUnderStateFlag, 70, withheld",
+    "refundUnderFlagOfSameTurn, 70, withheld"
+  })
+  void reportsUncertainRefund(String name, String expectedTotal, String expectedReport) {
+    for (String account : ACCOUNTS) {
+      TestObject object = runCase(name, account);
+      assertThat(object.call("getTotal")).as(account).isEqualTo(expectedTotal);
+      assertThat(object.host.effects).noneMatch(effect -> effect.contains("amount"));
+      assertThat(object.listAmbiguousCleanups())
+          .as(account)
+          .last()
+          .asString()
+          .contains("which were " + expectedReport);
+    }
+  }
+
+  /** Only the final value of a key that the failed turn has added is known. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({"balance, 100", "property, 100", "assignment, 100", "addedKey, 130"})
+  void reportsRefundOfPaymentThatPrizeOutweighs(String account, String expectedTotal) {
+    TestObject object = runCase("payAndWinPrize", account);
+    assertThat(object.call("getTotal")).isEqualTo(expectedTotal);
+    assertThat(object.listAmbiguousCleanups()).singleElement().asString().contains(" 30");
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "failAllBranches, 100, 2",
+    "failAllBranchesUnderLock, 100, 2",
+    "failAfterLosingRace, 101, 1"
+  })
+  void undoesBranchWhoseErrorNoCodeReceives(String name, String expectedTotal, int expectedCount) {
+    TestObject object = runCase(name, "balance");
+    assertThat(object.call("getTotal")).isEqualTo(expectedTotal);
+    assertThat(object.unhandledFailures)
+        .hasSize(expectedCount)
+        .allMatch(failure -> "no".equals(failure.reason()));
+  }
+
+  @Test
+  void reportsRefundOfCancelledHandler() {
+    TestObject object = new TestObject(release, mode);
+    long handlerId =
+        object
+            .start(HandlerKind.METHOD, "runCase", formatArguments("refundUnlessDone", "balance"))
+            .handlerId();
+    object.saveStep(
+        object.instance.unwindHandler(
+            handlerId, Failure.createScriptError("cancelled"), object.host));
+    assertThat(object.listAmbiguousCleanups()).singleElement().asString().contains("mint gold 30");
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({"resetLevel, 0", "leaveQueue, 1"})
+  void leavesSameStateAsNodeJs(String method, int expectedLevel) {
+    TestObject object = new TestObject(release, mode);
+    object.callExpectingFailure(method);
+    assertThat(object.getState()).endsWith("'level':" + expectedLevel + ",'queue':['other']}");
+  }
+}

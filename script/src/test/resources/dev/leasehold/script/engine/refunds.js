@@ -1,0 +1,355 @@
+import { defineObject, refuse } from "leasehold";
+
+const wait = (ctx) => ctx.call("echo/1", "echo");
+const sleep = (ctx) => ctx.sleep(1);
+const failLater = (ctx) => wait(ctx).then(() => refuse("no"));
+
+/** The ways to change an amount of gold. */
+const ACCOUNTS = {
+  balance: (ctx, amount) => ctx.balances[amount < 0 ? "burn" : "mint"]("gold", Math.abs(amount)),
+  property: (ctx, amount) => (ctx.state.purse.gold += amount),
+  addedKey: (ctx, amount) => (ctx.state.credit = (ctx.state.credit ?? 0) + amount),
+  assignment: (ctx, amount) => (ctx.state = { ...ctx.state, purse: { gold: ctx.state.purse.gold + amount } }),
+};
+
+/** Runs `action`, and `cleanUp` if that fails. */
+async function runWithCatch(action, cleanUp) {
+  try {
+    await action();
+  } catch (error) {
+    await cleanUp();
+    throw error;
+  }
+}
+async function runWithLock(ctx, action) {
+  await wait(ctx);
+  try {
+    return await action();
+  } finally {
+    await wait(ctx);
+  }
+}
+function refuseAndRefund(add) {
+  try {
+    refuse("no");
+  } catch (error) {
+    add(30);
+    throw error;
+  }
+}
+async function payAndRefuse(response, add) {
+  await response;
+  add(-30);
+  refuse("no");
+}
+async function lootAndThrow(ctx, add) {
+  try {
+    await wait(ctx);
+    add(50);
+    throw new TypeError("no quest");
+  } finally {
+    await wait(ctx);
+  }
+}
+async function claimAndRefuse(ctx, add) {
+  await wait(ctx);
+  add(100);
+  refuse("no");
+}
+
+const CASES = {
+  async payInSameTurn(ctx, add) {
+    try {
+      add(-30);
+      refuse("no");
+    } catch (error) {
+      add(30);
+      await wait(ctx);
+      throw error;
+    }
+  },
+  async refundInNextTurn(ctx, add) {
+    try {
+      add(-30);
+      refuse("no");
+    } finally {
+      await wait(ctx);
+      add(30);
+    }
+  },
+  async refundBeforeAwaitingFinally(ctx, add) {
+    try {
+      add(-30);
+      refuse("no");
+    } catch (error) {
+      add(30);
+      throw error;
+    } finally {
+      await wait(ctx);
+    }
+  },
+  async restoreInParallelTries(ctx, add) {
+    const runBranch = async (shouldFail) => {
+      try {
+        add(-1);
+        if (shouldFail) refuse("no");
+        await wait(ctx);
+      } finally {
+        add(1);
+        await sleep(ctx);
+      }
+    };
+    await Promise.allSettled([true, false].map(runBranch));
+  },
+  payAfterCall: (ctx, add) =>
+    runWithCatch(
+      () => payAndRefuse(wait(ctx), add),
+      () => add(30),
+    ),
+  payAfterSleep: (ctx, add) =>
+    runWithCatch(
+      () => payAndRefuse(sleep(ctx), add),
+      () => add(30),
+    ),
+  payTwiceAndRefundBoth(ctx, add) {
+    add(-30);
+    return runWithCatch(
+      () => payAndRefuse(sleep(ctx), add),
+      () => add(60),
+    );
+  },
+  async refundOnlyIfPaid(ctx, add) {
+    let isPaid = false;
+    add(-30);
+    try {
+      await sleep(ctx);
+      add(-30);
+      isPaid = true;
+      refuse("no");
+    } finally {
+      if (isPaid) add(30);
+      add(30);
+    }
+  },
+  payAndWinPrize: (ctx, add) =>
+    runWithCatch(
+      () =>
+        payAndRefuse(
+          sleep(ctx).then(() => add(50)),
+          add,
+        ),
+      () => add(30),
+    ),
+  refundAfterResponse: (ctx, add) =>
+    runWithCatch(
+      () => payAndRefuse(sleep(ctx), add),
+      async () => (await wait(ctx)) && add(30),
+    ),
+  refundByMessage: (ctx, add) =>
+    runWithCatch(
+      () => payAndRefuse(wait(ctx), add),
+      () => ctx.send("bank/1", "refund", { amount: 30 }),
+    ),
+  refundByOrderId: (ctx, add) =>
+    runWithCatch(
+      () => payAndRefuse(wait(ctx), add),
+      () => ctx.send("bank/1", "refund", { order: "a" }),
+    ),
+  async refundAfterRecovery(ctx, add) {
+    await payAndRefuse(sleep(ctx), add).catch(() => sleep(ctx));
+    add(30);
+  },
+  async payBeforeInvalidState(ctx, add) {
+    try {
+      await sleep(ctx);
+      add(-30);
+      ctx.state.invalid = NaN;
+    } finally {
+      add(30);
+    }
+  },
+
+  async refundInCatchOfSameStatement(ctx, add) {
+    add(-30);
+    await wait(ctx);
+    try {
+      ctx.state.isDone = true;
+      refuse("no");
+    } catch (error) {
+      add(30);
+      throw error;
+    } finally {
+      await wait(ctx);
+    }
+  },
+  async refundInInnerCatch(ctx, add) {
+    add(-30);
+    try {
+      await wait(ctx);
+      refuseAndRefund(add);
+    } finally {
+      await wait(ctx);
+    }
+  },
+  refundUnderLock(ctx, add) {
+    add(-30);
+    return runWithLock(ctx, async () => refuseAndRefund(add));
+  },
+  refundUnderLockAfterChange(ctx, add) {
+    add(-30);
+    return runWithLock(ctx, async () => refuseAndRefund(add, (ctx.state.isDone = true)));
+  },
+  async refundInUndoneTurn(ctx, add) {
+    add(-30);
+    await wait(ctx);
+    refuseAndRefund(add);
+  },
+  async payAndRefundInUndoneTurn(ctx, add) {
+    await wait(ctx);
+    add(-30);
+    refuseAndRefund(add);
+  },
+  refundBeforeOtherError(ctx, add) {
+    add(-30);
+    return runWithCatch(
+      () => failLater(ctx),
+      () => wait(ctx).then(() => refuse("other", void add(30))),
+    );
+  },
+  async refundUnderUndoneFlag(ctx, add) {
+    add(-30);
+    try {
+      await wait(ctx);
+      ctx.state.isSoldOut = true;
+      refuse("no");
+    } finally {
+      if (ctx.state.isSoldOut) add(30);
+    }
+  },
+  refundInCatchCallback(ctx, add) {
+    add(-30);
+    return failLater(ctx).catch(async (error) => {
+      await wait(ctx);
+      add(30);
+      throw error;
+    });
+  },
+  refundInFinallyCallback(ctx, add) {
+    add(-30);
+    return failLater(ctx).finally(() => wait(ctx).then(() => add(30)));
+  },
+  refundInParallel(ctx, add) {
+    add(-30);
+    return runWithCatch(
+      () => failLater(ctx),
+      async () => {
+        await wait(ctx);
+        await Promise.all([10, 20].map(async (amount) => add(await amount)));
+      },
+    );
+  },
+
+  async catchAroundFinally(ctx, add) {
+    try {
+      await lootAndThrow(ctx, add);
+    } catch {
+      return;
+    }
+  },
+  catchCallbackAfterFinally: (ctx, add) => lootAndThrow(ctx, add).catch(() => {}),
+  settleAfterFinally: async (ctx, add) => void (await Promise.allSettled([lootAndThrow(ctx, add)])),
+  catchAroundFinallyOfSameTurn: (ctx, add) => runWithLock(ctx, () => add(50).quest.progress).catch(() => {}),
+  async endCatchBeforeFinally(ctx, add) {
+    await wait(ctx).catch(() => {});
+    for (;;) {
+      try {
+        await wait(ctx);
+        break;
+      } catch {
+        return;
+      }
+    }
+    await lootAndThrow(ctx, add);
+  },
+
+  failAllBranches: (ctx, add) => Promise.all([1, 2, 3].map(() => claimAndRefuse(ctx, add))),
+  failAllBranchesUnderLock: (ctx, add) => runWithLock(ctx, () => CASES.failAllBranches(ctx, add)),
+  async failAfterLosingRace(ctx, add) {
+    await Promise.race([sleep(ctx), claimAndRefuse(ctx, add)]);
+    await wait(ctx);
+    add(1);
+  },
+  async timeOutAfterLosingRace(ctx, add) {
+    await Promise.race([wait(ctx), failLater(ctx)]);
+    await new Promise((resolve, reject) => {
+      wait(ctx).then(resolve);
+      sleep(ctx).then(() => reject(add(1)));
+    });
+  },
+  async settleBranchesAfterFailure(ctx, add) {
+    const branches = [failLater(ctx), claimAndRefuse(ctx, add)];
+    await Promise.all(branches).catch(() => Promise.allSettled(branches));
+  },
+
+  async refundUnlessDone(ctx, add) {
+    let isDone = false;
+    add(-30);
+    try {
+      await wait(ctx);
+      isDone = true;
+    } finally {
+      if (!isDone) add(30);
+    }
+  },
+  async refundUnderStateFlag(ctx, add) {
+    add(-30);
+    try {
+      await wait(ctx);
+      ctx.state.isDone = true;
+      refuse("no");
+    } finally {
+      await wait(ctx);
+      if (!ctx.state.isDone) add(30);
+    }
+  },
+  async refundUnderFlagOfSameTurn(ctx, add) {
+    add(-30);
+    await wait(ctx);
+    try {
+      ctx.state.isDone = true;
+      refuse("no");
+    } finally {
+      if (!ctx.state.isDone) add(30);
+      await wait(ctx);
+    }
+  },
+};
+
+export default defineObject({
+  init(ctx) {
+    ctx.balances.mint("gold", 100);
+    return { purse: { gold: 0 }, level: 1, queue: ["other"] };
+  },
+  methods: {
+    runCase: (ctx, { name, account }) => CASES[name](ctx, (amount) => void ACCOUNTS[account](ctx, amount)),
+    getTotal: (ctx) => ctx.balances.get("gold") + ctx.state.purse.gold + (ctx.state.credit ?? 0),
+    async resetLevel(ctx) {
+      try {
+        await sleep(ctx);
+        ctx.state.level = 2;
+        refuse("no");
+      } finally {
+        ctx.state.level = 0;
+      }
+    },
+    async leaveQueue(ctx) {
+      try {
+        ctx.state.queue.push("own");
+        refuse("no");
+      } finally {
+        ctx.state.queue.pop();
+        await wait(ctx);
+      }
+    },
+  },
+});
