@@ -176,6 +176,26 @@ class StoreNodeTest {
   }
 
   @Test
+  void removesNodeWhileAnotherVoterIsDown() throws Exception {
+    startCluster(1, "a", "b", "c");
+    cluster.assignAddress("d");
+    cluster.assignAddress("e");
+    cluster.startNodes("d", "e");
+    cluster.waitUntilReady();
+    cluster.waitUntil(() -> listReplicaNodes().size() == 3);
+    List<String> names = listReplicaNodes();
+    cluster.appendElements(1);
+    cluster.stopNodes(names.get(0));
+    try (StoreMaintenance maintenance =
+        new StoreMaintenance(cluster.network, List.copyOf(cluster.addresses.values()), StoreFixture.TIMEOUT, _ -> {})) {
+      maintenance.removeNode(names.get(1));
+    }
+    cluster.stopNodes(names.get(1));
+    assertThat(listReplicaNodes()).hasSize(3);
+    cluster.appendElements(1);
+  }
+
+  @Test
   void movesReplicasToAddedNodeAndRebuildsNodeUnderLoad() throws Exception {
     startCluster(1, "a", "b", "c");
     try (StoreMaintenance maintenance =

@@ -115,7 +115,7 @@ final class Membership {
 
   /**
    * Returns the addresses of the other nodes. A removed node may still vote, so it is included
-   * while it is connected.
+   * while it is connected. That requires it to dial first, so a removed node includes all.
    */
   Map<String, String> getPeerAddresses(Predicate<String> isConnected) {
     Map<String, String> addresses = new TreeMap<>();
@@ -124,7 +124,7 @@ final class Membership {
     addresses
         .keySet()
         .removeIf(
-            name -> name.equals(config.name()) || (isRemoved(name) && !isConnected.test(name)));
+            name -> name.equals(config.name()) || (isRemoved(name) && !isRemoved(config.name()) && !isConnected.test(name)));
     return addresses;
   }
 }

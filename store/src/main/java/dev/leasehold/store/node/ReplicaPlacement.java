@@ -1,5 +1,6 @@
 package dev.leasehold.store.node;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.store.peer.StoreMember;
@@ -19,8 +20,12 @@ import java.util.Map;
 final class ReplicaPlacement {
 
   private final Map<Integer, List<String>> replicaNames = new HashMap<>();
+  private final List<Integer> groupIds;
+  private final List<StoreMember> members;
 
   ReplicaPlacement(List<Integer> groupIds, Collection<StoreMember> members) {
+    this.groupIds = groupIds;
+    this.members = List.copyOf(members);
     int replicaCount =
         members.stream()
             .mapToInt(StoreMember::replicaCount)
@@ -54,5 +59,19 @@ final class ReplicaPlacement {
 
   List<String> getReplicaNames(int groupId) {
     return requireNonNull(replicaNames.get(groupId));
+  }
+
+  /**
+   * Returns the voters that the group should have next. While it has a removed voter, they are chosen
+   * among the running nodes if there are enough, so that the removal waits for no other node.
+   */
+  List<String> chooseTargetNames(int groupId, List<String> voters, Predicate<String> isRunning) {
+    List<String> names = getReplicaNames(groupId);
+    if (names.stream().allMatch(isRunning) || members.stream().noneMatch(member -> member.isRemoved() && voters.contains(member.name()))) {
+      return names;
+    }
+    List<String> runningNames =
+        new ReplicaPlacement(groupIds, members.stream().filter(member -> isRunning.test(member.name())).toList()).getReplicaNames(groupId);
+    return runningNames.size() == names.size() ? runningNames : names;
   }
 }

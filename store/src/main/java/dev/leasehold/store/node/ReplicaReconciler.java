@@ -186,7 +186,7 @@ final class ReplicaReconciler {
     switch (RebalancingStep.chooseStep(
         nodeName,
         status.voters(),
-        placement.getReplicaNames(groupId),
+        placement.chooseTargetNames(groupId, status.voters(), name -> name.equals(nodeName) || transport.findStatus(name) != null),
         transport::isReachable,
         name -> transport.hasCurrentReplica(name, groupId))) {
       case RebalancingStep.None _ -> {}

@@ -38,6 +38,14 @@ class MembershipTest {
   }
 
   @Test
+  void removedNodesDialEachOther() {
+    Membership removed = createMembership("b", 3, createMember(3).markRemoved());
+    assertThat(removed.getPeerAddresses(_ -> false)).doesNotContainKey("a");
+    removed.removeMember("b");
+    assertThat(removed.getPeerAddresses(_ -> false)).containsKey("a");
+  }
+
+  @Test
   void adoptsHighestReplicaCountOfAnyMember() {
     Membership raised = createMembership("a", 5, createMember(3));
     Membership peer = createMembership("b", 3, createMember(3));
