@@ -13,3 +13,6 @@ permitted turn.
 20 s, so that the whole exit fits into 20 s.
 
 **Test.** `BlockedLogTest` and `StalledExecutorTest`.
+
+The first fix only bounded the node's own shutdown hook. A real worker still did not exit, although the test did. The test now has
+another hook that flushes standard error, and a timer halts the process.

@@ -14,9 +14,10 @@ public final class NodeProcesses {
   /** A node that has not drained by then exits anyway, and its work fails over. */
   static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(17);
 
-  /** With the flush of the log, the process exits within 20 s of the signal. */
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(18);
+  /** Closing the node may block, and so may a library's shutdown hook on standard error. */
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(19);
 
+  private static final int SIGTERM_EXIT_STATUS = 143;
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcesses.class);
 
   private NodeProcesses() {}
@@ -27,27 +28,13 @@ public final class NodeProcesses {
    */
   public static void runUntilSignal(Supplier<CompletableFuture<?>> drain, AutoCloseable node)
       throws InterruptedException {
-    Runtime.getRuntime()
-        .addShutdownHook(new Thread(() -> stopWithinTimeout(drain, node), "shutdown"));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(drain, node), "shutdown"));
     new CountDownLatch(1).await();
   }
 
-  private static void stopWithinTimeout(Supplier<CompletableFuture<?>> drain, AutoCloseable node) {
-    try {
-      if (!Thread.ofPlatform()
-          .name("drain")
-          .start(() -> stopNode(drain, node))
-          .join(STOP_TIMEOUT)) {
-        LOGGER.warn(
-            "Exiting, because the node has not stopped within {} s", STOP_TIMEOUT.toSeconds());
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
-    LogConfigurator.flushAndStop();
-  }
-
   private static void stopNode(Supplier<CompletableFuture<?>> drain, AutoCloseable node) {
+    CompletableFuture.delayedExecutor(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
+        .execute(() -> Runtime.getRuntime().halt(SIGTERM_EXIT_STATUS));
     LOGGER.info("Draining before exit");
     try (node) {
       drain.get().get(DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
@@ -55,5 +42,6 @@ public final class NodeProcesses {
       LOGGER.warn("Exiting without a complete drain: {}", e.toString());
     }
     LOGGER.info("Stopped");
+    LogConfigurator.flushAndStop();
   }
 }

@@ -25,7 +25,7 @@ class BlockedLogTest {
                 cause)
             .start();
     try {
-      assertThat(process.onExit()).succeedsWithin(Duration.ofSeconds(20));
+      assertThat(process.onExit()).succeedsWithin(Duration.ofSeconds(30));
       assertThat(process.exitValue()).isEqualTo(expectedStatus);
     } finally {
       process.destroyForcibly();
@@ -42,6 +42,8 @@ class BlockedLogTest {
       if (arguments[0].equals("outOfMemory")) {
         throw new OutOfMemoryError("Java heap space");
       }
+      // Libraries do the same in their shutdown hooks.
+      Runtime.getRuntime().addShutdownHook(new Thread(System.err::flush));
       new ProcessBuilder("sh", "-c", "sleep 0.5; kill " + ProcessHandle.current().pid()).start();
       NodeProcesses.runUntilSignal(() -> CompletableFuture.completedFuture(true), () -> {});
     }

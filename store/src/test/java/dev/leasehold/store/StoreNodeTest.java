@@ -187,7 +187,11 @@ class StoreNodeTest {
     cluster.appendElements(1);
     cluster.stopNodes(names.get(0));
     try (StoreMaintenance maintenance =
-        new StoreMaintenance(cluster.network, List.copyOf(cluster.addresses.values()), StoreFixture.TIMEOUT, _ -> {})) {
+        new StoreMaintenance(
+            cluster.network,
+            List.copyOf(cluster.addresses.values()),
+            StoreFixture.TIMEOUT,
+            _ -> {})) {
       maintenance.removeNode(names.get(1));
     }
     cluster.stopNodes(names.get(1));

@@ -124,7 +124,9 @@ final class Membership {
     addresses
         .keySet()
         .removeIf(
-            name -> name.equals(config.name()) || (isRemoved(name) && !isRemoved(config.name()) && !isConnected.test(name)));
+            name ->
+                name.equals(config.name())
+                    || (isRemoved(name) && !isRemoved(config.name()) && !isConnected.test(name)));
     return addresses;
   }
 }

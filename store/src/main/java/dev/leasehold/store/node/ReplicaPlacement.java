@@ -1,6 +1,5 @@
 package dev.leasehold.store.node;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.store.peer.StoreMember;
@@ -12,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * The nodes that should hold each group. Every node computes the same placement from the same
@@ -62,16 +62,21 @@ final class ReplicaPlacement {
   }
 
   /**
-   * Returns the voters that the group should have next. While it has a removed voter, they are chosen
-   * among the running nodes if there are enough, so that the removal waits for no other node.
+   * Returns the voters that the group should have next. While it has a removed voter, they are
+   * chosen among the running nodes if there are enough, so that the removal waits for no other
+   * node.
    */
   List<String> chooseTargetNames(int groupId, List<String> voters, Predicate<String> isRunning) {
     List<String> names = getReplicaNames(groupId);
-    if (names.stream().allMatch(isRunning) || members.stream().noneMatch(member -> member.isRemoved() && voters.contains(member.name()))) {
+    if (names.stream().allMatch(isRunning)
+        || members.stream()
+            .noneMatch(member -> member.isRemoved() && voters.contains(member.name()))) {
       return names;
     }
     List<String> runningNames =
-        new ReplicaPlacement(groupIds, members.stream().filter(member -> isRunning.test(member.name())).toList()).getReplicaNames(groupId);
+        new ReplicaPlacement(
+                groupIds, members.stream().filter(member -> isRunning.test(member.name())).toList())
+            .getReplicaNames(groupId);
     return runningNames.size() == names.size() ? runningNames : names;
   }
 }

@@ -186,7 +186,10 @@ final class ReplicaReconciler {
     switch (RebalancingStep.chooseStep(
         nodeName,
         status.voters(),
-        placement.chooseTargetNames(groupId, status.voters(), name -> name.equals(nodeName) || transport.findStatus(name) != null),
+        placement.chooseTargetNames(
+            groupId,
+            status.voters(),
+            name -> name.equals(nodeName) || transport.findStatus(name) != null),
         transport::isReachable,
         name -> transport.hasCurrentReplica(name, groupId))) {
       case RebalancingStep.None _ -> {}

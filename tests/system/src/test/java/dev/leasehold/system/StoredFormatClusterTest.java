@@ -314,7 +314,7 @@ final class StoredFormatClusterTest {
               .toList();
       assertThat(withheld).as(phase).isNotEmpty();
       for (JsonNode letter : withheld) {
-        assertThat(letter.toString()).contains("ambiguous_cleanup");
+        assertThat(letter.path("error").asText()).contains("withheld", "state.gold += 10");
         runCommand(cluster, "dead-letters", "discard", letter.path("id").asText()).requireSuccess();
       }
     }
