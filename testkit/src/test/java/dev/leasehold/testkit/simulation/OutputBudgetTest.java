@@ -31,7 +31,7 @@ class OutputBudgetTest extends ScriptedClusterTestBase {
             receive(ctx) { ctx.state.count++; },
             addRegion(ctx) { ctx.state.regions.push(String(ctx.state.count++).padEnd(1 << 20)); },
           },
-          queries: { getCount: (ctx) => ctx.state.count },
+          queries: { getCount: (ctx) => ctx.state.count, getMap: () => "x".repeat(4 << 20) },
         });
         """);
     cluster =
@@ -100,6 +100,13 @@ class OutputBudgetTest extends ScriptedClusterTestBase {
     byte[] state =
         ObjectLog.load("box/1", page.objects().getFirst().log()).getScript().getStateJson();
     assertThat(state.length >> 20).as("regions").isEqualTo(usesCut ? 12 : 18);
+  }
+
+  @Test
+  void executorSendsLargeAnswersAFewAtATime() {
+    callMethod("box/1", "receive", "{}");
+    var replies = IntStream.range(0, 41).mapToObj(_ -> submitCall("box/1", "getMap", "{}").thenApply(ObjectReply.Success.class::isInstance)).toList();
+    replies.forEach(reply -> assertThat(cluster.waitFor(reply)).isTrue());
   }
 
   private ShardResponse.ImagePage readPage(ShardRequest request) {
