@@ -66,6 +66,11 @@ public final class StoreNode implements AutoCloseable {
   /** Creates a group's state machine. {@code context.shardId()} is the group ID. */
   interface StateMachineFactory {
     StateMachine createStateMachine(ShardContext context, StorageView view);
+
+    /** Returns the heap that the state machines of all shards share. */
+    default long getHeapBytes() {
+      return Runtime.getRuntime().maxMemory();
+    }
   }
 
   private StoreNode(
@@ -137,7 +142,7 @@ public final class StoreNode implements AutoCloseable {
       MeterRegistry meterRegistry,
       StateMachineFactory factory) {
     List<GroupHost> hosts = new ArrayList<>();
-    OutputBudget outputBudget = new OutputBudget(Runtime.getRuntime().maxMemory());
+    OutputBudget outputBudget = new OutputBudget(factory.getHeapBytes());
     for (int groupId : config.listGroupIds()) {
       NettyEventLoop loop = resources.getGroupLoop(groupId);
       ShardContext context =
@@ -148,7 +153,7 @@ public final class StoreNode implements AutoCloseable {
               resources.getReadExecutor(),
               () -> new ClusterRouter(loop, network, List.of(config.getAddress())),
               meterRegistry,
-              Runtime.getRuntime().maxMemory() / config.shardCount(),
+              factory.getHeapBytes() / config.shardCount(),
               coordinator.getDiskSpace()::isLow,
               coordinator.getDiskSpace()::getFreeBytes,
               directory::isDataLossAccepted,

@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.state;
 
+import java.util.Collection;
 import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
@@ -39,6 +40,10 @@ public final class Outbox {
   private long nextSequence;
   private long trimmedSequence;
   private long recentBytes;
+  
+  /** The chunks of {@link #recent} that begin below this are in the table too. */
+  private long savedEndSequence;
+
   private long storedCount;
   private long storedBytes;
 
@@ -91,13 +96,9 @@ public final class Outbox {
       throw new IllegalStateException(
           "The outbox to shard " + targetShardId + " is captured within a log entry");
     }
-    return new Row(
-        nextSequence,
-        List.of(),
-        trimmedSequence,
-        storedCount,
-        storedBytes,
-        recent.values().stream().map(Entry::chunk).toList(),
+    Collection<Entry> saved = recent.headMap(savedEndSequence).values();
+    return new Row(nextSequence, List.of(), trimmedSequence, storedCount + saved.size(), storedBytes + saved.stream().mapToLong(Entry::estimatedBytes).sum(),
+        recent.tailMap(savedEndSequence).values().stream().map(Entry::chunk).toList(),
         skippedCount,
         untrimmedSkippedCount);
   }
@@ -135,7 +136,7 @@ public final class Outbox {
     if (storedCount > 0 && (recent.isEmpty() || sequence < recent.firstKey())) {
       table.scan(
           encodeKey(Math.max(sequence, trimmedSequence)),
-          encodeKey(Long.MAX_VALUE),
+          encodeKey(recent.isEmpty() ? Long.MAX_VALUE : recent.firstKey()),
           (_, value) -> {
             isOpen[0] = visitor.test(decodeValue(value));
             return isOpen[0];
@@ -197,6 +198,9 @@ public final class Outbox {
       trimmedSequence = entry.endSequence();
       if (recent.remove(entry.chunk().firstSequence()) != null) {
         recentBytes -= entry.estimatedBytes();
+        if (entry.chunk().firstSequence() < savedEndSequence) {
+          table.delete(encodeKey(entry.chunk().firstSequence()));
+        }
       } else {
         table.delete(encodeKey(entry.chunk().firstSequence()));
         storedCount--;
@@ -214,10 +218,26 @@ public final class Outbox {
   void spillChunks() {
     while (recentBytes > maxRecentBytes) {
       Entry entry = recent.pollFirstEntry().getValue();
-      table.put(encodeKey(entry.chunk().firstSequence()), encodeValue(entry.chunk()));
+      saveChunk(entry);
       recentBytes -= entry.estimatedBytes();
       storedCount++;
       storedBytes += entry.estimatedBytes();
+    }
+  }
+
+  long getRecentBytes() {
+    return recentBytes;
+  }
+
+  /** Gives each chunk in memory a key of its own, so that {@link #toRow} lists it as stored. */
+  void saveRecentChunks() {
+    recent.values().forEach(this::saveChunk);
+  }
+
+  private void saveChunk(Entry entry) {
+    if (entry.chunk().firstSequence() >= savedEndSequence) {
+      table.put(encodeKey(entry.chunk().firstSequence()), encodeValue(entry.chunk()));
+      savedEndSequence = entry.endSequence();
     }
   }
 
