@@ -154,8 +154,8 @@ public final class StoreNode implements AutoCloseable {
               () -> new ClusterRouter(loop, network, List.of(config.getAddress())),
               meterRegistry,
               factory.getHeapBytes() / config.shardCount(),
-              coordinator.getDiskSpace()::isLow,
-              coordinator.getDiskSpace()::getFreeBytes,
+              () -> coordinator.getGroupDisk(groupId).isLow(),
+              () -> coordinator.getGroupDisk(groupId).freeBytes(),
               directory::isDataLossAccepted,
               outputBudget);
       hosts.add(

@@ -1,5 +1,6 @@
 package dev.leasehold.store;
 
+import dev.leasehold.store.shard.leader.ShardContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.store.log.SegmentFault;
@@ -100,6 +101,16 @@ class DiskFaultTest {
     cluster.waitUntilReady();
     cluster.stopNodes("b");
     cluster.appendElements(1);
+  }
+
+  @Test
+  void leaderLimitsItsShardToTheFreeSpaceOfAMajority() throws Exception {
+    setFreeBytes("a", 1L << 50);
+    setFreeBytes("b", 20_000_000);
+    setFreeBytes("c", 10_000_000);
+    ShardContext leader = cluster.contexts.get("a/0");
+    cluster.waitUntil(() -> leader.freeDiskBytes().getAsLong() == 20_000_000);
+    assertThat(leader.isDiskSpaceLow().getAsBoolean()).isTrue();
   }
 
   /** Mounting a small file system would need privileges, so this replaces the measured file. */

@@ -1,5 +1,7 @@
 package dev.leasehold.store.node;
 
+import java.util.concurrent.ConcurrentHashMap;
+import dev.leasehold.store.peer.DiskStatus;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.google.protobuf.Message;
 import dev.leasehold.protocol.shard.LinkMessage;
@@ -44,6 +46,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private final Consumer<Throwable> fatalErrorHandler;
   private final PeerTransport transport;
   private final DiskSpace diskSpace;
+ private final Map<Integer, DiskStatus> groupDisks = new ConcurrentHashMap<>();
   private final ReplicaContext context;
   private final Membership membership;
   private final ClusterAdmission admission;
@@ -90,7 +93,22 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   }
 
   public DiskSpace getDiskSpace() {
-    return diskSpace;
+ return diskSpace; }
+
+/** Returns the space that a group has on this node and on a majority of replicas. Thread-safe. */
+  public DiskStatus getGroupDisk(int groupId) {
+    return groupDisks.getOrDefault(groupId, getLocalDisk());
+  }
+
+  private DiskStatus getLocalDisk() {
+    return new DiskStatus(diskSpace.getFreeBytes(), diskSpace.isLow());
+  }
+
+  private void updateGroupDisk(ReplicaStatus replica) {
+    List<DiskStatus> peers = transport.listStatuses().stream().filter(peer -> peer.findReplica(replica.groupId()) != null).map(NodeStatus::disk).filter(Objects::nonNull).toList();
+    // The voters are not reported during a configuration change.
+    int voterCount = Math.max(replica.voters().size(), peers.size() + 1);
+    groupDisks.put(replica.groupId(), getLocalDisk().limitToMajority(peers, voterCount));
   }
 
   /** Registers the groups. Call it once, from any thread, before accepting peers. */
@@ -156,7 +174,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         loop.getTimeMillis(),
         reachability,
         membership.listMembers(),
-        listReplicas());
+        listReplicas(), getLocalDisk());
   }
 
   @Override
@@ -222,6 +240,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     diskSpace.startMeasurement();
     reachability = measureReachability();
     NodeStatus status = getLocalStatus();
+ status.replicas().forEach(this::updateGroupDisk);
     if (membershipWriter.updateDirectory(status, isReady)) {
       supervisors.values().forEach(ReplicaSupervisor::assignReplica);
     }

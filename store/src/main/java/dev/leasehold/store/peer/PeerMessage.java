@@ -1,5 +1,6 @@
 package dev.leasehold.store.peer;
 
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
 import java.util.List;
@@ -34,8 +35,12 @@ public sealed interface PeerMessage {
       long timeMillis,
       Reachability reachability,
       List<StoreMember> members,
-      List<ReplicaStatus> replicas)
-      implements PeerMessage {
+      List<ReplicaStatus> replicas, @Added @Nullable DiskStatus disk) implements PeerMessage {
+    /** Creates a status that says nothing about the disk. */
+    public NodeStatus(String clusterId, int shardCount, String name, String address, boolean hasJoined, boolean canBootstrap, boolean acceptsLeadership, long timeMillis, Reachability reachability, List<StoreMember> members, List<ReplicaStatus> replicas) {
+      this(clusterId, shardCount, name, address, hasJoined, canBootstrap, acceptsLeadership, timeMillis, reachability, members, replicas, null);
+    }
+
     public @Nullable ReplicaStatus findReplica(int groupId) {
       for (ReplicaStatus replica : replicas) {
         if (replica.groupId() == groupId) {

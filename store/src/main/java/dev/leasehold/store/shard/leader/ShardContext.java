@@ -16,7 +16,7 @@ import java.util.function.Supplier;
  * @param heapBytes this replica's share of the heap
  * @param routerFactory creates an unstarted router on {@code loop}; each leader term uses one for
  *     its channels
- * @param freeDiskBytes returns the latest measurement of the node's data disk
+ * @param freeDiskBytes returns the free space that this node and a majority of replicas have
  * @param isDataLossAccepted returns whether an operator lets the node continue from logs that may
  *     lack committed entries
  * @param outputBudget shared by all shards of the node
