@@ -1,11 +1,11 @@
 package dev.leasehold.store;
 
-import dev.leasehold.store.shard.leader.ShardContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.store.log.SegmentFault;
 import dev.leasehold.store.node.NodeCoordinator;
 import dev.leasehold.store.peer.ReplicaStatus;
+import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.store.storage.DiskSpace;
 import dev.leasehold.store.storage.DurableFiles;
 import java.io.File;

@@ -1,22 +1,23 @@
 package dev.leasehold.store;
 
-import org.junit.jupiter.api.io.TempDir;
-import dev.leasehold.store.group.StateMachine;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.CompletableFuture;
-import dev.leasehold.protocol.shard.TurnInput;
-import dev.leasehold.store.group.StorageView;
-import dev.leasehold.store.shard.leader.ShardContext;
-import dev.leasehold.store.shard.Shard;
-import java.util.stream.IntStream;
-import dev.leasehold.store.group.StorageWriter;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.shard.TurnInput;
+import dev.leasehold.store.group.StateMachine;
+import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.group.StorageWriter;
+import dev.leasehold.store.shard.Shard;
+import dev.leasehold.store.shard.leader.ShardContext;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.nio.ByteBuffer;
-import dev.leasehold.protocol.codec.Codec;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node opens the checkpoint of one with a larger heap. */
@@ -28,7 +29,8 @@ class SmallHeapTest {
   @TempDir Path directory;
 
   // The stored form of the messages that a checkpoint leaves in memory.
-  record Row(TurnInput.MessageId id, String target, long position, int contentIndex, byte[] content) {}
+  record Row(
+      TurnInput.MessageId id, String target, long position, int contentIndex, byte[] content) {}
 
   record Page(List<Row> rows) {}
 
@@ -41,24 +43,35 @@ class SmallHeapTest {
     assertLoadsWithinLimit(
         writer -> {
           for (int index = 0; index < MESSAGE_COUNT; index++) {
-            writer.put(ByteBuffer.allocate(5).put(ROOT_KEY).putInt(index).array(), Codec.of(Page.class).encode(new Page(List.of(createRow(index)))));
+            writer.put(
+                ByteBuffer.allocate(5).put(ROOT_KEY).putInt(index).array(),
+                Codec.of(Page.class).encode(new Page(List.of(createRow(index)))));
           }
           writeRoot(writer, List.of());
         });
   }
 
   @Test
-  @ExpectedToFail(value = "A checkpoint of format 2 has all messages in one value, which is loaded whole on any heap", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value =
+          "A checkpoint of format 2 has all messages in one value, which is loaded whole on any heap",
+      withExceptions = AssertionError.class)
   void loadsOnlyPartOfTheMessagesOfFormat2() throws Exception {
-    assertLoadsWithinLimit(writer -> writeRoot(writer, IntStream.range(0, MESSAGE_COUNT).mapToObj(SmallHeapTest::createRow).toList()));
+    assertLoadsWithinLimit(
+        writer ->
+            writeRoot(
+                writer,
+                IntStream.range(0, MESSAGE_COUNT).mapToObj(SmallHeapTest::createRow).toList()));
   }
 
   private static Row createRow(int index) {
-    return new Row(new TurnInput.MessageId(100, index + 1, 0), "box/1", index + 1, 0, new byte[100_000]);
+    return new Row(
+        new TurnInput.MessageId(100, index + 1, 0), "box/1", index + 1, 0, new byte[100_000]);
   }
 
   private static void writeRoot(StorageWriter writer, List<Row> lastPage) {
-    writer.put(ROOT_KEY, Codec.of(Root.class).encode(new Root(MESSAGE_COUNT, new Totals(0, 0), lastPage)));
+    writer.put(
+        ROOT_KEY, Codec.of(Root.class).encode(new Root(MESSAGE_COUNT, new Totals(0, 0), lastPage)));
   }
 
   private void assertLoadsWithinLimit(Consumer<StorageWriter> checkpoint) throws Exception {
@@ -71,7 +84,10 @@ class SmallHeapTest {
               return new ListStateMachine(view, () -> {});
             }
             Shard shard = new Shard(context, view);
-            loaded.complete(new Totals(shard.getState().messages.getCount(), shard.getState().messages.getRecentBytes()));
+            loaded.complete(
+                new Totals(
+                    shard.getState().messages.getCount(),
+                    shard.getState().messages.getRecentBytes()));
             return shard;
           }
 
@@ -82,8 +98,21 @@ class SmallHeapTest {
         };
     try (StoreFixture fixture = new StoreFixture(directory, 1, "a")) {
       StoreNodeConfig config = fixture.createConfig("a", "test", false);
-      StoreSeeder.seedCluster(config, (groupId, writer) -> { if (groupId == 0) { checkpoint.accept(writer); } });
-      fixture.nodes.put("a", StoreNode.start(config, fixture.network, new SimpleMeterRegistry(), fixture.fatalErrors::add, factory));
+      StoreSeeder.seedCluster(
+          config,
+          (groupId, writer) -> {
+            if (groupId == 0) {
+              checkpoint.accept(writer);
+            }
+          });
+      fixture.nodes.put(
+          "a",
+          StoreNode.start(
+              config,
+              fixture.network,
+              new SimpleMeterRegistry(),
+              fixture.fatalErrors::add,
+              factory));
       fixture.waitUntilReady();
     }
     assertThat(loaded.join().count()).isEqualTo(MESSAGE_COUNT);

@@ -1,10 +1,9 @@
 package dev.leasehold.store;
 
-import dev.leasehold.store.shard.leader.ShardContext;
-import java.util.concurrent.ConcurrentHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.store.peer.ReplicaStatus;
+import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.store.storage.DurableFiles;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.machine.Polling;
@@ -24,6 +23,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -39,11 +39,11 @@ final class StoreFixture implements AutoCloseable {
   final Map<String, String> addresses = new TreeMap<>();
   final Map<String, StoreNode> nodes = new TreeMap<>();
   final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
-  
-/** By node name and group ID, as in {@code a/0}. */
- final Map<String, ShardContext> contexts = new ConcurrentHashMap<>();
 
- final ClusterRouter router;
+  /** By node name and group ID, as in {@code a/0}. */
+  final Map<String, ShardContext> contexts = new ConcurrentHashMap<>();
+
+  final ClusterRouter router;
   long checkpointLogBytes = 20_000;
 
   /** Gets the name of a node before it applies an entry, on the group's loop. */
@@ -103,7 +103,10 @@ final class StoreFixture implements AutoCloseable {
             network,
             new SimpleMeterRegistry(),
             fatalErrors::add,
-            (context, view) -> { contexts.put(config.name() + "/" + context.shardId(), context); return new ListStateMachine(view, () -> applyListener.accept(config.name())); }));
+            (context, view) -> {
+              contexts.put(config.name() + "/" + context.shardId(), context);
+              return new ListStateMachine(view, () -> applyListener.accept(config.name()));
+            }));
   }
 
   /** Always passes the bootstrap flag, which must be harmless once the cluster exists. */

@@ -42,5 +42,5 @@ public sealed interface ChannelMessage extends Message {
 
   /** Source to receiver: chains of these objects of the receiver lead to congestion. */
   @Tag(42)
-  record Congestion(List<ChainRoot> roots) implements ChannelMessage {}
+  record Congestion(WorkerMessage.Throttle throttle) implements ChannelMessage {}
 }

@@ -3,6 +3,7 @@ package dev.leasehold.protocol.shard;
 import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Messages between a worker and a shard leader.
@@ -166,9 +167,19 @@ public sealed interface WorkerMessage extends Message {
   @Tag(70)
   record MoveRequests(List<MoveRequest> requests) implements WorkerMessage {}
 
-  /** Leader to executor: begin no chain from these roots for {@code delayMillis}. */
+  /**
+   * Leader to executor: begin no chain from these roots for {@code delayMillis}. Executor to
+   * leader: pass that on to the executors of all shards.
+   *
+   * @param refusalMessage the error text for clients, or null for that of an overload
+   */
   @Tag(25)
-  record Throttle(List<ChainRoot> roots, int delayMillis) implements WorkerMessage {}
+  record Throttle(List<ChainRoot> roots, int delayMillis, @Added @Nullable String refusalMessage)
+      implements WorkerMessage {
+    public Throttle withRoots(List<ChainRoot> newRoots) {
+      return new Throttle(newRoots, delayMillis, refusalMessage);
+    }
+  }
 
   /**
    * Leader to executor: the leader has no link to another shard's leader, so a call between any two

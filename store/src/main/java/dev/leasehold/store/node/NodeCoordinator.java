@@ -1,13 +1,12 @@
 package dev.leasehold.store.node;
 
-import java.util.concurrent.ConcurrentHashMap;
-import dev.leasehold.store.peer.DiskStatus;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.google.protobuf.Message;
 import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.store.group.GroupHost;
 import dev.leasehold.store.group.StoreServer;
+import dev.leasehold.store.peer.DiskStatus;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.PeerTransport;
 import dev.leasehold.store.peer.Reachability;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -46,7 +46,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private final Consumer<Throwable> fatalErrorHandler;
   private final PeerTransport transport;
   private final DiskSpace diskSpace;
- private final Map<Integer, DiskStatus> groupDisks = new ConcurrentHashMap<>();
+  private final Map<Integer, DiskStatus> groupDisks = new ConcurrentHashMap<>();
   private final ReplicaContext context;
   private final Membership membership;
   private final ClusterAdmission admission;
@@ -93,9 +93,10 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   }
 
   public DiskSpace getDiskSpace() {
- return diskSpace; }
+    return diskSpace;
+  }
 
-/** Returns the space that a group has on this node and on a majority of replicas. Thread-safe. */
+  /** Returns the space that a group has on this node and on a majority of replicas. Thread-safe. */
   public DiskStatus getGroupDisk(int groupId) {
     return groupDisks.getOrDefault(groupId, getLocalDisk());
   }
@@ -105,7 +106,12 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   }
 
   private void updateGroupDisk(ReplicaStatus replica) {
-    List<DiskStatus> peers = transport.listStatuses().stream().filter(peer -> peer.findReplica(replica.groupId()) != null).map(NodeStatus::disk).filter(Objects::nonNull).toList();
+    List<DiskStatus> peers =
+        transport.listStatuses().stream()
+            .filter(peer -> peer.findReplica(replica.groupId()) != null)
+            .map(NodeStatus::disk)
+            .filter(Objects::nonNull)
+            .toList();
     // The voters are not reported during a configuration change.
     int voterCount = Math.max(replica.voters().size(), peers.size() + 1);
     groupDisks.put(replica.groupId(), getLocalDisk().limitToMajority(peers, voterCount));
@@ -174,7 +180,8 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         loop.getTimeMillis(),
         reachability,
         membership.listMembers(),
-        listReplicas(), getLocalDisk());
+        listReplicas(),
+        getLocalDisk());
   }
 
   @Override
@@ -240,7 +247,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     diskSpace.startMeasurement();
     reachability = measureReachability();
     NodeStatus status = getLocalStatus();
- status.replicas().forEach(this::updateGroupDisk);
+    status.replicas().forEach(this::updateGroupDisk);
     if (membershipWriter.updateDirectory(status, isReady)) {
       supervisors.values().forEach(ReplicaSupervisor::assignReplica);
     }

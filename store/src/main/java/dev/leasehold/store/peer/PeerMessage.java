@@ -35,10 +35,35 @@ public sealed interface PeerMessage {
       long timeMillis,
       Reachability reachability,
       List<StoreMember> members,
-      List<ReplicaStatus> replicas, @Added @Nullable DiskStatus disk) implements PeerMessage {
+      List<ReplicaStatus> replicas,
+      @Added @Nullable DiskStatus disk)
+      implements PeerMessage {
     /** Creates a status that says nothing about the disk. */
-    public NodeStatus(String clusterId, int shardCount, String name, String address, boolean hasJoined, boolean canBootstrap, boolean acceptsLeadership, long timeMillis, Reachability reachability, List<StoreMember> members, List<ReplicaStatus> replicas) {
-      this(clusterId, shardCount, name, address, hasJoined, canBootstrap, acceptsLeadership, timeMillis, reachability, members, replicas, null);
+    public NodeStatus(
+        String clusterId,
+        int shardCount,
+        String name,
+        String address,
+        boolean hasJoined,
+        boolean canBootstrap,
+        boolean acceptsLeadership,
+        long timeMillis,
+        Reachability reachability,
+        List<StoreMember> members,
+        List<ReplicaStatus> replicas) {
+      this(
+          clusterId,
+          shardCount,
+          name,
+          address,
+          hasJoined,
+          canBootstrap,
+          acceptsLeadership,
+          timeMillis,
+          reachability,
+          members,
+          replicas,
+          null);
     }
 
     public @Nullable ReplicaStatus findReplica(int groupId) {

@@ -105,7 +105,13 @@ class OutputBudgetTest extends ScriptedClusterTestBase {
   @Test
   void executorSendsLargeAnswersAFewAtATime() {
     callMethod("box/1", "receive", "{}");
-    var replies = IntStream.range(0, 41).mapToObj(_ -> submitCall("box/1", "getMap", "{}").thenApply(ObjectReply.Success.class::isInstance)).toList();
+    var replies =
+        IntStream.range(0, 41)
+            .mapToObj(
+                _ ->
+                    submitCall("box/1", "getMap", "{}")
+                        .thenApply(ObjectReply.Success.class::isInstance))
+            .toList();
     replies.forEach(reply -> assertThat(cluster.waitFor(reply)).isTrue());
   }
 

@@ -10,6 +10,7 @@ import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.worker.executor.ExecutorLimits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -181,31 +182,36 @@ class QueuesTest extends ScriptedClusterTestBase {
   }
 
   @Test
-  void dropsUnacknowledgedEntriesWhileDiskSpaceIsLowAndReportsEachOne() {
+  void stopsPublishersInsteadOfDroppingEntriesWhileDiskSpaceIsLow() {
+    cluster =
+        new SimulatedCluster(
+            1, world, SimulatedCluster.Options.createDefault(ExecutorLimits.DEFAULT));
     callMethod("box/1", "post", "{'first':0}");
-    assertThat(claimEntries(FEED, "abandoned")).hasSize(1);
+    assertThat(claimEntries(FEED, "slow")).hasSize(1);
     cluster.isDiskSpaceLow = true;
     cluster.runFor(Duration.ofSeconds(7));
-    for (int first = 1; first < 401; first += 50) {
-      callMethod("box/1", "post", "{'first':%d,'count':50,'length':2000}".formatted(first));
+    int count = 1;
+    while (count < 401
+        && callMethod("box/1", "post", "{'first':%d,'count':50,'length':2000}".formatted(count))
+            .equals("null")) {
+      count += 50;
+      cluster.runFor(Duration.ofMillis(50));
     }
-    assertThat(cluster.listObjects(ShardRequest.ObjectFilter.ALL)).hasSizeLessThanOrEqualTo(2 + 4);
+    assertThat(count).as("published entries").isBetween(200, 351);
 
-    cluster.isDiskSpaceLow = false;
-    cluster.runFor(Duration.ofSeconds(4));
-    callMethod("box/1", "post", "{'first':401,'count':99,'length':2000}");
-    // The expired claim and the unclaimed entries are one gap each.
-    int offset = 0;
-    for (int index = 0; index < 2; index++) {
-      JsonNode gap = callForJson(FEED, "claim", "{'group':'abandoned'}").at("/ranges/0");
-      assertThat(gap.path("from").asInt()).isEqualTo(offset);
-      assertThat(callMethod(FEED, "read", gap.toString())).isEqualTo("null");
-      callMethod(FEED, "acknowledge", "{'group':'abandoned','from':%d}".formatted(offset));
-      offset = gap.path("to").asInt();
+    cluster.runFor(Duration.ofSeconds(20));
+    for (int index = 0; index < 10; index++) {
+      var refusal =
+          (ObjectReply.Failure) cluster.waitFor(submitCall("box/" + index, "post", "{'first':-1}"));
+      assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED);
+      assertThat(refusal.message()).contains("\"slow\"", FEED);
     }
-    assertThat(offset).isBetween(150, 220);
-    assertThat(consumeFeed("{'group':'abandoned'}"))
-        .isEqualTo(IntStream.range(offset, 500).mapToObj(String::valueOf).toList());
+    assertThat(callMethod("box/1", "spread", "{'first':0,'count':1}")).isEqualTo("null");
+
+    assertThat(consumeFeed("{'group':'slow'}"))
+        .isEqualTo(IntStream.range(0, count).mapToObj(String::valueOf).toList());
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(callMethod("box/1", "post", "{'first':500}")).isEqualTo("null");
   }
 
   @Test

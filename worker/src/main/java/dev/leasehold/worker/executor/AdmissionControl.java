@@ -1,10 +1,13 @@
 package dev.leasehold.worker.executor;
 
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.ChainRoot;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rejects clients' calls under overload. Messages between objects are never rejected.
@@ -29,11 +32,13 @@ final class AdmissionControl {
   private final long overloadDelayNanos;
   private final OverloadDetector executorOverload;
 
-  /** The stopped methods and types, with the time at which each resumes. */
-  private final Map<ChainRoot, Long> throttledRoots = new HashMap<>();
+  private final Map<ChainRoot, RootThrottle> throttledRoots = new HashMap<>();
 
   private long queuedClientBytes;
   private int queuedInputCount;
+
+  /** Stops a method or type until {@code endNanos}. */
+  private record RootThrottle(long endNanos, @Nullable String refusalMessage) {}
 
   AdmissionControl(ExecutorContext context, TurnClock clock) {
     this.clock = clock;
@@ -50,7 +55,17 @@ final class AdmissionControl {
   /** Counts an arriving input, or rejects it and returns false. */
   boolean admitInput(Activation activation, Input input) {
     if (input instanceof Input.FromClient call) {
-      if (queuedClientBytes > MAX_QUEUED_CLIENT_BYTES || isThrottled(activation, call)) {
+      RootThrottle throttle = findThrottle(activation, call);
+      if (throttle != null && throttle.refusalMessage() != null) {
+        rejectCall(
+            activation,
+            call,
+            ObjectReply.CODEC.encode(
+                new ObjectReply.Failure(ErrorCode.OVERLOADED, throttle.refusalMessage())
+                    .withRetrySafe(call.call() != null)));
+        return false;
+      }
+      if (queuedClientBytes > MAX_QUEUED_CLIENT_BYTES || throttle != null) {
         rejectCall(activation, call);
         return false;
       }
@@ -60,37 +75,41 @@ final class AdmissionControl {
     return true;
   }
 
-  void throttleRoot(ChainRoot root, long endNanos) {
-    throttledRoots.put(root, endNanos);
+  void throttleRoot(ChainRoot root, long endNanos, @Nullable String refusalMessage) {
+    throttledRoots.merge(
+        root,
+        new RootThrottle(endNanos, refusalMessage),
+        (previous, next) -> previous.endNanos() - endNanos > 0 ? previous : next);
   }
 
   /** Delays the ticks and timers of {@code activation} if those of its type are stopped. */
   void applyTypeThrottle(Activation activation) {
-    Long endNanos =
+    RootThrottle throttle =
         throttledRoots.isEmpty()
             ? null
             : throttledRoots.get(
                 new ChainRoot(activation.objectId, ChainRoot.SCHEDULE).toTypeRoot());
-    if (endNanos != null) {
-      activation.delayTick(endNanos);
+    if (throttle != null) {
+      activation.delayTick(throttle.endNanos());
     }
   }
 
   void removeExpiredThrottles() {
-    throttledRoots.values().removeIf(endNanos -> clock.getNanoTime() - endNanos >= 0);
+    throttledRoots.values().removeIf(throttle -> clock.getNanoTime() - throttle.endNanos() >= 0);
   }
 
-  private boolean isThrottled(Activation activation, Input.FromClient call) {
+  private @Nullable RootThrottle findThrottle(Activation activation, Input.FromClient call) {
     if (throttledRoots.isEmpty() || !(call.request() instanceof ObjectRequest.Invoke invoke)) {
-      return false;
+      return null;
     }
     ChainRoot root = new ChainRoot(activation.objectId, ChainRoot.hashMethod(invoke.method()));
-    return isThrottled(root) || isThrottled(root.toTypeRoot());
+    RootThrottle throttle = findThrottle(root.toTypeRoot());
+    return throttle != null ? throttle : findThrottle(root);
   }
 
-  private boolean isThrottled(ChainRoot root) {
-    Long endNanos = throttledRoots.get(root);
-    return endNanos != null && clock.getNanoTime() - endNanos < 0;
+  private @Nullable RootThrottle findThrottle(ChainRoot root) {
+    RootThrottle throttle = throttledRoots.get(root);
+    return throttle != null && clock.getNanoTime() - throttle.endNanos() < 0 ? throttle : null;
   }
 
   /** Counts an admitted input that has left its mailbox. */
@@ -151,7 +170,11 @@ final class AdmissionControl {
   }
 
   private void rejectCall(Activation activation, Input.FromClient call) {
+    rejectCall(activation, call, null);
+  }
+
+  private void rejectCall(Activation activation, Input.FromClient call, byte @Nullable [] reply) {
     metrics.rejectedCalls.increment();
-    activation.registration.addAnswer(activation, call.deliveryId(), null);
+    activation.registration.addAnswer(activation, call.deliveryId(), reply);
   }
 }

@@ -72,6 +72,15 @@ final class QueueBridge {
     return json.toByteArray();
   }
 
+  /** Acts on the result of a queue's {@code append}: null, or an array with why it is full. */
+  void acceptAppendResult(byte @Nullable [] result) {
+    if (result != null && result[0] == '[') {
+      Activation feed = turn.getActivation();
+      feed.registration.queueLimits.stopPublishers(
+          feed, turn.resolveRoot(), StringArrays.parseJson(result).getFirst());
+    }
+  }
+
   boolean publishesLedger() {
     return releases.publishesLedger();
   }

@@ -14,6 +14,7 @@ import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.release.PlayerAccess;
+import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.Quarantine;
@@ -200,7 +201,12 @@ final class TurnRunner {
     }
     Failure failure = prepareHandler(name, method, caller, queryOnly, chain);
     if (failure == null) {
-      handlers.startHandler(requireNonNull(method), arguments, caller, chain, replyAddress);
+      StepResult result =
+          handlers.startHandler(requireNonNull(method), arguments, caller, chain, replyAddress);
+      if (name.equals(RuntimeTypes.APPEND)
+          && requireNonNull(turn.getActivation().getType()).isQueue) {
+        handlers.getQueues().acceptAppendResult(result.result());
+      }
     } else {
       handlers.sendFailure(replyAddress, name, chain.callId(), failure);
     }

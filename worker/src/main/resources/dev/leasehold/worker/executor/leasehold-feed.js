@@ -8,6 +8,7 @@ import {
   claimRanges,
   defineMethods,
   deleteExcessSegments,
+  describeExcessLag,
   findOpenOffset,
   getOrCreateGroup,
   getRestoreId,
@@ -17,6 +18,9 @@ import {
   release,
   renew,
 } from "./lib/leasehold-queue.js";
+
+/** Well below the time for which the runtime stops publishers after a report. */
+const LAG_CHECK_INTERVAL_MS = 500;
 
 /**
  * @param {Context<State>} ctx
@@ -120,7 +124,13 @@ function reportRestores(state, group, handledRestores) {
 export default defineObject({
   init,
   methods: defineMethods({
-    append: (ctx, entry, isDiskSpaceLow) => append(ctx, entry, !isDiskSpaceLow),
+    /** Returns why the runtime must stop the publishers, or null. The timer passes no entry. */
+    append(ctx, entry, isDiskSpaceLow) {
+      if (typeof entry === "string") append(ctx, entry, true);
+      const lag = describeExcessLag(ctx, isDiskSpaceLow);
+      if (lag !== null) ctx.setTimer("checkLag", LAG_CHECK_INTERVAL_MS, "append", {});
+      return lag === null ? null : [lag];
+    },
     /** Returns whether the group existed. */
     deleteGroup(ctx, { group }) {
       if (typeof group !== "string") refuse("invalid_group");

@@ -1,6 +1,5 @@
 package dev.leasehold.store.shard.state;
 
-import java.util.Collection;
 import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
@@ -8,6 +7,7 @@ import dev.leasehold.protocol.shard.ChannelMessage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -40,7 +40,7 @@ public final class Outbox {
   private long nextSequence;
   private long trimmedSequence;
   private long recentBytes;
-  
+
   /** The chunks of {@link #recent} that begin below this are in the table too. */
   private long savedEndSequence;
 
@@ -97,7 +97,12 @@ public final class Outbox {
           "The outbox to shard " + targetShardId + " is captured within a log entry");
     }
     Collection<Entry> saved = recent.headMap(savedEndSequence).values();
-    return new Row(nextSequence, List.of(), trimmedSequence, storedCount + saved.size(), storedBytes + saved.stream().mapToLong(Entry::estimatedBytes).sum(),
+    return new Row(
+        nextSequence,
+        List.of(),
+        trimmedSequence,
+        storedCount + saved.size(),
+        storedBytes + saved.stream().mapToLong(Entry::estimatedBytes).sum(),
         recent.tailMap(savedEndSequence).values().stream().map(Entry::chunk).toList(),
         skippedCount,
         untrimmedSkippedCount);

@@ -1,11 +1,9 @@
 package dev.leasehold.store.shard.state;
 
-import java.util.stream.LongStream;
-import java.util.function.Consumer;
-import dev.leasehold.protocol.shard.ChannelMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.shard.ChannelMessage;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.protocol.shard.TurnRecord;
@@ -17,6 +15,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -109,18 +109,22 @@ class OutboxTest {
 
   @Test
   void checkpointKeepsALargeOutboxOutOfTheMetadata() throws IOException {
-    ShardState state = new ShardState(storage.createView(), ReplicaPair.SHARD_COUNT, Long.MAX_VALUE);
-    Consumer<Command> applier = command -> ReplicaPair.applyCommand(state, ShardObserver.NONE, command);
+    ShardState state =
+        new ShardState(storage.createView(), ReplicaPair.SHARD_COUNT, Long.MAX_VALUE);
+    Consumer<Command> applier =
+        command -> ReplicaPair.applyCommand(state, ShardObserver.NONE, command);
     applier.accept(new Command.Register("worker"));
     applier.accept(new Command.Acquire(1, List.of(SENDER)));
     LongStream.rangeClosed(1, 2_000).mapToObj(OutboxTest::createBatch).forEach(applier);
     long batchNumber = 2_000;
     for (long endSequence : List.of(0L, 3_990L, 4_006L)) {
       applier.accept(createBatch(++batchNumber));
-      applier.accept(new Command.TrimOutbox(1, new ChannelMessage.SequenceSet(endSequence, List.of())));
+      applier.accept(
+          new Command.TrimOutbox(1, new ChannelMessage.SequenceSet(endSequence, List.of())));
       storage.writeCheckpoint(state.captureCheckpoint(0));
       try (StorageView view = storage.createView()) {
-        assertThat(view.get(StorageKeys.getFirstKey(StorageKeys.METADATA)).length).isLessThan(100_000);
+        assertThat(view.get(StorageKeys.getFirstKey(StorageKeys.METADATA)).length)
+            .isLessThan(100_000);
         ShardState loaded = new ShardState(view, ReplicaPair.SHARD_COUNT, 1 << 20);
         assertThat(StateDigest.computeParts(loaded)).isEqualTo(StateDigest.computeParts(state));
       }
@@ -128,7 +132,10 @@ class OutboxTest {
     state.close();
     try (StorageView view = storage.createView()) {
       List<byte[]> keys = new ArrayList<>();
-      view.scan(StorageKeys.getFirstKey(StorageKeys.OUTBOX), StorageKeys.getEndKey(StorageKeys.OUTBOX), (key, _) -> keys.add(key));
+      view.scan(
+          StorageKeys.getFirstKey(StorageKeys.OUTBOX),
+          StorageKeys.getEndKey(StorageKeys.OUTBOX),
+          (key, _) -> keys.add(key));
       assertThat(keys).isEmpty();
     }
   }

@@ -12,7 +12,7 @@ import settings from "./leasehold-settings.json";
 
 const SEGMENT_LENGTH = 2 ** 18;
 const RETENTION_MIB = /** @type {{ queueRetentionMiB?: number }} */ (settings).queueRetentionMiB ?? 1024;
-/** The highest retention. It also bounds unacknowledged entries, and with them the list of segments in the state. */
+/** The highest retention. It also limits unacknowledged entries, and with them the list of segments in the state. */
 const MAX_QUEUE_LENGTH = 2 ** 34;
 const CLAIM_TIMEOUT_MS = 6000;
 const MAX_GROUP_COUNT = 1000;
@@ -226,8 +226,7 @@ function moveTailToSegment(ctx, keepsUnacknowledged) {
 function removeExcessSegments(state, keepsUnacknowledged) {
   const hasExcess = () => state.segmentsLength > RETENTION_MIB * 2 ** 20;
   if (!hasExcess()) return [];
-  const mayDrop = !keepsUnacknowledged || state.segmentsLength > MAX_QUEUE_LENGTH;
-  const removableCount = findSegmentIndex(state, mayDrop ? Infinity : findFirstOpenOffset(state));
+  const removableCount = findSegmentIndex(state, keepsUnacknowledged ? findFirstOpenOffset(state) : Infinity);
   const slots = [];
   while (hasExcess() && slots.length < Math.min(removableCount, MAX_DELETED_SEGMENTS_PER_TURN)) {
     slots.push(removeOldestSegment(state));
@@ -242,6 +241,21 @@ function removeExcessSegments(state, keepsUnacknowledged) {
  */
 export function deleteExcessSegments(ctx) {
   for (const slot of removeExcessSegments(ctx.state, true)) clearSlot(ctx, slot);
+}
+
+/**
+ * Names a group whose unacknowledged entries keep the queue above its limit. Returns null if there is none.
+ *
+ * @param {Context<State>} ctx
+ * @param {boolean} isDiskSpaceLow
+ */
+export function describeExcessLag({ id, state }, isDiskSpaceLow) {
+  const maxLength = isDiskSpaceLow ? RETENTION_MIB * 2 ** 20 : MAX_QUEUE_LENGTH;
+  if (state.segmentsLength <= maxLength) return null;
+  const lagging = state.groups.range().find(([, group]) => findSegmentIndex(state, findOpenOffset(group)) <= 0);
+  if (!lagging) return null;
+  const condition = isDiskSpaceLow ? ", and a store node's disk is nearly full" : "";
+  return `Group ${JSON.stringify(lagging[0])} of ${id} has not acknowledged over ${maxLength / 2 ** 20} MiB${condition}`;
 }
 
 /**
