@@ -74,8 +74,8 @@ public interface ScriptInstance {
   int getHandlerCount();
 
   /**
-   * Returns how many bytes other handlers have logged since the oldest suspended one began, or 0 if
-   * there is none. The log cannot be cut after that point.
+   * Returns the length of the arguments, responses and changes of all suspended handlers but the
+   * oldest. No snapshot can drop them.
    */
   long getRetainedLogBytes();
 
@@ -102,8 +102,20 @@ public interface ScriptInstance {
    * {@link #needsReplay}.
    *
    * @param releases returns a loaded release by its number
+   * @param maxReadBytes if positive, the replay records what its steps read, for {@link
+   *     #hasHandlerSnapshot}. If that is more, the handlers with the most get a deferred
+   *     cancellation
    */
-  void continueReplay(IntFunction<LoadedRelease> releases);
+  void continueReplay(IntFunction<LoadedRelease> releases, long maxReadBytes);
+
+  /**
+   * Returns whether a snapshot that begins now includes the suspended handlers, so that they do not
+   * block it. That holds from the end of a recording replay until the next delta.
+   */
+  boolean hasHandlerSnapshot();
+
+  /** Returns the length of the suspended handlers in the latest complete snapshot. */
+  int getStoredHandlerSnapshotBytes();
 
   /** Runs the first step of a handler. An unknown type or name fails with {@code not_found}. */
   StepResult start(LoadedRelease release, Invocation invocation, ScriptHost host);

@@ -40,6 +40,12 @@ public final class ObjectLog {
 
   private static final int SLEEP_SECTION = 8;
 
+  /** An empty section. See {@link #requestHandlerSnapshot}. */
+  private static final int HANDLER_SNAPSHOT_REQUEST_SECTION = 9;
+
+  /** The log's size, in snapshots, at which a snapshot begins although a handler is suspended. */
+  private static final int SUSPENDED_GROWTH_FACTOR = 3;
+
   private static final int SNAPSHOT_CHUNK_BYTES = 64 << 10;
   private static final int MIN_DELTA_BYTES = 1 << 10;
   private static final int ESTIMATED_ITEM_BYTES = 32;
@@ -65,12 +71,15 @@ public final class ObjectLog {
   private long version;
   private boolean hasUnwrittenVersion;
   private boolean isSnapshotRequested;
+  private boolean hasUnwrittenHandlerSnapshotRequest;
+  private boolean isHandlerSnapshotRequested;
   private @Nullable Snapshot snapshot;
 
   /** The progress of an unfinished snapshot. */
   private static final class Snapshot {
     long startOffset;
     long chunkBytes;
+    boolean includesHandlers;
     boolean isScriptComplete;
     boolean isLedgerComplete;
   }
@@ -106,6 +115,7 @@ public final class ObjectLog {
     long version = 0;
     long contentVersion = 0;
     SleepTable sleeps = null;
+    boolean isHandlerSnapshotRequested = false;
     for (byte[] element : log) {
       logBytes += element.length;
       ByteReader input = new ByteReader(element);
@@ -125,6 +135,7 @@ public final class ObjectLog {
             sleeps = sleeps == null ? new SleepTable() : sleeps;
             sleeps.loadChange(input);
           }
+          case HANDLER_SNAPSHOT_REQUEST_SECTION -> isHandlerSnapshotRequested = true;
           case SCRIPT_SECTION -> scriptSections.add(input.readBytes());
           default ->
               throw new DecodingException(
@@ -142,6 +153,7 @@ public final class ObjectLog {
             : ScriptInstance.load(objectId, scriptSections);
     ObjectLog loaded = new ObjectLog(script, exchanges, schedule);
     loaded.logBytes = logBytes;
+    loaded.isHandlerSnapshotRequested = isHandlerSnapshotRequested;
     loaded.version = version;
     loaded.contentVersion = contentVersion;
     loaded.sleeps = sleeps == null || sleeps.size() == 0 ? null : sleeps;
@@ -279,6 +291,36 @@ public final class ObjectLog {
     isSnapshotRequested = true;
   }
 
+  /**
+   * Returns whether suspended handlers keep the log more than {@code maxExcessBytes} above the size
+   * at which an ordinary snapshot ends, not counting their own data.
+   */
+  public boolean needsHandlerSnapshot(long maxExcessBytes) {
+    return logBytes > maxExcessBytes
+        && script.getHandlerCount() > 0
+        && logBytes - Math.max(script.getStoredHandlerSnapshotBytes(), script.getRetainedLogBytes())
+            > maxExcessBytes + (SUSPENDED_GROWTH_FACTOR + 1) * estimateSnapshotBytes();
+  }
+
+  /**
+   * Asks the next activation for a snapshot that includes the suspended handlers. Only a replay can
+   * record what that needs.
+   */
+  public void requestHandlerSnapshot() {
+    hasUnwrittenHandlerSnapshotRequest = true;
+  }
+
+  /** Returns whether an earlier activation has called {@link #requestHandlerSnapshot}. */
+  public boolean isHandlerSnapshotRequested() {
+    return isHandlerSnapshotRequested;
+  }
+
+  /** Returns whether a snapshot with the suspended handlers is ready to begin, or unfinished. */
+  public boolean hasHandlerSnapshotChunk() {
+    return (script.hasHandlerSnapshot() && needsSnapshot())
+        || (snapshot != null && snapshot.includesHandlers);
+  }
+
   /** Returns whether an unfinished snapshot can proceed. */
   public boolean hasSnapshotChunk() {
     return snapshot != null && (!snapshot.isLedgerComplete || !script.isSnapshotBlocked());
@@ -293,12 +335,17 @@ public final class ObjectLog {
     int flags = 0;
     writeVersion(output);
     writeScriptDelta(output, scratch);
+    if (hasUnwrittenHandlerSnapshotRequest) {
+      hasUnwrittenHandlerSnapshotRequest = false;
+      output.writeByte(HANDLER_SNAPSHOT_REQUEST_SECTION);
+    }
     int deltaBytes = output.size();
     if (needsSnapshot()) {
       isSnapshotRequested = false;
       flags = ObjectFlags.BEGIN_SNAPSHOT;
       snapshot = new Snapshot();
       snapshot.startOffset = logBytes;
+      snapshot.includesHandlers = script.hasHandlerSnapshot();
       script.beginSnapshot();
       exchanges.beginSnapshot();
       schedule.takeSnapshot();
@@ -323,7 +370,7 @@ public final class ObjectLog {
     if (snapshot != null && snapshot.isScriptComplete && snapshot.isLedgerComplete) {
       flags |= ObjectFlags.END_SNAPSHOT;
       logBytes -= snapshot.startOffset;
-      compactedBytes = snapshot.chunkBytes;
+      compactedBytes = snapshot.chunkBytes - script.getStoredHandlerSnapshotBytes();
       snapshot = null;
     }
     return flags;
@@ -350,10 +397,9 @@ public final class ObjectLog {
 
   /** Returns whether {@link #writeRecordData} would begin a snapshot. */
   public boolean needsSnapshot() {
-    return snapshot == null
-        && (isSnapshotRequested || isSnapshotDue())
-        && !script.isSnapshotBlocked()
-        && script.findStateAmbiguity() == null;
+    boolean isDue =
+        snapshot == null && (isSnapshotRequested || isSnapshotDue()) && !script.isSnapshotBlocked();
+    return (isDue || script.hasHandlerSnapshot()) && script.findStateAmbiguity() == null;
   }
 
   private void writeVersion(ByteWriter output) {
@@ -366,9 +412,12 @@ public final class ObjectLog {
 
   private boolean isSnapshotDue() {
     // A snapshot that begins under a suspended handler takes an extra record, so it waits.
-    int growthFactor = script.getHandlerCount() == 0 ? 2 : 3;
-    return logBytes
-        > growthFactor * (Math.max(compactedBytes, script.getStateBytes()) + MIN_DELTA_BYTES / 2);
+    int growthFactor = script.getHandlerCount() == 0 ? 2 : SUSPENDED_GROWTH_FACTOR;
+    return logBytes > growthFactor * (estimateSnapshotBytes() + MIN_DELTA_BYTES / 2);
+  }
+
+  private long estimateSnapshotBytes() {
+    return Math.max(compactedBytes, script.getStateBytes());
   }
 
   private void writeSnapshotChunk(Snapshot progress, ByteWriter output, ByteWriter scratch) {

@@ -24,14 +24,11 @@ final class DeltaBuffer {
     return writer == null || writer.size() == 0;
   }
 
-  /** Returns the length of the entry. */
-  int appendEntry(LogEntry entry) {
+  void appendEntry(LogEntry entry) {
     if (writer == null) {
       writer = new ByteWriter();
     }
-    int previousSize = writer.size();
     LogEntryCodec.writeEntry(writer, entry);
-    return writer.size() - previousSize;
   }
 
   void moveTo(ByteWriter output) {

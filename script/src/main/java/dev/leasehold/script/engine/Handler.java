@@ -30,9 +30,6 @@ final class Handler {
 
   byte @Nullable [] attachment;
 
-  /** The position of the handler's first entry among the entries of its instance. */
-  long logOffset;
-
   int stepCount;
   long replayBytes;
   boolean hasReplied;
@@ -67,6 +64,11 @@ final class Handler {
               ? ids.values().stream().mapToLong(String::length).sum()
               : Long.BYTES;
     }
+  }
+
+  /** Returns the approximate length of the handler's log entries. */
+  long getLogBytes() {
+    return invocation.arguments().length + replayBytes;
   }
 
   @Nullable StepInput takeDeferredInput() {

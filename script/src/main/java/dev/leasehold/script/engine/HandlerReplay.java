@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * Restores suspended handlers, which are not saved as such. The log has the input of each of their
  * steps, at the position where the step changed the state. The log is applied from the snapshot on,
  * and those steps are run again in place of their deltas: each sees exactly the state that it saw
- * before, so state reads need no record.
+ * before, so state reads need no record. Only the steps in a {@link HandlerSnapshot} have one.
  */
 final class HandlerReplay {
   private static final Logger LOGGER = LoggerFactory.getLogger(HandlerReplay.class);
@@ -24,6 +24,7 @@ final class HandlerReplay {
   private final LoggedInstance instance;
   private final SavedLog log;
   private final IntFunction<LoadedRelease> releases;
+  private final long maxReadBytes;
 
   /** By handler ID, how many of {@link GraalRelease#listReplayModes} have diverged. */
   private final Long2IntOpenHashMap failedModeCounts = new Long2IntOpenHashMap(0);
@@ -31,7 +32,15 @@ final class HandlerReplay {
   private SavedLog.StateBuilder builder;
   private boolean needsAnotherPass;
 
-  HandlerReplay(LoggedInstance instance, SavedLog log, IntFunction<LoadedRelease> releases) {
+  /** Not null if the replay records its reads. */
+  @Nullable HandlerSnapshotBuilder snapshotBuilder;
+
+  HandlerReplay(
+      LoggedInstance instance,
+      SavedLog log,
+      IntFunction<LoadedRelease> releases,
+      long maxReadBytes) {
+    this.maxReadBytes = maxReadBytes;
     this.instance = instance;
     this.log = log;
     this.releases = releases;
@@ -48,6 +57,9 @@ final class HandlerReplay {
     }
     builder = log.takeBuilder();
     needsAnotherPass = false;
+    if (maxReadBytes > 0) {
+      snapshotBuilder = new HandlerSnapshotBuilder(instance, builder.tree, maxReadBytes);
+    }
   }
 
   private GraalRelease getRelease(Handler handler) {
@@ -60,26 +72,48 @@ final class HandlerReplay {
    */
   @Nullable StateTree replayNextEntry() {
     if (builder.hasNextEntry()) {
-      builder.applyNextEntry(this::replayStep);
+      LogEntry entry = builder.applyNextEntry(this::replayStep);
+      if (snapshotBuilder != null && entry instanceof LogEntry.Suspension suspension) {
+        snapshotBuilder.addSuspension(suspension);
+      }
       return null;
     } else if (needsAnotherPass) {
       beginPass();
       return null;
     }
     builder.tree.endLoad();
+    if (snapshotBuilder != null) {
+      snapshotBuilder.finishReplay();
+    }
     return builder.tree;
   }
 
-  private boolean replayStep(LogEntry.HandlerStep entry) {
+  private boolean replayStep(LogEntry.HandlerStep entry, byte @Nullable [] reads) {
     StateTree tree = builder.tree;
     Handler handler = instance.findHandler(entry.handlerId());
-    if (handler == null || handler.continuation == null) {
+    if (handler == null) {
       return false;
+    } else if (handler.continuation == null) {
+      if (snapshotBuilder != null) {
+        // The steps of a stopped handler tell whether it has replied.
+        snapshotBuilder.addStep(entry, HandlerSnapshotBuilder.NO_READS);
+      }
+      return false;
+    }
+    if (reads != null) {
+      tree.applyReads(reads);
+      if (snapshotBuilder != null) {
+        snapshotBuilder.addStep(entry, reads);
+      }
     }
     Step step =
         new Step(instance, tree, handler, entry.input(), new HostAccess(entry.observations()));
     step.wasUndoneWhenLogged = (entry.fingerprint() & Step.UNDONE_BIT) != 0;
-    tree.replayStep(entry.changes(), step::run);
+    if (reads == null && snapshotBuilder != null) {
+      snapshotBuilder.recordStep(entry, step);
+    } else {
+      tree.replayStep(entry.changes(), step::run);
+    }
     if (!step.isHandlerFinished()
         && !step.hostAccess.hasChecksumMismatch()
         && step.getFingerprint() == entry.fingerprint()

@@ -18,9 +18,9 @@ final class LegacyDeltas {
   /** No entry from this index on needs a repair. */
   private int endIndex;
 
-  LegacyDeltas(List<LogEntry> entries) {
+  LegacyDeltas(List<LogEntry> entries, boolean isRepaired) {
     this.entries = entries;
-    for (int index = 0; index < entries.size(); index++) {
+    for (int index = 0; !isRepaired && index < entries.size(); index++) {
       if (entries.get(index) instanceof LogEntry.Suspension suspension) {
         if (!suspension.isLegacy()) {
           break;

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs an object's steps and logs them, so that {@link HandlerReplay} can restore its handlers. */
 public final class LoggedInstance extends HandlerTable implements ScriptInstance {
+  private static final byte[] NO_HANDLER_SNAPSHOT = {};
 
   final String objectId;
   final String typeName;
@@ -62,8 +63,15 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   /** False if no handler has {@link Handler#deferredInputs}. */
   private boolean mayHaveDeferredInputs;
 
-  /** The length of all entries that were loaded or appended. */
-  private long entryBytes;
+  /** The sum of {@link Handler#getLogBytes} of the suspended handlers. */
+  private long handlerLogBytes;
+
+  /**
+   * The encoded {@link HandlerSnapshot} from the end of a replay until the next entry, or empty.
+   */
+  private byte[] handlerSnapshot = NO_HANDLER_SNAPSHOT;
+
+  private int storedHandlerSnapshotBytes;
 
   private @Nullable PendingSnapshot snapshot;
 
@@ -89,12 +97,12 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     unfinishedSnapshotHandlerId = log.unfinishedSnapshotHandlerId;
     hasLog = log.byteSize > 0;
     savedLog = log;
-    entryBytes = log.entryBytes;
+    storedHandlerSnapshotBytes = log.handlerSnapshotBytes;
     for (LogEntry entry : log.entries) {
       switch (entry) {
         case LogEntry.Change _ -> {}
         case LogEntry.StateVersion(int version) -> stateVersion = version;
-        case LogEntry.Finish(long handlerId) -> deleteHandler(handlerId);
+        case LogEntry.Finish(long handlerId) -> forgetHandler(handlerId);
         case LogEntry.UsedHandlerId(long handlerId) -> nextHandlerId = handlerId + 1;
         case LogEntry.Suspension suspension ->
             addHandler(new Handler(suspension.release(), suspension.invocation()), suspension);
@@ -116,13 +124,10 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
           Handler handler = findHandler(step.handlerId());
           if (handler != null) {
             handler.takeDeferredInput();
-            handler.countStep(step);
+            countStep(handler, step);
           }
         }
       }
-    }
-    for (Handler handler : listAllHandlers()) {
-      handler.logOffset = log.suspensionOffsets.get(handler.id);
     }
   }
 
@@ -130,9 +135,23 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     handler.id = suspension.handlerId();
     handler.attachment = suspension.attachment();
     handler.isLegacy = suspension.isLegacy();
-    handler.logOffset = entryBytes;
+    handlerLogBytes += handler.getLogBytes();
     putHandler(handler);
-    nextHandlerId = handler.id + 1;
+    nextHandlerId = Math.max(nextHandlerId, handler.id + 1);
+  }
+
+  private void countStep(Handler handler, LogEntry.HandlerStep step) {
+    handlerLogBytes -= handler.getLogBytes();
+    handler.countStep(step);
+    handlerLogBytes += handler.getLogBytes();
+  }
+
+  private void forgetHandler(long handlerId) {
+    Handler handler = findHandler(handlerId);
+    if (handler != null) {
+      handlerLogBytes -= handler.getLogBytes();
+      deleteHandler(handlerId);
+    }
   }
 
   private StateTree getTree() {
@@ -157,7 +176,7 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   @Override
   public void restoreHandlers(ScriptHost host) {
     while (needsReplay()) {
-      continueReplay(host::getRelease);
+      continueReplay(host::getRelease, 0);
     }
   }
 
@@ -167,19 +186,47 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   }
 
   @Override
-  public void continueReplay(IntFunction<LoadedRelease> releases) {
+  public void continueReplay(IntFunction<LoadedRelease> releases, long maxReadBytes) {
     if (replay == null) {
-      replay = new HandlerReplay(this, requireNonNull(savedLog), releases);
+      replay = new HandlerReplay(this, requireNonNull(savedLog), releases, maxReadBytes);
     }
     StateTree replayedTree = replay.replayNextEntry();
     if (replayedTree != null) {
+      HandlerSnapshotBuilder snapshotBuilder = replay.snapshotBuilder;
       tree = replayedTree;
       discardSavedLog();
+      if (snapshotBuilder != null) {
+        takeHandlerSnapshot(snapshotBuilder, maxReadBytes);
+      }
       if (snapshot != null) {
         // It began on the tree that the replayed one replaces.
         replayedTree.beginGeneration();
       }
     }
+  }
+
+  private void takeHandlerSnapshot(HandlerSnapshotBuilder builder, long maxReadBytes) {
+    List<Handler> excessHandlers = builder.listExcessHandlers();
+    if (excessHandlers.isEmpty()) {
+      handlerSnapshot = builder.build().encode();
+    }
+    for (Handler handler : excessHandlers) {
+      Failure failure =
+          Failure.createScriptError(
+              "The handler %s exceeded its limit: the suspended handlers of %s have read more than %d KiB of state. Continue long jobs with ctx.setTimer"
+                  .formatted(handler.invocation.name(), objectId, maxReadBytes >> 10));
+      deferInput(handler, handler.deferredInputs.size(), new StepInput.Cancel(failure, null));
+    }
+  }
+
+  @Override
+  public boolean hasHandlerSnapshot() {
+    return handlerSnapshot.length > 0;
+  }
+
+  @Override
+  public int getStoredHandlerSnapshotBytes() {
+    return storedHandlerSnapshotBytes;
   }
 
   private void discardSavedLog() {
@@ -502,7 +549,7 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
               step.getFingerprint(),
               step.continuation.returnedValue == null,
               step.changes);
-      handler.countStep(entry);
+      countStep(handler, entry);
       appendEntry(step.continuation, entry);
     }
     if (!step.undone) {
@@ -534,7 +581,7 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
 
   private void removeHandler(Handler handler) {
     if (handler.id > 0) {
-      deleteHandler(handler.id);
+      forgetHandler(handler.id);
       appendEntry(handler.continuation, new LogEntry.Finish(handler.id));
     } else if (unloggedQueries != null
         && unloggedQueries.remove(handler.id) != null
@@ -557,7 +604,10 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
       }
       hasDelta = true;
     }
-    entryBytes += requireNonNull(delta).appendEntry(entry);
+    requireNonNull(delta).appendEntry(entry);
+    if (hasHandlerSnapshot()) {
+      handlerSnapshot = NO_HANDLER_SNAPSHOT;
+    }
     if (savedLog != null) {
       savedLog.entries.add(entry);
     }
@@ -642,11 +692,7 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
 
   @Override
   public long getRetainedLogBytes() {
-    if (getHandlerCount() == 0) {
-      return 0;
-    }
-    Handler oldest = getOldestHandler();
-    return entryBytes - oldest.logOffset - oldest.replayBytes;
+    return getHandlerCount() == 0 ? 0 : handlerLogBytes - getOldestHandler().getLogBytes();
   }
 
   @Override
@@ -689,7 +735,8 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
       throw new IllegalStateException(
           "The delta of " + objectId + " must be written before a snapshot begins");
     }
-    snapshot = new PendingSnapshot(getTree().beginSnapshot(), nextHandlerId);
+    snapshot = new PendingSnapshot(getTree().beginSnapshot(), nextHandlerId, handlerSnapshot);
+    handlerSnapshot = NO_HANDLER_SNAPSHOT;
   }
 
   @Override
@@ -699,6 +746,8 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     if (!current.writeChunk(output, maxBytes, stateVersion) || isSnapshotBlocked()) {
       return false;
     }
+    storedHandlerSnapshotBytes = current.getHandlerSnapshotBytes();
+    unfinishedSnapshotHandlerId = 0;
     snapshot = null;
     return true;
   }

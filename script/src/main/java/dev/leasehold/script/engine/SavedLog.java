@@ -8,10 +8,10 @@ import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.script.replay.LogEntry;
 import dev.leasehold.script.replay.LogEntryCodec;
 import dev.leasehold.script.state.StateTree;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,16 @@ final class SavedLog {
 
   static final int CHUNK = 0x13;
 
+  /** A part of the snapshot's {@link HandlerSnapshot}. */
+  static final int HANDLER_CHUNK = 0x14;
+
+  /** Begins with the entries and the removed nodes of the snapshot's {@link HandlerSnapshot}. */
   final List<LogEntry> entries = new ArrayList<>();
+
+  /** The first of {@link #entries}, which precede the snapshot's state. */
+  private final List<HandlerSnapshot.Entry> earlierEntries;
+
+  final int handlerSnapshotBytes;
   final byte[] snapshot;
   private final LegacyDeltas legacyDeltas;
   int stateVersion;
@@ -43,13 +52,11 @@ final class SavedLog {
   long unfinishedSnapshotHandlerId;
 
   long byteSize;
-  long entryBytes;
 
   /** The result of {@link #buildPrefix}, until {@link #takeBuilder}. */
   private @Nullable StateBuilder prefix;
 
-  /** By ID, the length of the entries that precede each unfinished handler. */
-  final Long2LongOpenHashMap suspensionOffsets = new Long2LongOpenHashMap(1);
+  private final LongOpenHashSet unfinishedHandlerIds = new LongOpenHashSet(1);
 
   /**
    * The log is cut only where a complete snapshot begins, so any snapshot after the first can be
@@ -57,6 +64,7 @@ final class SavedLog {
    */
   SavedLog(List<byte[]> sections) {
     ByteWriter chunks = new ByteWriter(0);
+    ByteWriter handlerChunks = new ByteWriter(0);
     boolean hasBase = false;
     boolean isInBaseSnapshot = false;
     for (byte[] section : sections) {
@@ -66,7 +74,7 @@ final class SavedLog {
       if (type == FIRST_DELTA || type == DELTA) {
         hasBase |= type == FIRST_DELTA;
         while (hasBase && input.hasRemaining()) {
-          readEntry(input);
+          entries.add(LogEntryCodec.readEntry(input));
         }
         continue;
       } else if (type == FIRST_CHUNK) {
@@ -79,12 +87,13 @@ final class SavedLog {
           nextHandlerId = input.readLong();
           hasBase = true;
         }
-      } else if (type != CHUNK) {
+      } else if (type != CHUNK && type != HANDLER_CHUNK) {
         throw new DecodingException(
             "Unknown script section type " + type + "; a newer version may have written it");
       }
       if (isInBaseSnapshot) {
-        chunks.writeRaw(section, input.getPosition(), section.length - input.getPosition());
+        (type == HANDLER_CHUNK ? handlerChunks : chunks)
+            .writeRaw(section, input.getPosition(), section.length - input.getPosition());
       }
     }
     if (!hasBase && !sections.isEmpty()) {
@@ -92,37 +101,58 @@ final class SavedLog {
     }
     snapshot =
         chunks.size() == chunks.getBuffer().length ? chunks.getBuffer() : chunks.toByteArray();
-    legacyDeltas = new LegacyDeltas(entries);
-  }
-
-  private void readEntry(ByteReader input) {
-    int startPosition = input.getPosition();
-    LogEntry entry = LogEntryCodec.readEntry(input);
-    if (entry instanceof LogEntry.Suspension suspension) {
-      suspensionOffsets.put(suspension.handlerId(), entryBytes);
-    } else if (entry instanceof LogEntry.Finish(long handlerId)) {
-      suspensionOffsets.remove(handlerId);
+    handlerSnapshotBytes = handlerChunks.size();
+    HandlerSnapshot handlers = HandlerSnapshot.decode(handlerChunks.toByteArray());
+    earlierEntries = handlers.entries();
+    entries.addAll(0, handlers.removedNodes().stream().map(LogEntry.Change::new).toList());
+    entries.addAll(0, earlierEntries.stream().map(HandlerSnapshot.Entry::logEntry).toList());
+    for (LogEntry entry : entries) {
+      if (entry instanceof LogEntry.Suspension suspension) {
+        unfinishedHandlerIds.add(suspension.handlerId());
+      } else if (entry instanceof LogEntry.Finish(long handlerId)) {
+        unfinishedHandlerIds.remove(handlerId);
+      }
     }
-    entries.add(entry);
-    entryBytes += input.getPosition() - startPosition;
+    legacyDeltas = new LegacyDeltas(entries, /* isRepaired= */ handlerSnapshotBytes > 0);
   }
 
   /** Applies the entries to a tree, one at a time. */
   final class StateBuilder {
-    final StateTree tree = StateTree.beginLoad(snapshot);
+    final StateTree tree = StateTree.beginLoad();
     private int nextIndex;
+
+    private StateBuilder() {
+      loadSnapshotIfDue();
+    }
 
     boolean hasNextEntry() {
       return nextIndex < entries.size();
     }
 
-    /** {@code replayer} returns whether it has applied a step's changes by running it again. */
-    void applyNextEntry(Predicate<LogEntry.HandlerStep> replayer) {
+    /**
+     * Returns the entry.
+     *
+     * @param replayer takes a step and, if that precedes the snapshot, its reads. It returns
+     *     whether it has applied the step's changes by running it again
+     */
+    LogEntry applyNextEntry(BiPredicate<LogEntry.HandlerStep, byte @Nullable []> replayer) {
+      byte[] reads =
+          nextIndex < earlierEntries.size() ? earlierEntries.get(nextIndex).reads() : null;
       LogEntry entry = legacyDeltas.repairEntry(tree, nextIndex++);
       if (entry instanceof LogEntry.Change change) {
         tree.applyDelta(change.changes());
-      } else if (entry instanceof LogEntry.HandlerStep step && !replayer.test(step)) {
+      } else if (entry instanceof LogEntry.HandlerStep step
+          && !replayer.test(step, reads)
+          && reads == null) {
         tree.applyDelta(step.changes());
+      }
+      loadSnapshotIfDue();
+      return entry;
+    }
+
+    private void loadSnapshotIfDue() {
+      if (nextIndex == earlierEntries.size()) {
+        tree.loadSnapshot(snapshot);
       }
     }
   }
@@ -138,7 +168,7 @@ final class SavedLog {
   StateTree buildState() {
     StateBuilder builder = takeBuilder();
     while (builder.hasNextEntry()) {
-      builder.applyNextEntry(_ -> false);
+      builder.applyNextEntry((_, _) -> false);
     }
     builder.tree.endLoad();
     return builder.tree;
@@ -149,8 +179,8 @@ final class SavedLog {
     StateBuilder builder = takeBuilder();
     while (builder.hasNextEntry()
         && !(entries.get(builder.nextIndex) instanceof LogEntry.Suspension suspension
-            && suspensionOffsets.containsKey(suspension.handlerId()))) {
-      builder.applyNextEntry(_ -> false);
+            && unfinishedHandlerIds.contains(suspension.handlerId()))) {
+      builder.applyNextEntry((_, _) -> false);
     }
     prefix = builder;
   }

@@ -135,10 +135,10 @@ public final class ViewFactory {
    * script names.
    */
   private @Nullable Shape findCachedShape(ObjectNode object) {
-    KeyTable keys = object.getKeys();
-    if (!keys.isShared()) {
+    if (!object.hasSharedKeys()) {
       return null;
     }
+    KeyTable keys = object.getKeys();
     Shape shape = recordShapes.get(keys);
     if (shape == null && isRecord(keys)) {
       // The kind of view affects the order in a delta, so it must not depend on the cache: replay

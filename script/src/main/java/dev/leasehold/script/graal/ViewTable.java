@@ -14,6 +14,7 @@ import dev.leasehold.script.state.SortedMapNode;
 import dev.leasehold.script.state.Transaction;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -134,6 +135,11 @@ public final class ViewTable {
   /** Returns whether further scans of all views would make the step's cost quadratic. */
   public boolean isScanLimitExceeded() {
     return scannedViewCount > MAX_SCANNED_VIEW_COUNT + 16L * viewCount;
+  }
+
+  /** Lists every node that the handler can refer to. */
+  public List<Node> listNodes() {
+    return Arrays.stream(views, 0, viewCount).map(view -> view.node).toList();
   }
 
   public int size() {

@@ -60,6 +60,12 @@ public final class ArrayNode extends Node {
   private record Operation(int code, int index, int count, Object[] elements) {}
 
   public int size() {
+    recordAccess();
+    return size;
+  }
+
+  @Override
+  int getPositionCount() {
     return size;
   }
 
@@ -70,7 +76,12 @@ public final class ArrayNode extends Node {
   /** Returns null for a hole. */
   public @Nullable Object get(int index) {
     Object element = elements[head + Objects.checkIndex(index, size)];
-    return element instanceof Written written ? written.value : element;
+    if (element instanceof Written written) {
+      return written.value;
+    } else if (reads != null) {
+      reads.recordElement(index, element);
+    }
+    return element;
   }
 
   /** Replaces an element; a null {@code value} makes a hole. */
@@ -106,6 +117,7 @@ public final class ArrayNode extends Node {
     } else {
       Arrays.fill(holes, HOLE);
     }
+    recordSplice(index, 0, count);
     insertElements(index, holes);
     holeCount += count;
   }
@@ -120,7 +132,14 @@ public final class ArrayNode extends Node {
     for (int offset = 0; offset < count && holeCount > 0; offset++) {
       holeCount -= get(index + offset) == null ? 1 : 0;
     }
+    recordSplice(index, count, 0);
     removeElements(index, count);
+  }
+
+  private void recordSplice(int index, int removedCount, int insertedCount) {
+    if (reads != null) {
+      reads.recordSplice(index, removedCount, insertedCount);
+    }
   }
 
   /**
@@ -182,6 +201,7 @@ public final class ArrayNode extends Node {
 
   @Override
   public void visitEntries(EntryVisitor visitor) {
+    recordAccess();
     for (int index = 0; index < size; index++) {
       Object value = get(index);
       Object replacement = visitor.visit(null, index, value);
@@ -277,6 +297,9 @@ public final class ArrayNode extends Node {
         }
       }
       holeCount = 0;
+      if (reads != null) {
+        reads.resetWindow();
+      }
     }
 
     /** Frees the space of removed elements, which the size of the state no longer counts. */

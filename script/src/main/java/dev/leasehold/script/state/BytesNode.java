@@ -21,9 +21,25 @@ public final class BytesNode extends Node {
     return bytes.length;
   }
 
+  @Override
+  int getPositionCount() {
+    return bytes.length;
+  }
+
   public byte[] read(int offset, int count) {
-    return Arrays.copyOfRange(
-        bytes, Objects.checkFromIndexSize(offset, count, bytes.length), offset + count);
+    Objects.checkFromIndexSize(offset, count, bytes.length);
+    if (reads != null) {
+      reads.recordBytes(bytes, offset, count);
+    }
+    return Arrays.copyOfRange(bytes, offset, offset + count);
+  }
+
+  /** Returns the contents without copying them. */
+  byte[] getContents() {
+    if (reads != null) {
+      reads.recordBytes(bytes, 0, bytes.length);
+    }
+    return bytes;
   }
 
   public void write(Transaction transaction, int offset, byte[] source) {

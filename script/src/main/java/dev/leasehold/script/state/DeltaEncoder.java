@@ -73,8 +73,7 @@ final class DeltaEncoder extends ValueEncoder {
     try {
       if (isRewritten(node) || needsContents(node, /* isChange= */ true)) {
         change.isWrittenInFull = true;
-        output.writeLong(0);
-        writeNode(node);
+        writeDefinition(node);
         // All values are converted and written now. Only the side effects of encode are needed.
         int end = output.size();
         change.encode(this);
@@ -92,6 +91,11 @@ final class DeltaEncoder extends ValueEncoder {
     } catch (InvalidValueException error) {
       throw error.prependPath(node.findPath());
     }
+  }
+
+  void writeDefinition(Node node) {
+    output.writeLong(0);
+    writeNode(node);
   }
 
   /** Converts what a script wrote into an entry of {@code container} to a state value. */
@@ -145,7 +149,7 @@ final class DeltaEncoder extends ValueEncoder {
     Linker.checkDepth(++depth);
     writeHeader(node.id, node);
     if (node instanceof BytesNode bytes) {
-      output.writeRaw(bytes.bytes, 0, bytes.size());
+      output.writeRaw(bytes.getContents(), 0, bytes.size());
     }
     node.visitEntries(
         (key, index, written) -> {

@@ -61,6 +61,9 @@ public abstract sealed class Node permits ObjectNode, ArrayNode, SortedMapNode, 
    */
   public int viewIndex;
 
+  /** Null unless a {@link ReadRecorder} tracks this node. */
+  @Nullable NodeReads reads;
+
   /**
    * Visits an entry and returns its new value. {@code key} is null in an array, and {@code value}
    * for a hole.
@@ -74,6 +77,21 @@ public abstract sealed class Node permits ObjectNode, ArrayNode, SortedMapNode, 
   public abstract void visitEntries(EntryVisitor visitor);
 
   abstract Change createChange();
+
+  /** Returns the number of slots, elements, entries or bytes, without recording a read. */
+  abstract int getPositionCount();
+
+  final void recordAccess() {
+    if (reads != null) {
+      reads.recordAccess();
+    }
+  }
+
+  final void recordChange() {
+    if (reads != null) {
+      reads.recordChange();
+    }
+  }
 
   /** Applies what {@link Change#encode} wrote. */
   abstract void applyOperations(Transaction transaction, ValueDecoder decoder);
@@ -124,6 +142,17 @@ public abstract sealed class Node permits ObjectNode, ArrayNode, SortedMapNode, 
 
   /** Returns the path for an error message. Searches each ancestor linearly. */
   public final String findPath() {
+    if (reads != null && reads.path != null) {
+      return reads.path;
+    }
+    String path = computePath();
+    if (reads != null) {
+      reads.recordPath(path);
+    }
+    return path;
+  }
+
+  private String computePath() {
     if (parent == null) {
       return id == ROOT_ID ? "" : "(removed from state)";
     }
@@ -135,7 +164,7 @@ public abstract sealed class Node permits ObjectNode, ArrayNode, SortedMapNode, 
           }
           return value;
         });
-    return parent.findPath() + (entry.isEmpty() ? "[moved]" : entry);
+    return parent.computePath() + (entry.isEmpty() ? "[moved]" : entry);
   }
 
   /** Returns the size of an entry (see {@link #HEAP_WORD}), without the subtree of a child node. */

@@ -49,16 +49,44 @@ public final class ObjectNode extends Node {
   }
 
   public KeyTable getKeys() {
+    if (reads != null && reads.recordAccess() && !keys.isShared()) {
+      reads.recordAllEntries();
+    }
     return keys;
   }
 
+  /** Unlike {@link #getKeys}, this does not count as a read of a large object's keys. */
+  public boolean hasSharedKeys() {
+    recordAccess();
+    return keys.isShared();
+  }
+
+  /** Returns the keys without recording a read. */
+  KeyTable peekKeys() {
+    return keys;
+  }
+
+  @Override
+  int getPositionCount() {
+    return keys.getSlotCount();
+  }
+
   public int size() {
-    return keys.getSlotCount() - keys.deletedCount;
+    return getKeys().getSlotCount() - keys.deletedCount;
   }
 
   public @Nullable Object getSlot(int slot) {
-    Object value = values[slot];
-    return value == UNBOXED ? Numbers.boxNumber(requireNonNull(numbers)[slot]) : value;
+    Object stored = values[slot];
+    Object value = stored == UNBOXED ? Numbers.boxNumber(requireNonNull(numbers)[slot]) : stored;
+    if (reads != null) {
+      reads.recordSlot(slot, value);
+    }
+    return value;
+  }
+
+  private int findSlot(String key) {
+    recordAccess();
+    return keys.findSlot(key);
   }
 
   // The stages of StateTree.prefetchTrees.
@@ -84,7 +112,7 @@ public final class ObjectNode extends Node {
   }
 
   public @Nullable Object get(String key) {
-    int slot = keys.findSlot(key);
+    int slot = findSlot(key);
     return slot < 0 ? null : getSlot(slot);
   }
 
@@ -109,7 +137,7 @@ public final class ObjectNode extends Node {
   }
 
   public void put(Transaction transaction, String key, Object value) {
-    int slot = keys.findSlot(key);
+    int slot = findSlot(key);
     if (slot >= 0 && values[slot] != null) {
       setSlot(transaction, slot, value);
       return;
@@ -126,7 +154,7 @@ public final class ObjectNode extends Node {
   }
 
   public void delete(Transaction transaction, String key) {
-    int slot = keys.findSlot(key);
+    int slot = findSlot(key);
     if (slot >= 0 && values[slot] != null) {
       saveSlot(transaction, slot, null);
       prepareKeyChange();
@@ -137,7 +165,7 @@ public final class ObjectNode extends Node {
 
   /** Like {@link #put}, but a key that {@code transaction} has deleted keeps its position. */
   public void restoreEntry(Transaction transaction, String key, Object value) {
-    int slot = keys.findSlot(key);
+    int slot = findSlot(key);
     if (slot >= 0 && values[slot] == null) {
       values[slot] = value;
       keys.deletedCount--;
@@ -194,6 +222,7 @@ public final class ObjectNode extends Node {
 
   @Override
   public void visitEntries(EntryVisitor visitor) {
+    recordAccess();
     for (int slot = 0; slot < keys.getSlotCount(); slot++) {
       Object value = getSlot(slot);
       if (value != null) {

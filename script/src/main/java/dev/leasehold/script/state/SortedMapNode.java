@@ -8,8 +8,10 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Spliterators;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +30,40 @@ public final class SortedMapNode extends Node {
   /** A table of {@link EntryCache}. Lookups fill it, so no operation visits all entries. */
   private @Nullable Object @Nullable [] cache;
 
+  /** The number of entries that a {@link PartialState} lacks. */
+  int omittedCount;
+
   public int size() {
-    return entries.size();
+    recordAccess();
+    return getPositionCount();
+  }
+
+  @Override
+  int getPositionCount() {
+    return entries.size() + omittedCount;
+  }
+
+  /** Counts as a read of all entries. */
+  Map<String, Object> getEntries() {
+    if (reads != null && reads.recordAccess()) {
+      entries.forEach(reads::recordEntry);
+    }
+    return entries;
   }
 
   public @Nullable Object get(String key) {
+    Object value = findValue(key);
+    recordEntry(key, value);
+    return value;
+  }
+
+  private void recordEntry(String key, @Nullable Object value) {
+    if (reads != null) {
+      reads.recordEntry(key, value);
+    }
+  }
+
+  private @Nullable Object findValue(String key) {
     Object cached = cache == null ? null : EntryCache.findValue(cache, key);
     if (cached != null) {
       return cached;
@@ -51,6 +82,7 @@ public final class SortedMapNode extends Node {
 
   void clearEntries() {
     entries.clear();
+    omittedCount = 0;
     cache = null;
   }
 
@@ -62,6 +94,7 @@ public final class SortedMapNode extends Node {
     Transaction.reserveStack();
     transaction.reportWrite(this, key, value);
     Object original = entries.get(key);
+    recordEntry(key, original);
     if (transaction.beginChange(this) instanceof MapChange change
         && !change.originals.containsKey(key)) {
       transaction.preserveEntry(this, key, original);
@@ -96,13 +129,20 @@ public final class SortedMapNode extends Node {
     }
     NavigableMap<String, Object> range = from == null ? entries : entries.tailMap(from, true);
     range = to == null ? range : range.headMap(to, false);
-    return (reverse ? range.descendingMap() : range).entrySet().iterator();
+    var ordered = (reverse ? range.descendingMap() : range).entrySet();
+    if (reads == null || !reads.recordAccess()) {
+      return ordered.iterator();
+    }
+    // This iterator already records an entry in hasNext.
+    return StreamSupport.stream(Spliterators.spliteratorUnknownSize(ordered.iterator(), 0), false)
+        .peek(entry -> recordEntry(entry.getKey(), entry.getValue()))
+        .iterator();
   }
 
   @Override
   public void visitEntries(EntryVisitor visitor) {
     int index = 0;
-    for (Map.Entry<String, Object> entry : entries.entrySet()) {
+    for (Map.Entry<String, Object> entry : getEntries().entrySet()) {
       Object replacement = visitor.visit(entry.getKey(), index++, entry.getValue());
       if (replacement != entry.getValue()) {
         entry.setValue(requireNonNull(replacement));

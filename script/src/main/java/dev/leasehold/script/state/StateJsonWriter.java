@@ -53,7 +53,8 @@ public class StateJsonWriter extends JsonWriter {
         case SortedMapNode map -> writeWrapped(SORTED_MAP_KEY, () -> writePairs(map));
         case BytesNode bytes ->
             writeWrapped(
-                BYTES_KEY, () -> writeString(Base64.getEncoder().encodeToString(bytes.bytes)));
+                BYTES_KEY,
+                () -> writeString(Base64.getEncoder().encodeToString(bytes.getContents())));
       }
     }
   }
@@ -128,15 +129,16 @@ public class StateJsonWriter extends JsonWriter {
 
   private void writePairs(SortedMapNode map) {
     writeByte('[');
-    map.entries.forEach(
-        (key, value) -> {
-          writeSeparator();
-          writeByte('[');
-          writeString(key);
-          writeByte(',');
-          writeEntry(key, 0, value);
-          writeByte(']');
-        });
+    map.getEntries()
+        .forEach(
+            (key, value) -> {
+              writeSeparator();
+              writeByte('[');
+              writeString(key);
+              writeByte(',');
+              writeEntry(key, 0, value);
+              writeByte(']');
+            });
     writeByte(']');
   }
 

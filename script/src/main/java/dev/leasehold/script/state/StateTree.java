@@ -21,7 +21,7 @@ public final class StateTree {
   private static final KeyTable ROOT_KEYS = KeyTable.create(new String[] {"state"});
 
   /** Holds the state in its only slot, so that replacing the state is an ordinary change. */
-  private final ObjectNode root = new ObjectNode(ROOT_KEYS, new Object[] {Constant.NULL});
+  final ObjectNode root = new ObjectNode(ROOT_KEYS, new Object[] {Constant.NULL});
 
   /**
    * The value of the root's slot, which saves two cache misses per step; null from a replacement
@@ -45,27 +45,49 @@ public final class StateTree {
   @Nullable SnapshotWriter snapshot;
   private @Nullable AmbiguousKeys ambiguousKeys;
 
+  /** Not null from the first {@link #applyReads} until {@link #loadSnapshot}. */
+  private @Nullable PartialState partialState;
+
   public StateTree() {
     root.id = Node.ROOT_ID;
     root.stale = false;
   }
 
-  /**
-   * Starts from a snapshot or, if {@code snapshot} is empty, from no state. {@link #endLoad} must
-   * follow the deltas.
-   */
-  public static StateTree beginLoad(byte[] snapshot) {
+  /** {@link #loadSnapshot}, the deltas and {@link #endLoad} must follow. */
+  public static StateTree beginLoad() {
     StateTree tree = new StateTree();
-    Long2ObjectMap<Node> nodesById = new Long2ObjectOpenHashMap<>();
-    nodesById.put(Node.ROOT_ID, tree.root);
-    tree.nodesById = nodesById;
-    if (snapshot.length > 0) {
-      ValueDecoder decoder = new ValueDecoder(snapshot, nodesById);
-      long nextNodeId = decoder.readLong();
-      tree.loadChanges(transaction -> tree.setState(transaction, decoder.readValue()));
-      tree.nextNodeId = nextNodeId;
-    }
+    tree.nodesById = new Long2ObjectOpenHashMap<>();
+    tree.nodesById.put(Node.ROOT_ID, tree.root);
     return tree;
+  }
+
+  /** Prepares the replay of a step that precedes the snapshot. See {@link ReadRecorder#endStep}. */
+  public void applyReads(byte[] reads) {
+    PartialState partial = partialState == null ? new PartialState(this) : partialState;
+    partialState = partial;
+    loadChanges(_ -> partial.applyReads(reads));
+  }
+
+  boolean isPartial() {
+    return partialState != null;
+  }
+
+  /**
+   * Loads {@code snapshotBytes}, unless it is empty. The nodes that replayed handlers hold keep
+   * their identity.
+   */
+  public void loadSnapshot(byte[] snapshotBytes) {
+    if (partialState != null) {
+      partialState.releaseNodes();
+      partialState = null;
+      root.replaceContents(ROOT_KEYS, new Object[] {Constant.NULL});
+    }
+    if (snapshotBytes.length > 0) {
+      ValueDecoder decoder = new ValueDecoder(snapshotBytes, requireNonNull(nodesById));
+      long snapshotNextNodeId = decoder.readLong();
+      loadChanges(transaction -> setState(transaction, decoder.readValue()));
+      nextNodeId = snapshotNextNodeId;
+    }
   }
 
   /**
@@ -208,6 +230,17 @@ public final class StateTree {
     beginGeneration();
     snapshot = new SnapshotWriter(this);
     return snapshot;
+  }
+
+  /** Returns a delta that defines {@code node}, which is empty if this generation has it. */
+  public byte[] defineNode(Node node) {
+    if (!node.isSaved() || node.isLoggedIn(generation)) {
+      return Transaction.NO_CHANGES;
+    }
+    DeltaEncoder encoder = new DeltaEncoder(this, new Linker(), UnaryOperator.identity());
+    encoder.writeDefinition(node);
+    encoder.listRewrittenNodes().forEach(written -> written.loggedGeneration = generation);
+    return encoder.toByteArray();
   }
 
   /** Makes later deltas valid for a reader that has only the nodes that are attached now. */

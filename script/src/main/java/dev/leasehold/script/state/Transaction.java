@@ -1,5 +1,7 @@
 package dev.leasehold.script.state;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -79,6 +81,7 @@ public final class Transaction {
     if (!node.isSaved()) {
       return null;
     }
+    node.recordChange();
     if (tree.snapshot != null) {
       tree.snapshot.preserveNode(node);
     }
@@ -133,7 +136,12 @@ public final class Transaction {
               || change.removedChildren != null
               || change.addedChildren != null;
     }
-    if (needsLinking) {
+    if (tree.isPartial()) {
+      if (requireNonNull(tree.replayedDelta).length == 0 && encoder.output.size() > 0) {
+        // Only linking, which needs the whole state, would find the reason.
+        throw new InvalidValueException("could not be saved").prependPath("state");
+      }
+    } else if (needsLinking) {
       linker.linkChanges(changes);
       if (tree.getByteSize() > StateTree.MAX_BYTES) {
         throw new InvalidValueException(

@@ -35,6 +35,10 @@ final class ValueDecoder {
     return input.readInt();
   }
 
+  int readLength() {
+    return input.readLength();
+  }
+
   long readLong() {
     return input.readLong();
   }
@@ -169,6 +173,7 @@ final class ValueDecoder {
     if (known == null) {
       return created;
     }
+    known.recordChange();
     known.markStale();
     known.forEachChild(
         child -> {

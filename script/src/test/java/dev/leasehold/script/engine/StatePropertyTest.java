@@ -125,14 +125,14 @@ class StatePropertyTest {
     assertThat(changedCount).isGreaterThan(SEED_COUNT * 20);
   }
 
-  private static StepResult runRandomStep(TestObject object, int seed) {
+  static StepResult runRandomStep(TestObject object, int seed) {
     int choice = seed % 3;
     return choice < object.host.operations.size()
         ? object.completeOperation(choice)
         : object.start(HandlerKind.METHOD, "changeConcurrently", "{'seed':" + seed + "}");
   }
 
-  private static List<String> listCallArguments(TestObject object) {
+  static List<String> listCallArguments(TestObject object) {
     return object.host.operations.stream()
         .map(operation -> new String(operation.arguments(), UTF_8))
         .toList();

@@ -120,29 +120,41 @@ class BadScriptsTest extends ExecutorTestBase {
   }
 
   @Test
-  void suspendedHandlerFailsOnceItRetainsTooMuchLog() {
+  void oldestHandlerFailsOnceSuspendedHandlersRetainTooMuchLog() {
     call(
         "actor/a",
         "send",
         "{'target':'actor/a','method':'call','args':{'target':'actor/b','method':'callThroughPeer','args':{'peer':'actor/c','count':20000}}}");
     cluster.runFor(Duration.ofMillis(100));
-    overwriteState(6);
+    suspendLargeHandlers(6);
     // The count is derived from the log, so it does not start over on another worker.
     String owner = inspect("actor/a").get("worker").asText();
     cluster.waitFor(cluster.drainWorker(owner));
-    assertThat(inspect("actor/a").get("suspendedHandlerCount").asInt()).isOne();
+    assertThat(inspect("actor/a").get("suspendedHandlerCount").asInt()).isEqualTo(7);
 
-    overwriteState(6);
+    suspendLargeHandlers(6);
     assertThat(listDeadLetters())
         .singleElement()
         .satisfies(
             letter ->
                 assertThat(letter.failure().message())
-                    .contains("other handlers of actor/a logged more than 1024 KiB"));
+                    .contains(
+                        "other suspended handlers of actor/a have logged more than 1024 KiB"));
+    cluster.runFor(Duration.ofSeconds(3));
     overwriteState(2);
     // The last write may have begun a snapshot, whose final chunk follows its reply.
     cluster.runFor(Duration.ofMillis(10));
     assertThat(inspect("actor/a").get("logBytes").asInt()).isBetween(100_000, 400_000);
+  }
+
+  private void suspendLargeHandlers(int count) {
+    for (int index = 0; index < count; index++) {
+      submitCall(
+          "actor/a",
+          "refuseWithFinally",
+          "{'delayMs':2000,'padding':'" + "x".repeat(100_000) + "'}");
+    }
+    cluster.runFor(Duration.ofMillis(100));
   }
 
   private void overwriteState(int count) {

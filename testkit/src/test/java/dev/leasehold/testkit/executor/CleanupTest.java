@@ -38,12 +38,13 @@ class CleanupTest extends ExecutorTestBase {
     var pending = submitCall("actor/a", "refuseWithFinally", "{'delayMs':600000}");
     cluster.runFor(Duration.ofSeconds(1));
     for (int index = 0; index < 3; index++) {
-      call("actor/a", "append", "{'entry':'" + "x".repeat(400_000) + "'}");
+      submitCall(
+          "actor/a",
+          "refuseWithFinally",
+          "{'delayMs':600000,'padding':'" + "x".repeat(400_000) + "'}");
     }
     assertThat(awaitFailure(pending).message()).contains("logged more than");
-    assertThat(getEntries("actor/a"))
-        .filteredOn(entry -> entry.length() < 10)
-        .containsExactly("finally");
+    assertThat(getEntries("actor/a")).containsExactly("finally");
   }
 
   @Test

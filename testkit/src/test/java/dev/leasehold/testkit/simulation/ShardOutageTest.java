@@ -9,8 +9,10 @@ import dev.leasehold.worker.executor.ExecutorLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardOutageTest {
   private static final String SCRIPT =
@@ -21,6 +23,10 @@ class ShardOutageTest {
         methods: {
           write(ctx) {
             ctx.state.padding = String(ctx.state.count % 10).repeat(100000);
+            return ++ctx.state.count;
+          },
+          async holdArguments(ctx) {
+            await ctx.sleep(100);
             return ++ctx.state.count;
           },
           read: (ctx) => ctx.state.count,
@@ -35,8 +41,9 @@ class ShardOutageTest {
   private static final ExecutorLimits LIMITS =
       new ExecutorLimits(30_000, 1_000_000, 5_000, 20_000, 1 << 20);
 
-  @Test
-  void handlerOfABusyObjectOutlastsAnOutageOfItsCalleesShard() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void handlerOfABusyObjectOutlastsAnOutageOfItsCalleesShard(boolean writesSuspend) {
     try (SimulatedWorld world = new SimulatedWorld(List.of(Map.of("scripts/orc.js", SCRIPT)))) {
       SimulatedCluster cluster =
           new SimulatedCluster(
@@ -52,13 +59,13 @@ class ShardOutageTest {
       var relay = cluster.submitCall(caller, "relay", '"' + findObjectId(1) + '"');
       cluster.runFor(Duration.ofSeconds(2));
 
-      // These would log twice the limit.
-      var writes =
-          IntStream.range(0, 20).mapToObj(_ -> cluster.submitCall(caller, "write", "{}")).toList();
+      var writes = submitWrites(cluster, caller, writesSuspend);
 
       assertThat(writes.stream().map(write -> readResult(cluster.waitFor(write))))
           .isEqualTo(IntStream.rangeClosed(1, 20).boxed().toList());
-      assertThat(cluster.scheduler.getNanoTime()).isGreaterThan(endNanos);
+      // Only suspended handlers retain log, so only they are held back.
+      assertThat(cluster.scheduler.getNanoTime() > endNanos).isEqualTo(writesSuspend);
+      cluster.runUntil("the outage has ended", () -> cluster.scheduler.getNanoTime() > endNanos);
 
       // The next owner must not fail the handler either.
       cluster.startNode("worker-1");
@@ -68,8 +75,9 @@ class ShardOutageTest {
     }
   }
 
-  @Test
-  void handlerOfABusyObjectOutlastsAPartitionBetweenTwoLeaders() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void handlerOfABusyObjectOutlastsAPartitionBetweenTwoLeaders(boolean writesSuspend) {
     try (SimulatedWorld world = new SimulatedWorld(List.of(Map.of("scripts/orc.js", SCRIPT)))) {
       SimulatedCluster cluster =
           new SimulatedCluster(
@@ -90,8 +98,7 @@ class ShardOutageTest {
       cluster.runFor(Duration.ofSeconds(7));
       String caller = findObjectId(0);
       var relay = cluster.submitCall(caller, "relay", '"' + findObjectId(1) + '"');
-      var writes =
-          IntStream.range(0, 20).mapToObj(_ -> cluster.submitCall(caller, "write", "{}")).toList();
+      var writes = submitWrites(cluster, caller, writesSuspend);
       cluster.runFor(Duration.ofSeconds(1));
 
       assertThat(cluster.workers.get("worker-0").executor.isReady()).isTrue();
@@ -101,6 +108,16 @@ class ShardOutageTest {
           .isEqualTo(IntStream.rangeClosed(1, 20).boxed().toList());
       assertThat(readResult(cluster.waitFor(relay))).isOne();
     }
+  }
+
+  /** The writes log almost twice the limit. */
+  private static List<CompletableFuture<ObjectReply>> submitWrites(
+      SimulatedCluster cluster, String objectId, boolean writesSuspend) {
+    String method = writesSuspend ? "holdArguments" : "write";
+    String arguments = writesSuspend ? '"' + "x".repeat(100_000) + '"' : "{}";
+    return IntStream.range(0, 20)
+        .mapToObj(_ -> cluster.submitCall(objectId, method, arguments))
+        .toList();
   }
 
   private static int readResult(ObjectReply reply) {

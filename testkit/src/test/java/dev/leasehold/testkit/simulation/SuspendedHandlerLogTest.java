@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log and the replay of an object whose handler stays suspended, on one executor. */
 class SuspendedHandlerLogTest {
@@ -35,6 +37,10 @@ class SuspendedHandlerLogTest {
           },
           // Includes replayed steps.
           getStepCount: () => counter.stepCount,
+          setTimer(ctx) {
+            ctx.setTimer("later", 600000, "write", "x".repeat(100000));
+            ctx.state.count++;
+          },
           async wait(ctx, { stepCount }) {
             const firstCount = ctx.state.count;
             for (let index = 0; index < stepCount; index++) {
@@ -110,6 +116,20 @@ class SuspendedHandlerLogTest {
     assertThat(replayedCounts.stream().filter(count -> count > 0 && count < stepCount).distinct())
         .hasSizeGreaterThan(10);
     assertThat(awaitResult(waiting)).isEqualTo("[1,1]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"write", "setTimer"})
+  void handlerOutlastsOtherTrafficWithBoundedLog(String method) throws IOException {
+    var waiting = startWaiting(3);
+
+    for (int index = 0; index < 50; index++) {
+      awaitResult(cluster.submitCall("orc/1", method, "{}"));
+      assertThat(getLogBytes()).isLessThan(MAX_RETAINED_BYTES + 10 * STATE_BYTES);
+    }
+    reloadObject();
+
+    assertThat(awaitResult(waiting)).isEqualTo("[1,51]");
   }
 
   private int getStepCount() {

@@ -169,7 +169,9 @@ final class ActivationDriver implements Scheduler.Tasks {
     boolean isBound =
         activation.isBoundTo(releases.getActiveNumber())
             || (bindRelease(activation) && checkLease(activation));
-    return isBound && (activation.getBlockingFailure() != null || replayHandlers(activation));
+    return isBound
+        && (activation.getBlockingFailure() != null
+            || (replayHandlers(activation) && compactLog(activation)));
   }
 
   /**
@@ -181,6 +183,10 @@ final class ActivationDriver implements Scheduler.Tasks {
     if (!script.needsReplay()) {
       return true;
     }
+    long maxReadBytes =
+        activation.getLog().isHandlerSnapshotRequested()
+            ? context.limits().maxRetainedLogBytes()
+            : 0;
     for (int entryCount = 0; script.needsReplay(); entryCount++) {
       if (entryCount == MAX_REPLAYED_ENTRIES_PER_VISIT
           || (entryCount > 0 && scheduler.isSliceOver())) {
@@ -188,10 +194,32 @@ final class ActivationDriver implements Scheduler.Tasks {
         scheduler.wakeAfter(activation, 0);
         return false;
       }
-      script.continueReplay(releases::getScripts);
+      script.continueReplay(releases::getScripts, maxReadBytes);
       clock.refresh();
     }
     return checkLease(activation);
+  }
+
+  /**
+   * Drops the log that suspended handlers retain, by a reload and a snapshot that includes them.
+   * Returns whether a turn may follow. None does before that snapshot ends, because each could
+   * cause a reload, which would abandon it.
+   */
+  private boolean compactLog(Activation activation) {
+    ObjectLog log = activation.getLog();
+    if (log.hasHandlerSnapshotChunk()) {
+      turn.writeSnapshotChunk(activation);
+      activation.markRunnable(clock.getNanoTime());
+      scheduler.wakeAfter(activation, SNAPSHOT_CHUNK_INTERVAL_MILLIS);
+      return false;
+    }
+    if (log.needsHandlerSnapshot(context.limits().maxRetainedLogBytes())
+        && activation.getScript().findDeferredHandler() == 0) {
+      log.requestHandlerSnapshot();
+      deactivateObject(activation);
+      return false;
+    }
+    return true;
   }
 
   /**

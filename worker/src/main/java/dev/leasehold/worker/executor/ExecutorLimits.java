@@ -8,9 +8,9 @@ package dev.leasehold.worker.executor;
  * @param maxQueueDelayMillis a client's call that waited longer is rejected; see {@link
  *     AdmissionControl}
  * @param maxPopulationGrowth see {@link CreationRateLimit}
- * @param maxRetainedLogBytes a suspended handler fails once other handlers of its object have
- *     logged more, because the log cannot be cut past its start. While a shard is unreachable, the
- *     object holds back its inputs from half of this on
+ * @param maxRetainedLogBytes an object whose suspended handlers retain more log is reloaded, to
+ *     save them in a snapshot. It also limits the state that they have read, and the data of all
+ *     but the oldest; see {@link RetainedLogLimit}
  * @param reloadsAtEveryAwait gives up an object whenever a handler suspends, and replays the
  *     handler in another context. It finds scripts that a failover would break, but costs an
  *     activation per await, so only {@code createTestWorld} sets it (journal/script-tests.md)

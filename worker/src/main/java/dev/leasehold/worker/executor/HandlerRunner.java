@@ -327,7 +327,7 @@ final class HandlerRunner {
     SuspendedHandler oldest = activation.getScript().listHandlers().getFirst();
     Failure failure =
         Failure.createScriptError(
-            "The handler %s exceeded its limit: other handlers of %s logged more than %d KiB while it was suspended. Continue long jobs with ctx.setTimer"
+            "The handler %s exceeded its limit: the other suspended handlers of %s have logged more than %d KiB. Continue long jobs with ctx.setTimer"
                 .formatted(
                     oldest.invocation().name(),
                     activation.objectId,

@@ -3,8 +3,8 @@ package dev.leasehold.worker.executor;
 import java.util.function.BooleanSupplier;
 
 /**
- * Limits the log that a suspended handler keeps from being compacted. See {@link
- * ExecutorLimits#maxRetainedLogBytes}.
+ * Limits the log entries of an object's suspended handlers, which no snapshot can drop, to {@link
+ * ExecutorLimits#maxRetainedLogBytes} beside those of the oldest.
  *
  * <p>While the handler may be waiting for an unreachable shard, the object holds back its work, so
  * that an outage does not fail the handler. The wait ends with the outage, so it cannot deadlock.
