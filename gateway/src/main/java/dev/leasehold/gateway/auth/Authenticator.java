@@ -1,5 +1,7 @@
 package dev.leasehold.gateway.auth;
 
+import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
 import com.nimbusds.jwt.SignedJWT;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.protocol.ErrorCode;
@@ -60,13 +62,16 @@ public final class Authenticator {
     }
     try {
       SignedJWT jwt = SignedJWT.parse(token);
+      List<ProviderVerifier> candidates = new ArrayList<>();
       for (ProviderVerifier provider : providers.values()) {
         if (ProviderVerifier.ALGORITHMS.contains(jwt.getHeader().getAlgorithm())
-            && provider.matchesClaims(jwt.getJWTClaimsSet())) {
-          return verifyInBackground(provider, token, jwt);
+            && provider.matchesClaims(jwt.getJWTClaimsSet())
+// Which entry verifies a token must not decide which player it names.
+ && (candidates.isEmpty() || provider.hasSubjectPrefixOf(candidates.getFirst()))) {
+          candidates.add(provider);
         }
       }
-      return null;
+      return candidates.isEmpty() ? null : verifyInBackground(candidates, token, jwt);
     } catch (ParseException | RuntimeException _) {
       // authenticate reports the malformed token.
       return null;
@@ -125,12 +130,12 @@ public final class Authenticator {
   }
 
   private CompletableFuture<Principal> verifyInBackground(
-      ProviderVerifier provider, String token, SignedJWT jwt) {
+      List<ProviderVerifier> candidates, String token, SignedJWT jwt) {
     CompletableFuture<Principal> result = new CompletableFuture<>();
     Thread.startVirtualThread(
         () -> {
           try {
-            result.complete(cachePrincipal(token, provider.verifyToken(jwt, getTime())));
+            result.complete(cachePrincipal(token, verifyWithAny(candidates, jwt)));
           } catch (ApiException error) {
             result.completeExceptionally(error);
           } catch (ParseException | RuntimeException error) {
@@ -139,6 +144,26 @@ public final class Authenticator {
           }
         });
     return result;
+  }
+
+  /** An issuer has several entries while it moves its keys. An unreachable one may have signed {@code jwt}, so its error has precedence. */
+  private Principal verifyWithAny(List<ProviderVerifier> candidates, SignedJWT jwt) throws ParseException {
+    for (ProviderVerifier provider : candidates) {
+      if (candidates.size() == 1 || provider.isSignedByCachedKey(jwt)) {
+        return provider.verifyToken(jwt, getTime());
+      }
+    }
+    ApiException failure = null;
+    for (ProviderVerifier provider : candidates) {
+      try {
+        return provider.verifyToken(jwt, getTime());
+      } catch (ApiException error) {
+        if (failure == null || error.getCode() == ErrorCode.UNAVAILABLE) {
+          failure = error;
+        }
+      }
+    }
+    throw requireNonNull(failure);
   }
 
   private @Nullable Principal findCachedPrincipal(String token) {

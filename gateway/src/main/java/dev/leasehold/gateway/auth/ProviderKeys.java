@@ -1,5 +1,8 @@
 package dev.leasehold.gateway.auth;
 
+import java.util.Map;
+import com.nimbusds.jose.util.JSONObjectUtils;
+import static java.util.Objects.requireNonNull;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
@@ -60,11 +63,17 @@ final class ProviderKeys {
     String content = RETRIEVER.retrieveResource(url).getContent();
     try {
       List<Key> keys = new ArrayList<>();
-      for (JWK jwk : JWKSet.parse(content).getKeys()) {
-        keys.add(new Key(jwk, jwk.computeThumbprint().toString()));
+      for (Map<String, Object> member : requireNonNull(JSONObjectUtils.getJSONObjectArray(JSONObjectUtils.parse(content), "keys"))) {
+        try {
+          JWK jwk = JWK.parse(member);
+          keys.add(new Key(jwk, jwk.computeThumbprint().toString()));
+        } catch (ParseException | JOSEException | RuntimeException error) {
+          // RFC 7517, section 5: an unsupported key does not invalidate the others.
+          LOGGER.debug("Ignoring a key at {}: {}", url, error.toString());
+        }
       }
       return keys;
-    } catch (ParseException | JOSEException | RuntimeException error) {
+    } catch (ParseException | RuntimeException error) {
       throw new IOException("the response is not a JSON Web Key Set", error);
     }
   }

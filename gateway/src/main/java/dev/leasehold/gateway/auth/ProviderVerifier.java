@@ -76,6 +76,14 @@ public final class ProviderVerifier {
         && claims.getAudience().contains(provider.audience());
   }
 
+  boolean hasSubjectPrefixOf(ProviderVerifier other) {
+    return provider.subjectPrefix().equals(other.provider.subjectPrefix());
+  }
+
+  boolean isSignedByCachedKey(SignedJWT token) {
+    return findSigningKey(token, publicKeys.getCachedKeys()) != null;
+  }
+
   /**
    * Returns the player of a token that passed {@link #matchesClaims}, or throws an {@link
    * ApiException}. It blocks while the keys are fetched.
