@@ -187,7 +187,8 @@ public final class ObjectApi {
     if (principal.role() != Role.PLAYER || !forwarder.hasSessionHook(principal.subject())) {
       return null;
     }
-    admitRequest(principal, 0, loop.getNanoTime());
+    requireRunning();
+    quotas.chargeAttachment(principal.subject(), loop.getNanoTime());
     return sessions.attachConnection(principal.subject(), sessionKey, listener);
   }
 
@@ -216,10 +217,13 @@ public final class ObjectApi {
     }
   }
 
-  private void admitRequest(Principal principal, int byteCount, long nowNanos) {
-    if (isStopping) {
+private void requireRunning() {    if (isStopping) {
       throw ApiException.createGatewayUnavailable("this worker is shutting down");
     }
+  }
+
+  private void admitRequest(Principal principal, int byteCount, long nowNanos) {
+    requireRunning();
     if (principal.role() == Role.PLAYER) {
       quotas.chargeRequest(principal.subject(), byteCount, nowNanos);
     }

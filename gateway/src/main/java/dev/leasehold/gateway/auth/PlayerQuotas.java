@@ -132,6 +132,12 @@ public final class PlayerQuotas {
         });
   }
 
+  /** Charges a connection's attachment to an allowance of its own, so that requests cannot keep a session from resuming. */
+  public void chargeAttachment(String subject, long nowNanos) {
+    // No subject has a second slash.
+    chargeRequest(subject + "/attachments", 0, nowNanos);
+  }
+
   /** Adds the cost of replayed events to a subscribe request that was already charged. */
   public void chargeReplay(String subject, int byteCount) {
     long costNanos = computeCostNanos(byteCount / BYTES_PER_REQUEST);
