@@ -112,7 +112,7 @@ final class ClaimHandlers {
           refusal.getDetails().isMissingNode()
               ? Map.of("reason", refusal.getReason())
               : Map.of("reason", refusal.getReason(), "details", refusal.getDetails()));
-    } catch (Exception error) {
+    } catch (Throwable error) {
       return describeError(error.toString());
     }
   }

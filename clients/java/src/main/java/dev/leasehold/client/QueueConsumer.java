@@ -1,5 +1,6 @@
 package dev.leasehold.client;
 
+import java.util.concurrent.ExecutionException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -150,7 +151,7 @@ public final class QueueConsumer implements AutoCloseable {
       try {
         claimRanges();
         failureCount = 0;
-      } catch (RuntimeException error) {
+      } catch (Throwable error) {
         reportError(error);
         LockSupport.parkNanos(
             TimeUnit.MILLISECONDS.toNanos(Backoff.computeBackoffMillis(failureCount++)));
@@ -215,7 +216,7 @@ public final class QueueConsumer implements AutoCloseable {
         () -> {
           try {
             task.run();
-          } catch (RuntimeException error) {
+          } catch (Throwable error) {
             reportError(error);
           }
         });
@@ -251,9 +252,10 @@ public final class QueueConsumer implements AutoCloseable {
     }
   }
 
-  void reportError(Exception error) {
+  void reportError(Throwable error) {
     if (!client.isClosed()) {
-      onError.accept(error);
+try { onError.accept(error instanceof Exception exception ? exception : new ExecutionException(error)); }
+ catch (Throwable callbackError) { logError(objectId, new ExecutionException("onError failed", callbackError)); }
     }
   }
 

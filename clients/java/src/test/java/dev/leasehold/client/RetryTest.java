@@ -53,6 +53,7 @@ class RetryTest {
   private final ObjectNode result =
       Json.MAPPER.createObjectNode().put("serverTime", SERVER_TIME_MILLIS).put("after", 0);
   private final BlockingQueue<String> queueMethods = new LinkedBlockingQueue<>();
+  private volatile long deadlineMillis = 100;
   private volatile boolean changesSubject;
   private volatile long monotonicMillis;
   private volatile long sleptMillis;
@@ -113,6 +114,13 @@ class RetryTest {
     client.serveRequests("payments", Map.of("verify", request -> runCount.incrementAndGet()));
     assertThat(queueMethods.poll(20, TimeUnit.SECONDS)).isEqualTo("release");
     assertThat(runCount).hasValue(0);
+  }
+
+  @Test
+  void respondsIfHandlerThrowsAnError() throws Exception {
+    deadlineMillis = 60_000;
+    client.serveRequests("payments", Map.of("verify", request -> { throw new NoClassDefFoundError("Receipt"); }));
+    assertThat(queueMethods.poll(10, TimeUnit.SECONDS)).isEqualTo("respond");
   }
 
   @Test
@@ -354,7 +362,7 @@ class RetryTest {
               .addObject()
               .put("from", 0)
               .put("to", 1);
-      case "read" -> response.putArray("result").add("{\"method\":\"verify\",\"deadlineMs\":100}");
+      case "read" -> response.putArray("result").add("{\"method\":\"verify\",\"deadlineMs\":" + deadlineMillis + "}");
       case "renew" -> {}
       default -> queueMethods.add(method);
     }
