@@ -1,5 +1,6 @@
 package dev.leasehold.admin;
 
+import dev.leasehold.transport.machine.TextFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,7 +39,7 @@ public final class PrivateFiles {
 
   /** Returns the text of {@code file} without byte order mark or surrounding white space. */
   public static String read(Path file) throws IOException {
-    return Files.readString(file).replace("\uFEFF", "").strip();
+    return TextFiles.readUtf8(file).replace("\uFEFF", "").strip();
   }
 
   /** Deletes {@code directory} and its contents. */

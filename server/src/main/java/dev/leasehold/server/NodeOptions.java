@@ -72,11 +72,7 @@ public final class NodeOptions {
 
   /** Returns the context for HTTPS with the node certificate, or null if there is none. */
   @Nullable Supplier<SslContext> createSslContext() throws IOException {
-    Path certificate = credentialsDirectory.resolve(NodeCredentials.CERTIFICATE_FILE);
-    Path key = credentialsDirectory.resolve(NodeCredentials.KEY_FILE);
-    return Files.exists(certificate)
-        ? ReloadingCertificate.loadServerContext(certificate, key)
-        : null;
+return NodeCredentials.load(credentialsDirectory).getHttpsContext();
   }
 
   static String formatUrl(boolean hasTls, String host, int port) {

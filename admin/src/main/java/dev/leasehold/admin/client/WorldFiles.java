@@ -1,5 +1,6 @@
 package dev.leasehold.admin.client;
 
+import dev.leasehold.transport.machine.TextFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.protocol.release.ModulePaths;
@@ -201,13 +202,7 @@ public record WorldFiles(
 
   /** Returns the paths of the files that the file imports. */
   private List<String> addFile(String path) throws IOException {
-    String text;
-    try {
-      text = Files.readString(directory.resolve(path));
-    } catch (CharacterCodingException e) {
-      throw new IOException(directory.resolve(path) + " is not valid UTF-8", e);
-    }
-    texts.put(path, text);
+String text = TextFiles.readUtf8(directory.resolve(path));    texts.put(path, text);
     List<String> importedPaths = new ArrayList<>();
     for (Matcher statement = IMPORT.matcher(text);
         ModulePaths.isModule(path) && statement.find(); ) {

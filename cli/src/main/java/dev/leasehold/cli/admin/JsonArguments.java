@@ -1,5 +1,7 @@
 package dev.leasehold.cli.admin;
 
+import dev.leasehold.transport.machine.TextFiles;
+import java.nio.charset.CharacterCodingException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -34,8 +36,8 @@ final class JsonArguments {
 
   private static String readText(String argument) throws IOException {
     if (argument.equals("-")) {
-      return UTF_8.newDecoder().decode(ByteBuffer.wrap(System.in.readAllBytes())).toString();
+try { return UTF_8.newDecoder().decode(ByteBuffer.wrap(System.in.readAllBytes())).toString(); } catch (CharacterCodingException error) { throw new IOException("standard input is not valid UTF-8", error); }
     }
-    return argument.startsWith("@") ? Files.readString(Path.of(argument.substring(1))) : argument;
+    return argument.startsWith("@") ? TextFiles.readUtf8(Path.of(argument.substring(1))) : argument;
   }
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.transport.netty;
 
+import dev.leasehold.transport.machine.TextFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.ssl.ClientAuth;
@@ -35,7 +36,7 @@ public final class NodeCredentials {
   private final SecretKeySpec secret;
   private final @Nullable Supplier<TlsContexts> tls;
 
-  record TlsContexts(SslContext client, SslContext server) {}
+  record TlsContexts(SslContext client, SslContext server, SslContext https) {}
 
   private NodeCredentials(String secret, @Nullable Supplier<TlsContexts> tls) {
     this.secret = new SecretKeySpec(secret.getBytes(UTF_8), MAC_ALGORITHM);
@@ -53,7 +54,7 @@ public final class NodeCredentials {
    */
   public static NodeCredentials load(Path directory) throws IOException {
     Path secretFile = directory.resolve(SECRET_FILE);
-    String secret = Files.readString(requireFile(secretFile)).replace("\uFEFF", "").strip();
+    String secret = TextFiles.readUtf8(requireFile(secretFile)).replace("\uFEFF", "").strip();
     if (secret.length() < MIN_SECRET_LENGTH) {
       throw new IOException(
           "%s has %d characters; at least %d are required"
@@ -107,11 +108,17 @@ public final class NodeCredentials {
             .clientAuth(ClientAuth.REQUIRE)
             .protocols("TLSv1.3")
             .build();
-    return new TlsContexts(client, server);
+    return new TlsContexts(client, server, files.createServerBuilder().build());
   }
 
   public boolean hasTls() {
     return tls != null;
+  }
+
+  /** Returns the context for HTTPS with the accepted node certificate, or null without TLS. */
+  public @Nullable Supplier<SslContext> getHttpsContext() {
+    Supplier<TlsContexts> contexts = tls;
+    return contexts == null ? null : () -> contexts.get().https();
   }
 
   @Nullable TlsContexts getTlsContexts() {
