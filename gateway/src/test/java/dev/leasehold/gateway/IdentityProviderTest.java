@@ -115,24 +115,31 @@ class IdentityProviderTest {
   void followsRotationDespiteUnsupportedKey() throws Exception {
     assertThat(sendCall(signClaims(signingKey, createClaims()))).isEqualTo(200);
     JWK nextKey = generateKey("next");
-    String unsupportedKey = generateKey("other").toPublicJWK().toString().replace("P-256", "BP-256");
+    String unsupportedKey =
+        generateKey("other").toPublicJWK().toString().replace("P-256", "BP-256");
     keySetJson = "{\"keys\":[%s,%s]}".formatted(unsupportedKey, nextKey.toPublicJWK());
     assertThat(sendCall(signClaims(nextKey, createClaims()))).isEqualTo(200);
     assertThat(sendCall(signClaims(signingKey, createClaims()))).isEqualTo(401);
     keySetJson = new JWKSet().toString();
-    assertThat(sendCall(signClaims(signingKey, createClaims()))).as("an empty set is no outage").isEqualTo(401);
+    assertThat(sendCall(signClaims(signingKey, createClaims())))
+        .as("an empty set is no outage")
+        .isEqualTo(401);
   }
 
   @Test
   void acceptsTokensOfEveryEntryOfAnIssuer() throws Exception {
     JWK nextKey = generateKey("next");
-    provider.createContext("/moved", exchange -> {
+    provider.createContext(
+        "/moved",
+        exchange -> {
           try (exchange) {
             exchange.sendResponseHeaders(200, 0);
             exchange.getResponseBody().write(new JWKSet(nextKey).toString().getBytes(UTF_8));
           }
         });
-    TokenKey movedKey = TokenKey.createForProvider(new IdentityProvider(jwksUrl.replace("/keys", "/moved"), ISSUER, "game", "orc/mock-"));
+    TokenKey movedKey =
+        TokenKey.createForProvider(
+            new IdentityProvider(jwksUrl.replace("/keys", "/moved"), ISSUER, "game", "orc/mock-"));
     gateway.server.setTokenKeys(List.of(gateway.key, providerKey, movedKey));
     assertThat(sendCall(signClaims(signingKey, createClaims()))).isEqualTo(200);
     keySetJson = "<html>";

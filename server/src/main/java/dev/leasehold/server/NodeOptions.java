@@ -3,10 +3,8 @@ package dev.leasehold.server;
 import dev.leasehold.admin.cluster.LocalNode;
 import dev.leasehold.transport.netty.NettyNetwork;
 import dev.leasehold.transport.netty.NodeCredentials;
-import dev.leasehold.transport.netty.ReloadingCertificate;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -72,7 +70,7 @@ public final class NodeOptions {
 
   /** Returns the context for HTTPS with the node certificate, or null if there is none. */
   @Nullable Supplier<SslContext> createSslContext() throws IOException {
-return NodeCredentials.load(credentialsDirectory).getHttpsContext();
+    return NodeCredentials.load(credentialsDirectory).getHttpsContext();
   }
 
   static String formatUrl(boolean hasTls, String host, int port) {

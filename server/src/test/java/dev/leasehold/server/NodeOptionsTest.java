@@ -1,19 +1,18 @@
 package dev.leasehold.server;
 
-import dev.leasehold.transport.netty.CredentialFiles;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
-import java.util.Map;
+
+import dev.leasehold.transport.netty.CredentialFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class NodeOptionsTest {
   @Test
-  void servesPreviousCertificateUntilAuthorityIsReplacedToo(@TempDir Path directory, @TempDir Path renewedDirectory) throws Exception {
+  void servesPreviousCertificateUntilAuthorityIsReplacedToo(
+      @TempDir Path directory, @TempDir Path renewedDirectory) throws Exception {
     CredentialFiles.createCertificates(directory, List.of("localhost"), 1);
     CredentialFiles.createCertificates(renewedDirectory, List.of("localhost"), 1);
     NodeOptions options = new NodeOptions();
@@ -27,7 +26,8 @@ class NodeOptionsTest {
     Thread.sleep(1_100);
     assertThat(contexts.get()).isSameAs(original);
 
-    Files.write(directory.resolve("ca.pem"), Files.readAllBytes(renewedDirectory.resolve("ca.pem")));
+    Files.write(
+        directory.resolve("ca.pem"), Files.readAllBytes(renewedDirectory.resolve("ca.pem")));
     Thread.sleep(1_100);
     assertThat(contexts.get()).isNotSameAs(original);
   }

@@ -1,11 +1,10 @@
 package dev.leasehold.admin.client;
 
-import dev.leasehold.transport.machine.TextFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.protocol.release.ModulePaths;
+import dev.leasehold.transport.machine.TextFiles;
 import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -202,7 +201,8 @@ public record WorldFiles(
 
   /** Returns the paths of the files that the file imports. */
   private List<String> addFile(String path) throws IOException {
-String text = TextFiles.readUtf8(directory.resolve(path));    texts.put(path, text);
+    String text = TextFiles.readUtf8(directory.resolve(path));
+    texts.put(path, text);
     List<String> importedPaths = new ArrayList<>();
     for (Matcher statement = IMPORT.matcher(text);
         ModulePaths.isModule(path) && statement.find(); ) {

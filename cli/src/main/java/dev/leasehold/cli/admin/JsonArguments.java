@@ -1,16 +1,15 @@
 package dev.leasehold.cli.admin;
 
-import dev.leasehold.transport.machine.TextFiles;
-import java.nio.charset.CharacterCodingException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.transport.machine.TextFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 
 /** Reads JSON that is given as text, as {@code @FILE}, or as {@code -} for standard input. */
@@ -36,7 +35,11 @@ final class JsonArguments {
 
   private static String readText(String argument) throws IOException {
     if (argument.equals("-")) {
-try { return UTF_8.newDecoder().decode(ByteBuffer.wrap(System.in.readAllBytes())).toString(); } catch (CharacterCodingException error) { throw new IOException("standard input is not valid UTF-8", error); }
+      try {
+        return UTF_8.newDecoder().decode(ByteBuffer.wrap(System.in.readAllBytes())).toString();
+      } catch (CharacterCodingException error) {
+        throw new IOException("standard input is not valid UTF-8", error);
+      }
     }
     return argument.startsWith("@") ? TextFiles.readUtf8(Path.of(argument.substring(1))) : argument;
   }

@@ -1,6 +1,5 @@
 package dev.leasehold.client;
 
-import java.util.concurrent.ExecutionException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -254,8 +254,12 @@ public final class QueueConsumer implements AutoCloseable {
 
   void reportError(Throwable error) {
     if (!client.isClosed()) {
-try { onError.accept(error instanceof Exception exception ? exception : new ExecutionException(error)); }
- catch (Throwable callbackError) { logError(objectId, new ExecutionException("onError failed", callbackError)); }
+      try {
+        onError.accept(
+            error instanceof Exception exception ? exception : new ExecutionException(error));
+      } catch (Throwable callbackError) {
+        logError(objectId, new ExecutionException("onError failed", callbackError));
+      }
     }
   }
 

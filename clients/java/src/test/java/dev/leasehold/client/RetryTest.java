@@ -119,7 +119,13 @@ class RetryTest {
   @Test
   void respondsIfHandlerThrowsAnError() throws Exception {
     deadlineMillis = 60_000;
-    client.serveRequests("payments", Map.of("verify", request -> { throw new NoClassDefFoundError("Receipt"); }));
+    client.serveRequests(
+        "payments",
+        Map.of(
+            "verify",
+            request -> {
+              throw new NoClassDefFoundError("Receipt");
+            }));
     assertThat(queueMethods.poll(10, TimeUnit.SECONDS)).isEqualTo("respond");
   }
 
@@ -362,7 +368,10 @@ class RetryTest {
               .addObject()
               .put("from", 0)
               .put("to", 1);
-      case "read" -> response.putArray("result").add("{\"method\":\"verify\",\"deadlineMs\":" + deadlineMillis + "}");
+      case "read" ->
+          response
+              .putArray("result")
+              .add("{\"method\":\"verify\",\"deadlineMs\":" + deadlineMillis + "}");
       case "renew" -> {}
       default -> queueMethods.add(method);
     }

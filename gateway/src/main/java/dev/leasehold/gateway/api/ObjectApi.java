@@ -217,7 +217,8 @@ public final class ObjectApi {
     }
   }
 
-private void requireRunning() {    if (isStopping) {
+  private void requireRunning() {
+    if (isStopping) {
       throw ApiException.createGatewayUnavailable("this worker is shutting down");
     }
   }

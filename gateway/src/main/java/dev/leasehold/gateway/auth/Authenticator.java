@@ -1,13 +1,14 @@
 package dev.leasehold.gateway.auth;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
+
 import com.nimbusds.jwt.SignedJWT;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.auth.TokenKey;
 import java.text.ParseException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,8 +67,8 @@ public final class Authenticator {
       for (ProviderVerifier provider : providers.values()) {
         if (ProviderVerifier.ALGORITHMS.contains(jwt.getHeader().getAlgorithm())
             && provider.matchesClaims(jwt.getJWTClaimsSet())
-// Which entry verifies a token must not decide which player it names.
- && (candidates.isEmpty() || provider.hasSubjectPrefixOf(candidates.getFirst()))) {
+            // Which entry verifies a token must not decide which player it names.
+            && (candidates.isEmpty() || provider.hasSubjectPrefixOf(candidates.getFirst()))) {
           candidates.add(provider);
         }
       }
@@ -146,8 +147,12 @@ public final class Authenticator {
     return result;
   }
 
-  /** An issuer has several entries while it moves its keys. An unreachable one may have signed {@code jwt}, so its error has precedence. */
-  private Principal verifyWithAny(List<ProviderVerifier> candidates, SignedJWT jwt) throws ParseException {
+  /**
+   * An issuer has several entries while it moves its keys. An unreachable one may have signed
+   * {@code jwt}, so its error has precedence.
+   */
+  private Principal verifyWithAny(List<ProviderVerifier> candidates, SignedJWT jwt)
+      throws ParseException {
     for (ProviderVerifier provider : candidates) {
       if (candidates.size() == 1 || provider.isSignedByCachedKey(jwt)) {
         return provider.verifyToken(jwt, getTime());

@@ -132,7 +132,10 @@ public final class PlayerQuotas {
         });
   }
 
-  /** Charges a connection's attachment to an allowance of its own, so that requests cannot keep a session from resuming. */
+  /**
+   * Charges a connection's attachment to an allowance of its own, so that requests cannot keep a
+   * session from resuming.
+   */
   public void chargeAttachment(String subject, long nowNanos) {
     // No subject has a second slash.
     chargeRequest(subject + "/attachments", 0, nowNanos);

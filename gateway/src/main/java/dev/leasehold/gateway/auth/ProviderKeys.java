@@ -1,12 +1,11 @@
 package dev.leasehold.gateway.auth;
 
-import java.util.Map;
-import com.nimbusds.jose.util.JSONObjectUtils;
 import static java.util.Objects.requireNonNull;
+
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.jwk.JWK;
-import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jose.util.ResourceRetriever;
 import java.io.IOException;
 import java.net.URL;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -63,7 +63,9 @@ final class ProviderKeys {
     String content = RETRIEVER.retrieveResource(url).getContent();
     try {
       List<Key> keys = new ArrayList<>();
-      for (Map<String, Object> member : requireNonNull(JSONObjectUtils.getJSONObjectArray(JSONObjectUtils.parse(content), "keys"))) {
+      for (Map<String, Object> member :
+          requireNonNull(
+              JSONObjectUtils.getJSONObjectArray(JSONObjectUtils.parse(content), "keys"))) {
         try {
           JWK jwk = JWK.parse(member);
           keys.add(new Key(jwk, jwk.computeThumbprint().toString()));

@@ -93,10 +93,11 @@ final class GraalRelease implements LoadedRelease {
     this.watchdog = watchdog;
     this.onClose = onClose;
     try {
-      realm =
-          new Realm(
-              new ReleaseSources(release.sources()),
-              mode == Mode.LEGACY || mode == Mode.LEGACY_COMPILED);
+      ReleaseSources sources = new ReleaseSources(release.sources());
+      if (mode == Mode.VALIDATED) {
+        sources.requireKnownSettings();
+      }
+      realm = new Realm(sources, mode == Mode.LEGACY || mode == Mode.LEGACY_COMPILED);
     } catch (ModuleLoader.ModuleException error) {
       throw new InvalidReleaseException(List.of(error.getError()));
     }

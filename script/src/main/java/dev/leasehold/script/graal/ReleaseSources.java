@@ -35,7 +35,11 @@ public final class ReleaseSources {
   private static final int MAX_QUEUE_RETENTION_MIB = 16_384;
   private static final int MAX_QUEUE_COUNT = 100_000;
 
+  private static final List<String> SETTING_NAMES =
+      List.of("maxQueueCount", MUTABLE_MODULES, "publishLedger", "queueRetentionMiB");
+
   final Map<String, String> texts;
+  private final List<String> unknownSettings = new ArrayList<>();
   private boolean publishesLedger;
   private int maxQueueCount = RuntimeTypes.DEFAULT_MAX_QUEUE_COUNT;
   private final List<String> mutableModules = new ArrayList<>();
@@ -64,10 +68,29 @@ public final class ReleaseSources {
     }
   }
 
+  /** For new releases only, because a stored one may have unknown settings. */
+  public void requireKnownSettings() {
+    if (!unknownSettings.isEmpty()) {
+      throw new ModuleLoader.ModuleException(
+          new ReleaseError(
+              ModulePaths.SETTINGS_FILE,
+              0,
+              "",
+              "Unknown settings %s; expected any of %s".formatted(unknownSettings, SETTING_NAMES)));
+    }
+  }
+
   private void readSettings(Object document) {
     if (!(document instanceof ObjectNode settings)) {
       throw new IllegalArgumentException("Expected a JSON object");
     }
+    settings.visitEntries(
+        (name, _, value) -> {
+          if (name != null && !SETTING_NAMES.contains(name)) {
+            unknownSettings.add(name);
+          }
+          return value;
+        });
     readQueueSettings(settings);
     Object setting = settings.get(MUTABLE_MODULES);
     String expectation = MUTABLE_MODULES + " must be an array of package names and module paths";

@@ -1,11 +1,9 @@
 package dev.leasehold.transport.machine;
 
+import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
-import java.util.List;
-import java.util.Map;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.io.IOException;
 
 /** Reads text files that users supply. */
 public final class TextFiles {

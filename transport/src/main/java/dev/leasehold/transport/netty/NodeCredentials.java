@@ -1,8 +1,8 @@
 package dev.leasehold.transport.netty;
 
-import dev.leasehold.transport.machine.TextFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.leasehold.transport.machine.TextFiles;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslProvider;
