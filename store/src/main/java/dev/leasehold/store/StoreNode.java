@@ -112,7 +112,11 @@ public final class StoreNode implements AutoCloseable {
         fatalErrorHandler,
         (context, view) ->
             context.shardId() == Frame.CONTROL_GROUP_ID
-                ? new ControlStateMachine(context.shardCount(), context.routerFactory(), view)
+                ? new ControlStateMachine(
+                    context.shardCount(),
+                    context.routerFactory(),
+                    context.isDataLossAccepted(),
+                    view)
                 : new Shard(context, view));
   }
 

@@ -80,4 +80,11 @@ public sealed interface ControlChange {
    */
   @Tag(61)
   record AdoptSettings(WorldSettings settings, long timeMillis) implements ControlChange {}
+
+  /**
+   * Raises the event numbers and the restore ID after an accepted data loss, because clients may
+   * have read events and feed entries of the lost writes.
+   */
+  @Tag(62)
+  record RecordDataLoss(long timeMillis) implements ControlChange {}
 }

@@ -55,6 +55,9 @@ final class ControlLeader implements Leader {
   private long maintenanceCount;
   private boolean isStopped;
 
+  /** A shard may have newer settings, whose version and release number a change would reuse. */
+  private boolean mayLackSettings;
+
   ControlLeader(
       ControlStateMachine machine, ReplicatedLog log, ClusterRouter router, int shardCount) {
     this.machine = machine;
@@ -73,10 +76,18 @@ final class ControlLeader implements Leader {
     this.graceDeadlineNanos = loop.getNanoTime() + HEARTBEAT_GRACE_PERIOD.toNanos();
   }
 
-  void start() {
+  void start(boolean isDataLossAccepted) {
     router.start();
     // The previous leader may have failed between committing settings and publishing them.
     publisher.publishSettings(state.getConfiguration().settings());
+    if (isDataLossAccepted) {
+      mayLackSettings = true;
+      publisher.runWhenCommitted(
+          () -> {
+            mayLackSettings = false;
+            proposeOwnChange(new ControlChange.RecordDataLoss(loop.getTimeMillis()));
+          });
+    }
     if (state.getConfiguration().tokenKeys().isEmpty()) {
       proposeOwnChange(new ControlChange.AddTokenKey(TokenKey.generate(Role.ADMIN)));
     }
@@ -129,6 +140,7 @@ final class ControlLeader implements Leader {
       case ControlChange.ActivateRelease _,
           ControlChange.ActivateFormat _,
           ControlChange.AdoptSettings _,
+          ControlChange.RecordDataLoss _,
           ControlChange.RecordImport _,
           ControlChange.SetTicksPaused _,
           ControlChange.SetMethodDisabled _ ->
@@ -152,6 +164,8 @@ final class ControlLeader implements Leader {
         monitor.recordHeartbeat(heartbeat, session);
         responder.accept(new ControlResponse.Done());
       }
+      case ControlRequest.Change _ when mayLackSettings ->
+          publisher.runWhenCommitted(() -> handleRequest(session, request, responder));
       case ControlRequest.Change change -> proposeChange(addPauseTime(change), responder);
       case ControlRequest.GetConfiguration _ ->
           log.confirmLeadership(

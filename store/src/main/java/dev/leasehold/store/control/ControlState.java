@@ -221,6 +221,14 @@ final class ControlState {
         configuration.tokenKeys());
   }
 
+  ControlResponse recordDataLoss(long timeMillis) {
+    WorldSettings settings = configuration.settings();
+    return replaceRuntimeSettings(
+        settings.createRestoreId(timeMillis),
+        settings.activatedFormatVersion(),
+        settings.importId());
+  }
+
   ControlResponse recordImport(long timeMillis) {
     WorldSettings settings = configuration.settings();
     return replaceRuntimeSettings(

@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ public final class ControlStateMachine implements StateMachine {
 
   private final int shardCount;
   private final Supplier<ClusterRouter> routerFactory;
+  private final BooleanSupplier isDataLossAccepted;
   private final ControlState state;
   private final Map<String, NodeInfo> nodes = new TreeMap<>();
   private final Map<Integer, Release> unsavedReleases = new TreeMap<>();
@@ -53,7 +55,11 @@ public final class ControlStateMachine implements StateMachine {
 
   /** {@code routerFactory} returns a new router, not yet started, on the group's loop. */
   public ControlStateMachine(
-      int shardCount, Supplier<ClusterRouter> routerFactory, StorageView view) {
+      int shardCount,
+      Supplier<ClusterRouter> routerFactory,
+      BooleanSupplier isDataLossAccepted,
+      StorageView view) {
+    this.isDataLossAccepted = isDataLossAccepted;
     this.shardCount = shardCount;
     this.routerFactory = routerFactory;
     this.view = view;
@@ -126,6 +132,7 @@ public final class ControlStateMachine implements StateMachine {
       case ControlChange.RemoveTokenKey(String keyId) -> state.removeTokenKey(keyId);
       case ControlChange.RecordImport(long timeMillis) -> state.recordImport(timeMillis);
       case ControlChange.ActivateFormat(int version) -> state.activateFormat(version);
+      case ControlChange.RecordDataLoss(long timeMillis) -> state.recordDataLoss(timeMillis);
       case ControlChange.AdoptSettings adopt -> adoptSettings(adopt);
       case ControlChange.UpdateNodes update -> {
         update.removedNames().forEach(nodes::remove);
@@ -186,7 +193,7 @@ public final class ControlStateMachine implements StateMachine {
   @Override
   public Leader startLeader(ReplicatedLog log) {
     leader = new ControlLeader(this, log, routerFactory.get(), shardCount);
-    leader.start();
+    leader.start(isDataLossAccepted.getAsBoolean());
     return leader;
   }
 

@@ -54,6 +54,7 @@ class ControlGroupTest {
   private final Map<Integer, SimulatedGroup> groups = new TreeMap<>();
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
   private ControlClient client;
+  private boolean isDataLossAccepted;
 
   @BeforeEach
   void startCluster() {
@@ -116,6 +117,28 @@ class ControlGroupTest {
         .containsEntry("scripts/orc.js", "// version 1");
     assertThat(awaitResult(client.applyChange(createAddition("orc", 2))))
         .isEqualTo(new ControlResponse.ReleaseAdded(4));
+  }
+
+  @Test
+  void skipsEventNumbersAfterAnAcceptedDataLoss() {
+    awaitResult(client.applyChange(createAddition("orc", 1)));
+    awaitResult(client.applyChange(new ControlChange.ActivateRelease(1)));
+    WorldSettings lost =
+        awaitResult(client.fetchConfiguration())
+            .settings()
+            .createNextVersion(1, false, List.of("orc.hit"));
+    awaitResult(
+        client
+            .getRouter()
+            .sendShardRequest(0, new ShardRequest.SetSettings(lost), Duration.ofSeconds(20)));
+    isDataLossAccepted = true;
+    STORES.forEach(this::killProcess);
+    STORES.forEach(this::startStore);
+    awaitResult(client.applyChange(new ControlChange.SetMethodDisabled("orc.run", true)));
+
+    WorldSettings settings = awaitResult(client.fetchConfiguration()).settings();
+    assertThat(settings.eventNumberOffset()).isPositive();
+    assertThat(settings.disabledMethods()).containsExactly("orc.hit", "orc.run");
   }
 
   @Test
@@ -304,7 +327,8 @@ class ControlGroupTest {
                   process,
                   view ->
                       groupId == Frame.CONTROL_GROUP_ID
-                          ? new ControlStateMachine(SHARD_COUNT, routers, view)
+                          ? new ControlStateMachine(
+                              SHARD_COUNT, routers, () -> isDataLossAccepted, view)
                           : new Shard(
                               new ShardContext(
                                   groupId,
