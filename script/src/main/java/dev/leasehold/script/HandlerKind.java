@@ -20,5 +20,7 @@ public enum HandlerKind {
    * An exchange hook, whose argument is the leg. {@code canGive} and {@code canReceive} are
    * read-only. Never suspends.
    */
-  HOOK
+  HOOK,
+  /** Applies the changes in the arguments of an {@code ambiguous_cleanup} dead letter. */
+  WITHHELD_CHANGES
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.script;
 
+import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,22 @@ public record StepResult(
     @Nullable Failure unhandledFailure) {
   /** The reason of an {@link #unhandledFailure} that lists a cleanup's uncertain changes. */
   public static final String AMBIGUOUS_CLEANUP_REASON = "ambiguous_cleanup";
+
+  /** Begins the message of such a failure, unless version 0.3.0 wrote it. */
+  public static final String AMBIGUOUS_CLEANUP_PREFIX =
+      "A handler failed, and its catch or finally may not match what took effect. ";
+
+  /**
+   * Returns the arguments for {@link HandlerKind#WITHHELD_CHANGES} in a dead letter's {@code
+   * failure}, or null. The details of version 0.3.0 are a script's, and must never be applied.
+   */
+  public static byte @Nullable [] findWithheldChanges(Failure failure) {
+    return failure.code() == ErrorCode.SCRIPT_ERROR
+            && AMBIGUOUS_CLEANUP_REASON.equals(failure.reason())
+            && failure.message().startsWith(AMBIGUOUS_CLEANUP_PREFIX)
+        ? failure.details()
+        : null;
+  }
 
   /** Returns the result of a handler that could not start. */
   public static StepResult createFailed(Failure failure) {

@@ -239,7 +239,7 @@ final class CleanupFilter extends CleanupRecorder {
             report.code(),
             report.message() + "\n" + other.message(),
             report.reason(),
-            other.details());
+            report.details());
   }
 
   private void reportWrite(Outcome outcome, Location location, Write write, double increment) {

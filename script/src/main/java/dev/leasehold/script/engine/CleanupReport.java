@@ -3,6 +3,9 @@ package dev.leasehold.script.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.script.state.ArrayNode;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.StepResult;
@@ -26,10 +29,11 @@ import java.util.StringJoiner;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the text of a step's {@code ambiguous_cleanup} dead letter. */
+/** Collects the contents of a step's {@code ambiguous_cleanup} dead letter. */
 final class CleanupReport {
   private static final int MAX_FINDING_COUNT = 32;
   private static final int MAX_FINDING_LENGTH = 1024;
+  private static final int MAX_CHANGE_COUNT = 1000;
 
   /** What became of a cleanup's change. */
   enum Outcome {
@@ -48,7 +52,10 @@ final class CleanupReport {
 
   private final Step step;
   private final StateTree tree;
-  private final Map<Outcome, List<String>> findings = new EnumMap<>(Outcome.class);
+  private final Map<Outcome, List<Supplier<String>>> findings = new EnumMap<>(Outcome.class);
+
+  /** Each gives a change for {@link WithheldChanges}, or null if a retry cannot apply it. */
+  private final Map<Outcome, List<Supplier<@Nullable String>>> changes = new EnumMap<>(Outcome.class);
 
   /** Null until it is needed, because it takes time linear in the size of the state. */
   private @Nullable Map<Long, Node> nodesById;
@@ -66,19 +73,23 @@ final class CleanupReport {
     addLazyFinding(outcome, () -> text);
   }
 
-  /** Finding a path takes linear time. */
+  /** Finding a path takes linear time, and requires that the step's transaction has ended or is prepared. */
   private void addLazyFinding(Outcome outcome, Supplier<String> supplier) {
-    List<String> texts = findings.computeIfAbsent(outcome, _ -> new ArrayList<>());
+    List<Supplier<String>> texts = findings.computeIfAbsent(outcome, _ -> new ArrayList<>());
     if (texts.size() < MAX_FINDING_COUNT) {
-      String text = supplier.get();
-      texts.add(text.substring(0, Math.min(text.length(), MAX_FINDING_LENGTH)));
+      texts.add(supplier);
     }
+  }
+
+  private void addChange(Outcome outcome, Supplier<@Nullable String> encoder) {
+    changes.computeIfAbsent(outcome, _ -> new ArrayList<>()).add(encoder);
   }
 
   void addBalanceChange(Outcome outcome, String currency, long difference) {
     addFinding(
         outcome,
         CleanupRecorder.nameBalanceChange(currency, difference) + " " + Math.abs(difference));
+    addChange(outcome, () -> WithheldChanges.encodeCall(difference < 0 ? "balances.burn" : "balances.mint", currency, Math.abs(difference)));
   }
 
   void addTarget(Outcome outcome, Target target, double difference) {
@@ -96,6 +107,7 @@ final class CleanupReport {
 
   void addIncrement(Outcome outcome, Location location, double increment) {
     addWrite(outcome, location, " += " + Numbers.boxNumber(increment));
+    addChange(outcome, () -> Double.isFinite(increment) ? WithheldChanges.encodeWrite(location, ",\"add\":" + Numbers.boxNumber(increment)) : null);
   }
 
   /** {@code elements} are the values that were written to the array of {@code location}. */
@@ -107,21 +119,36 @@ final class CleanupReport {
             + Numbers.boxNumber(growth)
             + (elements.isEmpty()
                 ? ""
-                : " "
-                    + elements.stream()
-                        .limit(MAX_FINDING_COUNT)
-                        .map(this::describeValue)
-                        .toList()));
+                : " " + elements.stream().limit(MAX_FINDING_COUNT).map(this::describeValue).toList()));
+    boolean isAppended =
+        growth == elements.size()
+            && location.node() instanceof ArrayNode array
+            && array.size() >= elements.size()
+            && IntStream.range(0, elements.size())
+                .allMatch(index -> elements.get(index).equals(array.get(array.size() - elements.size() + index)));
+    String json =
+        isAppended
+            ? encodeValue(step.release.realm.createArray(elements.stream().map(step.continuation.views::toScriptValue).toArray()))
+            : null;
+    addChange(outcome, () -> json == null ? null : WithheldChanges.encodeWrite(location, ",\"push\":" + json));
   }
 
   /** Requires that {@code location} holds the assigned value. */
   void addAssignment(Outcome outcome, Location location, @Nullable Object previous) {
-    addWrite(
-        outcome,
-        location,
-        " = "
-            + describeValue(location.readValue())
-            + (previous == null ? "" : " instead of " + describeValue(previous)));
+    Object value = location.readValue();
+    addWrite(outcome, location, " = " + describeValue(value) + (previous == null ? "" : " instead of " + describeValue(previous)));
+    String valueJson = encodeProperty("value", value);
+    String previousJson = encodeProperty("previous", previous);
+    addChange(outcome, () -> valueJson == null || previousJson == null ? null : WithheldChanges.encodeWrite(location, valueJson + previousJson));
+  }
+
+  /** Returns an empty text if {@code value} is absent, and null if JSON cannot hold it. */
+  private @Nullable String encodeProperty(String name, @Nullable Object value) {
+    if (Values.UNDEFINED.equals(step.continuation.views.toScriptValue(value))) {
+      return "";
+    }
+    String json = encodeValue(value);
+    return json == null ? null : ",\"" + name + "\":" + json;
   }
 
   private void addWrite(Outcome outcome, Location location, String operation) {
@@ -131,6 +158,7 @@ final class CleanupReport {
   void addEffect(Outcome outcome, int effectIndex) {
     EffectDescription effect = step.hostAccess.describeEffect(effectIndex);
     addFinding(outcome, effect.target() + " " + effect.arguments());
+    addChange(outcome, effect::encodeChange);
   }
 
   private static String formatPath(@Nullable Node node, @Nullable String key) {
@@ -181,36 +209,52 @@ final class CleanupReport {
   }
 
   void includeMatchedChanges() {
-    List<String> matched = findings.remove(Outcome.MATCHED);
-    if (matched != null) {
-      matched.forEach(text -> addFinding(Outcome.WITHHELD, text));
-    }
+    findings.getOrDefault(Outcome.MATCHED, List.of()).forEach(text -> addLazyFinding(Outcome.WITHHELD, text));
+    changes.getOrDefault(Outcome.MATCHED, List.of()).forEach(encoder -> addChange(Outcome.WITHHELD, encoder));
   }
 
   /** Returns null if there is nothing to report. */
   @Nullable Failure toFailure() {
-    StringJoiner text = new StringJoiner(". ");
+    StringJoiner message = new StringJoiner(". ");
     findings.forEach(
         (outcome, texts) -> {
           if (outcome != Outcome.MATCHED) {
-            text.add(
+            message.add(
                 "Check these changes, which were "
                     + outcome.text
                     + ": "
-                    + String.join("; ", texts)
+                    + texts.stream()
+                        .map(Supplier::get)
+                        .map(text -> text.substring(0, Math.min(text.length(), MAX_FINDING_LENGTH)))
+                        .collect(Collectors.joining("; "))
                     + (texts.size() == MAX_FINDING_COUNT ? "; ..." : ""));
           }
         });
-    return text.length() == 0 ? null : createFailure(text.toString());
+    return message.length() == 0 ? null : createFailure(message.toString(), encodeWithheldChanges());
   }
 
-  Failure createFailure(String consequence) {
+  /** Returns null unless there are withheld changes, and a retry can apply them all. */
+  private byte @Nullable [] encodeWithheldChanges() {
+    List<String> texts = new ArrayList<>();
+    long length = 0;
+    for (Supplier<@Nullable String> encoder : changes.getOrDefault(Outcome.WITHHELD, List.of())) {
+      String text = encoder.get();
+      length += text == null ? 0 : text.getBytes(UTF_8).length;
+      if (text == null || length > Failures.MAX_DETAILS_BYTES || texts.size() == MAX_CHANGE_COUNT) {
+        return null;
+      }
+      texts.add(text);
+    }
+    return texts.isEmpty() ? null : WithheldChanges.encodeChanges(step.instance.getStateVersion(), texts).getBytes(UTF_8);
+  }
+
+  Failure createFailure(String consequence, byte @Nullable [] details) {
     return new Failure(
         ErrorCode.SCRIPT_ERROR,
-        "A handler failed, and its catch or finally may not match what took effect. "
+        StepResult.AMBIGUOUS_CLEANUP_PREFIX
             + consequence
             + step.describeLocation(),
         StepResult.AMBIGUOUS_CLEANUP_REASON,
-        null);
+        details);
   }
 }

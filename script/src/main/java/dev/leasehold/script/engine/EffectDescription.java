@@ -1,7 +1,13 @@
 package dev.leasehold.script.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static dev.leasehold.script.engine.WithheldChanges.encodeCall;
+import static dev.leasehold.script.engine.WithheldChanges.encodeOption;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Arrays;
 import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.script.ScriptHost;
 import dev.leasehold.script.ServiceCall;
@@ -15,8 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An effect's kind and receiver, and its JSON arguments. Operation indexes and delays are omitted.
+ *
+ * @param method the method of {@link ScriptHost}, which was called with {@code values}
  */
-record EffectDescription(String target, String arguments, boolean beginsOperation) {
+record EffectDescription(String target, String arguments, String method, List<@Nullable Object> values) {
   private static final int MAX_MESSAGE_LENGTH = 1024;
 
   /** The methods of {@link ScriptHost} whose receiver may pay or refund something. */
@@ -27,7 +35,7 @@ record EffectDescription(String target, String arguments, boolean beginsOperatio
   static EffectDescription describeEffect(Consumer<ScriptHost> effect) {
     StringJoiner target = new StringJoiner(" ");
     StringJoiner arguments = new StringJoiner(" ");
-    AtomicBoolean hasHandlerId = new AtomicBoolean();
+    List<EffectDescription> descriptions = new ArrayList<>(1);
     effect.accept(
         (ScriptHost)
             Proxy.newProxyInstance(
@@ -35,10 +43,43 @@ record EffectDescription(String target, String arguments, boolean beginsOperatio
                 new Class<?>[] {ScriptHost.class},
                 (_, method, values) -> {
                   addValues(target.add(method.getName()), arguments, values);
-                  hasHandlerId.set(values[0] instanceof Long);
+                  descriptions.add(new EffectDescription(target.toString(), arguments.toString(), method.getName(), Arrays.asList(values)));
                   return null;
                 }));
-    return new EffectDescription(target.toString(), arguments.toString(), hasHandlerId.get());
+    return descriptions.getFirst();
+  }
+
+  boolean beginsOperation() {
+    return values.getFirst() instanceof Long;
+  }
+
+  /** Returns the effect for {@link WithheldChanges}, or null if only its handler could have it. */
+  @Nullable String encodeChange() {
+    return switch (method) {
+      case "send", "publish", "setTimer", "cancelTimer" -> encodeCall(method, values.toArray());
+      // No code is left to take the response.
+      case "call" -> encodeCall("send", getValue(2), getValue(3), getValue(4));
+      case "sleep" -> encodeCall(method, 0);
+      case "create" -> encodeCall(method, getValue(2), getValue(3), encodeOption("holder", values.get(4)));
+      case "setTicking" -> encodeCall((Boolean) getValue(0) ? "startTicks" : "stopTicks");
+      case "callService" -> {
+        ServiceCall call = (ServiceCall) getValue(2);
+        yield encodeCall(method, call.service(), call.method(), call.arguments(), encodeOption("timeoutMs", call.timeoutMillis()));
+      }
+      case "emit" -> {
+        ObjectEvent event = (ObjectEvent) getValue(0);
+        yield switch (event.kind()) {
+          case PUBLIC -> encodeCall(method, event.name(), event.data());
+          case PRIVATE -> encodeCall(method, event.name(), event.data(), encodeOption("to", event.subjects()));
+          case REVOCATION -> encodeCall("revokeSubscriptions", event.subjects().getFirst());
+        };
+      }
+      default -> null;
+    };
+  }
+
+  private Object getValue(int index) {
+    return requireNonNull(values.get(index));
   }
 
   boolean isBalanceChange() {
@@ -47,7 +88,7 @@ record EffectDescription(String target, String arguments, boolean beginsOperatio
 
   /** Returns null unless the effect makes other code run. */
   ChangeSummary.@Nullable Message toMessage(ChangeSummary.Origin origin) {
-    return MESSAGE_KINDS.contains(target.split(" ", 2)[0])
+    return MESSAGE_KINDS.contains(method)
         ? new ChangeSummary.Message(origin, truncateText(target), truncateText(arguments))
         : null;
   }

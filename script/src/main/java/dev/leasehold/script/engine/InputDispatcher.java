@@ -151,6 +151,7 @@ final class InputDispatcher {
               : Values.UNDEFINED;
       case INIT -> runInit(step);
       case MIGRATION -> runMigrations(step);
+      case WITHHELD_CHANGES -> WithheldChanges.applyChanges(step);
     };
   }
 

@@ -112,6 +112,7 @@ final class ObjectType {
       case METHOD -> methods.get(invocation.name());
       case QUERY -> queries.get(invocation.name());
       case TICK -> tick;
+      case WITHHELD_CHANGES -> null;
       case INIT -> members.get("init");
       case HOOK -> members.get(invocation.name());
       case MIGRATION ->
@@ -123,6 +124,7 @@ final class ObjectType {
   boolean canRun(Invocation invocation) {
     return invocation.kind() == HandlerKind.INIT
         || invocation.kind() == HandlerKind.MIGRATION
+        || invocation.kind() == HandlerKind.WITHHELD_CHANGES
         || findEntryPoint(invocation) != null;
   }
 

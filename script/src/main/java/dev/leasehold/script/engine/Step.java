@@ -2,6 +2,7 @@ package dev.leasehold.script.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.script.state.ArrayNode;
 import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.AbandonedStepError;
@@ -728,6 +729,10 @@ final class Step implements StepTrace.Observer {
         && hostAccess.needsChecksum()) {
       hostAccess.observeChecksum(release.computeChecksum(continuation));
     }
+    // New containers have their paths only now.
+    if (report != null && !hostAccess.isReplay()) {
+      unhandledFailure = CleanupFilter.mergeReport(report.toFailure(), unhandledFailure);
+    }
   }
 
   private void filterWrites() {
@@ -740,13 +745,10 @@ final class Step implements StepTrace.Observer {
       filter.finishStep();
       hasWithheldChange |= filter.hasWithheldChange();
     }
-    if (report != null) {
-      unhandledFailure = CleanupFilter.mergeReport(report.toFailure(), unhandledFailure);
-    }
     if (result != null && hasWithheldChange) {
       // The result could describe a change that was not saved.
       result = null;
-      failure = getReport().createFailure("The handler's changes are incomplete");
+      failure = getReport().createFailure("The handler's changes are incomplete", null);
     }
   }
 
@@ -842,6 +844,16 @@ final class Step implements StepTrace.Observer {
 
   Object getState() {
     return continuation.views.toScriptValue(tree.getState());
+  }
+
+  /** Returns the state as a node or a primitive. */
+  Object getStateValue() {
+    return tree.getState();
+  }
+
+  void appendElement(ArrayNode array, Object element) {
+    array.insertHoles(transaction, array.size(), 1);
+    array.set(transaction, array.size() - 1, element);
   }
 
   void setState(Object state) {

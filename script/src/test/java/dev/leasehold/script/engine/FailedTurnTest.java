@@ -1,5 +1,6 @@
 package dev.leasehold.script.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.object.ObjectReply.Failure;
@@ -98,6 +99,44 @@ class FailedTurnTest {
         .singleElement()
         .asString()
         .contains("withheld: ", expectedReport);
+  }
+
+  private StepResult applyWithheldChanges() {
+    String changes = new String(object.unhandledFailures.getFirst().details(), UTF_8);
+    return object.run(HandlerKind.WITHHELD_CHANGES, "changes", changes);
+  }
+
+  @Test
+  void appliesWithheldChanges() {
+    object.call("openAccount");
+    object.callExpectingFailure("refundDelivery");
+    assertThat(applyWithheldChanges().failure()).isNull();
+    object.reload();
+    assertThat(object.getState())
+        .contains(
+            "{'gold':15,'items':['sword'],'orders':{'$sortedMap':[['sword',1]]},'voucher':{'gold':5}}");
+    assertThat(object.host.balance).isEqualTo(5);
+    assertThat(object.host.effects).containsExactly("send [bank/1] refund {\"gold\":5}");
+  }
+
+  @Test
+  void appliesNoWithheldChangeIfAssignedValueHasChanged() {
+    object.call("openAccount");
+    object.callExpectingFailure("refundDelivery");
+    object.callExpectingFailure("refundUnconditionally");
+    String expectedState = object.getState();
+    assertThat(applyWithheldChanges().failure().reason()).isEqualTo("state_changed");
+    assertThat(object.getState()).isEqualTo(expectedState);
+    assertThat(object.host.balance).isEqualTo(5);
+  }
+
+  @Test
+  void appliesWithheldCreationButNoExchange() {
+    object.callExpectingFailure("refundByCall");
+    applyWithheldChanges();
+    assertThat(object.host.effects).containsExactly("create voucher/1 in null");
+    object.callExpectingFailure("refundByExchange");
+    assertThat(object.unhandledFailures.getLast().details()).isNull();
   }
 
   @Test

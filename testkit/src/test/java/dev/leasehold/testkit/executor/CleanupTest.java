@@ -48,7 +48,7 @@ class CleanupTest extends ExecutorTestBase {
   }
 
   @Test
-  void withheldRefundLeavesDeadLetterThatCannotRepeatMethod() {
+  void retryOfDeadLetterAppliesWithheldRefundWithoutRepeatingMethod() {
     assertThat(awaitFailure(submitCall("actor/a", "refuseAfterDelivery", "{}")).reason())
         .isEqualTo("requested");
     cluster.runFor(Duration.ofSeconds(1));
@@ -58,8 +58,10 @@ class CleanupTest extends ExecutorTestBase {
         .extracting(letter -> letter.failure().reason())
         .containsExactly("ambiguous_cleanup");
     var retry = new ObjectRequest.RetryDeadLetter(listDeadLetters().getFirst());
-    assertThat(awaitFailure(cluster.submitRequest("actor/a", CallMode.CREATE, retry)).reason())
-        .isEqualTo("not_retryable");
+    awaitResult(cluster.submitRequest("actor/a", CallMode.CREATE, retry));
+    assertThat(inspect("actor/a").get("balances")).hasToString("{\"gold\":5}");
+    assertThat(getEntries("actor/a")).containsExactly("finally");
+    assertThat(getEntries("actor/b")).containsExactly("sword");
   }
 
   @Test

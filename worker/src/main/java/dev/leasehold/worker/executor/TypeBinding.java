@@ -13,12 +13,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One object type of a loaded release, indexed for look-up in each turn. */
 final class TypeBinding {
+  /** The name of the runtime's hook that applies a dead letter's withheld changes. */
+  static final String WITHHELD_CHANGES = "withheld changes";
+
   final LoadedRelease scripts;
   final int releaseNumber;
   final TypeManifest manifest;
   final MethodBinding init;
   final MethodBinding migration;
   final MethodBinding tick;
+  private final MethodBinding withheldChanges;
   final int typeHash;
   final CreationRateLimit creationLimit;
 
@@ -41,6 +45,7 @@ final class TypeBinding {
     init = new MethodBinding(typeName, "init", HandlerKind.INIT);
     migration = new MethodBinding(typeName, "migrations", HandlerKind.MIGRATION);
     tick = new MethodBinding(typeName, "tick", HandlerKind.TICK);
+    withheldChanges = new MethodBinding(typeName, WITHHELD_CHANGES, HandlerKind.WITHHELD_CHANGES);
     manifest
         .methods()
         .forEach(
@@ -82,7 +87,7 @@ final class TypeBinding {
   }
 
   @Nullable MethodBinding findHook(String name) {
-    return hooks.get(name);
+    return name.equals(WITHHELD_CHANGES) ? withheldChanges : hooks.get(name);
   }
 
   List<MethodBinding> listFunctions() {
