@@ -12,6 +12,8 @@ Found by a model testing scripts.
 Code that rejects a losing branch on purpose is part of that branch's chain, and unwinding it would fail a correct handler. So a turn that also replies, or awaits a new call,
 is only reported.
 
+Branches that fail in the same turn as the first had the same fault if a cleanup then awaited. They are now undone with the first.
+
 **Cost.** One `unhandled_rejection` dead letter for each such branch, and before the reply one or two reloads.
 
-**Test.** `RefundTest.undoesBranchWhoseErrorNoCodeReceives`.
+**Test.** `RefundTest.undoesBranchWhoseErrorNoCodeReceives`, and its case `failBranchesInOneTurn`.

@@ -3,15 +3,13 @@ package dev.leasehold.script.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.leasehold.script.state.ArrayNode;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.StepResult;
 import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.graal.WriteRecorder.Location;
 import dev.leasehold.script.replay.ChangeSummary.Target;
+import dev.leasehold.script.state.ArrayNode;
 import dev.leasehold.script.state.InvalidValueException;
 import dev.leasehold.script.state.Node;
 import dev.leasehold.script.state.Numbers;
@@ -27,6 +25,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the contents of a step's {@code ambiguous_cleanup} dead letter. */
@@ -55,7 +55,8 @@ final class CleanupReport {
   private final Map<Outcome, List<Supplier<String>>> findings = new EnumMap<>(Outcome.class);
 
   /** Each gives a change for {@link WithheldChanges}, or null if a retry cannot apply it. */
-  private final Map<Outcome, List<Supplier<@Nullable String>>> changes = new EnumMap<>(Outcome.class);
+  private final Map<Outcome, List<Supplier<@Nullable String>>> changes =
+      new EnumMap<>(Outcome.class);
 
   /** Null until it is needed, because it takes time linear in the size of the state. */
   private @Nullable Map<Long, Node> nodesById;
@@ -73,7 +74,10 @@ final class CleanupReport {
     addLazyFinding(outcome, () -> text);
   }
 
-  /** Finding a path takes linear time, and requires that the step's transaction has ended or is prepared. */
+  /**
+   * Finding a path takes linear time, and requires that the step's transaction has ended or is
+   * prepared.
+   */
   private void addLazyFinding(Outcome outcome, Supplier<String> supplier) {
     List<Supplier<String>> texts = findings.computeIfAbsent(outcome, _ -> new ArrayList<>());
     if (texts.size() < MAX_FINDING_COUNT) {
@@ -89,7 +93,13 @@ final class CleanupReport {
     addFinding(
         outcome,
         CleanupRecorder.nameBalanceChange(currency, difference) + " " + Math.abs(difference));
-    addChange(outcome, () -> WithheldChanges.encodeCall(difference < 0 ? "balances.burn" : "balances.mint", currency, Math.abs(difference)));
+    addChange(
+        outcome,
+        () ->
+            WithheldChanges.encodeCall(
+                difference < 0 ? "balances.burn" : "balances.mint",
+                currency,
+                Math.abs(difference)));
   }
 
   void addTarget(Outcome outcome, Target target, double difference) {
@@ -107,7 +117,12 @@ final class CleanupReport {
 
   void addIncrement(Outcome outcome, Location location, double increment) {
     addWrite(outcome, location, " += " + Numbers.boxNumber(increment));
-    addChange(outcome, () -> Double.isFinite(increment) ? WithheldChanges.encodeWrite(location, ",\"add\":" + Numbers.boxNumber(increment)) : null);
+    addChange(
+        outcome,
+        () ->
+            Double.isFinite(increment)
+                ? WithheldChanges.encodeWrite(location, ",\"add\":" + Numbers.boxNumber(increment))
+                : null);
   }
 
   /** {@code elements} are the values that were written to the array of {@code location}. */
@@ -119,27 +134,49 @@ final class CleanupReport {
             + Numbers.boxNumber(growth)
             + (elements.isEmpty()
                 ? ""
-                : " " + elements.stream().limit(MAX_FINDING_COUNT).map(this::describeValue).toList()));
+                : " "
+                    + elements.stream()
+                        .limit(MAX_FINDING_COUNT)
+                        .map(this::describeValue)
+                        .toList()));
     boolean isAppended =
         growth == elements.size()
             && location.node() instanceof ArrayNode array
             && array.size() >= elements.size()
             && IntStream.range(0, elements.size())
-                .allMatch(index -> elements.get(index).equals(array.get(array.size() - elements.size() + index)));
+                .allMatch(
+                    index ->
+                        elements
+                            .get(index)
+                            .equals(array.get(array.size() - elements.size() + index)));
     String json =
         isAppended
-            ? encodeValue(step.release.realm.createArray(elements.stream().map(step.continuation.views::toScriptValue).toArray()))
+            ? encodeValue(
+                step.release.realm.createArray(
+                    elements.stream().map(step.continuation.views::toScriptValue).toArray()))
             : null;
-    addChange(outcome, () -> json == null ? null : WithheldChanges.encodeWrite(location, ",\"push\":" + json));
+    addChange(
+        outcome,
+        () -> json == null ? null : WithheldChanges.encodeWrite(location, ",\"push\":" + json));
   }
 
   /** Requires that {@code location} holds the assigned value. */
   void addAssignment(Outcome outcome, Location location, @Nullable Object previous) {
     Object value = location.readValue();
-    addWrite(outcome, location, " = " + describeValue(value) + (previous == null ? "" : " instead of " + describeValue(previous)));
+    addWrite(
+        outcome,
+        location,
+        " = "
+            + describeValue(value)
+            + (previous == null ? "" : " instead of " + describeValue(previous)));
     String valueJson = encodeProperty("value", value);
     String previousJson = encodeProperty("previous", previous);
-    addChange(outcome, () -> valueJson == null || previousJson == null ? null : WithheldChanges.encodeWrite(location, valueJson + previousJson));
+    addChange(
+        outcome,
+        () ->
+            valueJson == null || previousJson == null
+                ? null
+                : WithheldChanges.encodeWrite(location, valueJson + previousJson));
   }
 
   /** Returns an empty text if {@code value} is absent, and null if JSON cannot hold it. */
@@ -209,8 +246,12 @@ final class CleanupReport {
   }
 
   void includeMatchedChanges() {
-    findings.getOrDefault(Outcome.MATCHED, List.of()).forEach(text -> addLazyFinding(Outcome.WITHHELD, text));
-    changes.getOrDefault(Outcome.MATCHED, List.of()).forEach(encoder -> addChange(Outcome.WITHHELD, encoder));
+    findings
+        .getOrDefault(Outcome.MATCHED, List.of())
+        .forEach(text -> addLazyFinding(Outcome.WITHHELD, text));
+    changes
+        .getOrDefault(Outcome.MATCHED, List.of())
+        .forEach(encoder -> addChange(Outcome.WITHHELD, encoder));
   }
 
   /** Returns null if there is nothing to report. */
@@ -230,7 +271,9 @@ final class CleanupReport {
                     + (texts.size() == MAX_FINDING_COUNT ? "; ..." : ""));
           }
         });
-    return message.length() == 0 ? null : createFailure(message.toString(), encodeWithheldChanges());
+    return message.length() == 0
+        ? null
+        : createFailure(message.toString(), encodeWithheldChanges());
   }
 
   /** Returns null unless there are withheld changes, and a retry can apply them all. */
@@ -245,15 +288,15 @@ final class CleanupReport {
       }
       texts.add(text);
     }
-    return texts.isEmpty() ? null : WithheldChanges.encodeChanges(step.instance.getStateVersion(), texts).getBytes(UTF_8);
+    return texts.isEmpty()
+        ? null
+        : WithheldChanges.encodeChanges(step.instance.getStateVersion(), texts).getBytes(UTF_8);
   }
 
   Failure createFailure(String consequence, byte @Nullable [] details) {
     return new Failure(
         ErrorCode.SCRIPT_ERROR,
-        StepResult.AMBIGUOUS_CLEANUP_PREFIX
-            + consequence
-            + step.describeLocation(),
+        StepResult.AMBIGUOUS_CLEANUP_PREFIX + consequence + step.describeLocation(),
         StepResult.AMBIGUOUS_CLEANUP_REASON,
         details);
   }

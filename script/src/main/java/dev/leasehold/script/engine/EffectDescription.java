@@ -1,21 +1,20 @@
 package dev.leasehold.script.engine;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static dev.leasehold.script.engine.WithheldChanges.encodeCall;
 import static dev.leasehold.script.engine.WithheldChanges.encodeOption;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Arrays;
 import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.script.ScriptHost;
 import dev.leasehold.script.ServiceCall;
 import dev.leasehold.script.replay.ChangeSummary;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param method the method of {@link ScriptHost}, which was called with {@code values}
  */
-record EffectDescription(String target, String arguments, String method, List<@Nullable Object> values) {
+record EffectDescription(
+    String target, String arguments, String method, List<@Nullable Object> values) {
   private static final int MAX_MESSAGE_LENGTH = 1024;
 
   /** The methods of {@link ScriptHost} whose receiver may pay or refund something. */
@@ -43,7 +43,12 @@ record EffectDescription(String target, String arguments, String method, List<@N
                 new Class<?>[] {ScriptHost.class},
                 (_, method, values) -> {
                   addValues(target.add(method.getName()), arguments, values);
-                  descriptions.add(new EffectDescription(target.toString(), arguments.toString(), method.getName(), Arrays.asList(values)));
+                  descriptions.add(
+                      new EffectDescription(
+                          target.toString(),
+                          arguments.toString(),
+                          method.getName(),
+                          Arrays.asList(values)));
                   return null;
                 }));
     return descriptions.getFirst();
@@ -60,17 +65,24 @@ record EffectDescription(String target, String arguments, String method, List<@N
       // No code is left to take the response.
       case "call" -> encodeCall("send", getValue(2), getValue(3), getValue(4));
       case "sleep" -> encodeCall(method, 0);
-      case "create" -> encodeCall(method, getValue(2), getValue(3), encodeOption("holder", values.get(4)));
+      case "create" ->
+          encodeCall(method, getValue(2), getValue(3), encodeOption("holder", values.get(4)));
       case "setTicking" -> encodeCall((Boolean) getValue(0) ? "startTicks" : "stopTicks");
       case "callService" -> {
         ServiceCall call = (ServiceCall) getValue(2);
-        yield encodeCall(method, call.service(), call.method(), call.arguments(), encodeOption("timeoutMs", call.timeoutMillis()));
+        yield encodeCall(
+            method,
+            call.service(),
+            call.method(),
+            call.arguments(),
+            encodeOption("timeoutMs", call.timeoutMillis()));
       }
       case "emit" -> {
         ObjectEvent event = (ObjectEvent) getValue(0);
         yield switch (event.kind()) {
           case PUBLIC -> encodeCall(method, event.name(), event.data());
-          case PRIVATE -> encodeCall(method, event.name(), event.data(), encodeOption("to", event.subjects()));
+          case PRIVATE ->
+              encodeCall(method, event.name(), event.data(), encodeOption("to", event.subjects()));
           case REVOCATION -> encodeCall("revokeSubscriptions", event.subjects().getFirst());
         };
       }

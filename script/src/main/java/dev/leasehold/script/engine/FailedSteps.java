@@ -70,7 +70,8 @@ final class FailedSteps {
    * led to the error are undone, unless the handler may recover and it is not a refusal.
    */
   static void undoChangesBeforeSuspendedError(Step step) {
-    for (CleanupTracker.SuspendedError error : step.release.realm.cleanups.listSuspendedErrors()) {
+    for (CleanupTracker.SuspendedError error :
+        step.release.realm.cleanups.listSuspendedErrors(step.release.promises::listSiblingErrors)) {
       if (isFailure(step, error.value(), error.canRecover())) {
         unwindBranch(step, error.value(), error.segmentIds(), error.cleanupDepth());
         return;

@@ -2,7 +2,6 @@ package dev.leasehold.script.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.leasehold.script.state.ArrayNode;
 import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.AbandonedStepError;
@@ -24,6 +23,7 @@ import dev.leasehold.script.replay.ChangeSummary.Origin;
 import dev.leasehold.script.replay.FirstRun;
 import dev.leasehold.script.replay.RunHistory;
 import dev.leasehold.script.replay.StepInput;
+import dev.leasehold.script.state.ArrayNode;
 import dev.leasehold.script.state.InvalidValueException;
 import dev.leasehold.script.state.Node;
 import dev.leasehold.script.state.ObjectNode;

@@ -31,7 +31,11 @@ final class WithheldChanges {
   private WithheldChanges() {}
 
   static String encodeChanges(int stateVersion, List<String> changes) {
-    return "{\"stateVersion\":" + stateVersion + ",\"changes\":[" + String.join(",", changes) + "]}";
+    return "{\"stateVersion\":"
+        + stateVersion
+        + ",\"changes\":["
+        + String.join(",", changes)
+        + "]}";
   }
 
   /** A {@code byte[]} among {@code arguments} is JSON. */
@@ -39,7 +43,9 @@ final class WithheldChanges {
     return "{\"function\":\"" + function + "\",\"args\":" + encodeValue(List.of(arguments)) + "}";
   }
 
-  /** {@code properties} is JSON that begins with a comma. Returns null if there is no stable path. */
+  /**
+   * {@code properties} is JSON that begins with a comma. Returns null if there is no stable path.
+   */
   static @Nullable String encodeWrite(Location location, String properties) {
     List<String> keys = KeyPaths.findKeys(location.node());
     if (keys == null) {
@@ -79,7 +85,9 @@ final class WithheldChanges {
 
   private static List<Object> listElements(@Nullable Object value) {
     ArrayNode array = (ArrayNode) requireNonNull(value);
-    return IntStream.range(0, array.size()).mapToObj(index -> requireNonNull(array.get(index))).toList();
+    return IntStream.range(0, array.size())
+        .mapToObj(index -> requireNonNull(array.get(index)))
+        .toList();
   }
 
   private static void callFunction(Step step, String name, List<Object> arguments) {
@@ -88,7 +96,9 @@ final class WithheldChanges {
       function = Values.getProperty(function, new PropertyKey(key));
     }
     Values.callFunction(
-        function, Values.UNDEFINED, arguments.stream().map(step.continuation.views::toScriptValue).toArray());
+        function,
+        Values.UNDEFINED,
+        arguments.stream().map(step.continuation.views::toScriptValue).toArray());
   }
 
   private static void applyWrite(Step step, ObjectNode change) {
@@ -114,7 +124,10 @@ final class WithheldChanges {
       if (!(current == null || current instanceof Constant || current instanceof Number)) {
         throw createConflict(step, path);
       }
-      value = Numbers.boxNumber((current instanceof Number number ? number.doubleValue() : 0) + increment.doubleValue());
+      value =
+          Numbers.boxNumber(
+              (current instanceof Number number ? number.doubleValue() : 0)
+                  + increment.doubleValue());
     } else if (!Arrays.equals(toJson(current), toJson(change.get("previous")))) {
       throw createConflict(step, path);
     }
@@ -133,6 +146,7 @@ final class WithheldChanges {
     return LedgerFunctions.createRefusal(
         step,
         "state_changed",
-        subject + " has changed since the changes were withheld; repair the object and discard the dead letter");
+        subject
+            + " has changed since the changes were withheld; repair the object and discard the dead letter");
   }
 }

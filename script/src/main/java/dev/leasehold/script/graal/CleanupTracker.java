@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -222,7 +223,8 @@ public final class CleanupTracker {
     return hasUnwound && requireNonNull(unwinding).endDepth == 0;
   }
 
-  public List<SuspendedError> listSuspendedErrors() {
+  /** {@code siblingErrors} lists the errors of other branches that an error stands for. */
+  public List<SuspendedError> listSuspendedErrors(Function<Object, List<?>> siblingErrors) {
     if (errorEntries.isEmpty()) {
       return List.of();
     }
@@ -233,7 +235,8 @@ public final class CleanupTracker {
                 new SuspendedError(
                     entry.error,
                     entry.cleanup.canRecover(),
-                    requireNonNull(trace).listChangesBefore(entry.segment),
+                    requireNonNull(trace)
+                        .listChangesBefore(entry.segment, siblingErrors.apply(entry.error)),
                     entry.segment.cleanupDepth))
         .filter(error -> !error.segmentIds.isEmpty())
         .toList();

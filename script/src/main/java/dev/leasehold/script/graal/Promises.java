@@ -383,6 +383,14 @@ public final class Promises {
         .toList();
   }
 
+  /** Lists the other errors of this step for a combined promise that {@code error} has rejected. */
+  @SuppressWarnings("ReferenceEquality") // Script values have identity.
+  public List<DiscardedError> listSiblingErrors(Object error) {
+    return discardedErrors.stream()
+        .filter(sibling -> findRejectionReason(sibling.combinedPromise) == error)
+        .toList();
+  }
+
   /** Returns false if unwinding has replaced {@code job} with a rejection. */
   private boolean beginTracedJob(Object job, @Nullable AsyncCall call) {
     if (call != null) {

@@ -160,21 +160,27 @@ public final class StepTrace {
    * change in another branch.
    */
   public List<Long> listChangesLeadingTo(List<?> rejectedPromises) {
+    return listExclusiveChanges(findAncestors(rejectedPromises))
+        .map(segment -> segment.id)
+        .toList();
+  }
+
+  private Set<Segment> findAncestors(List<?> rejectedPromises) {
     Set<Segment> failed = new HashSet<>();
     if (segmentsByRejection != null) {
       for (Object promise : rejectedPromises) {
         addAncestors(segmentsByRejection.get(promise), failed);
       }
     }
-    return listExclusiveChanges(failed).map(segment -> segment.id).toList();
+    return failed;
   }
 
   /**
-   * Like {@link #listChangesLeadingTo}, for {@code last}. A cleanup that the error has passed
+   * Like {@link #listChangesLeadingTo}, also for {@code last}. A cleanup that the error has passed
    * through is no failed code.
    */
-  List<Long> listChangesBefore(Segment last) {
-    Set<Segment> failed = new HashSet<>();
+  List<Long> listChangesBefore(Segment last, List<?> rejectedPromises) {
+    Set<Segment> failed = findAncestors(rejectedPromises);
     addAncestors(last, failed);
     return listExclusiveChanges(failed)
         .filter(segment -> !segment.hasOnlyPassedChanges)

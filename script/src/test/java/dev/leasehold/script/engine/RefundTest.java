@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A payment and its refund are saved or undone together, or a dead letter reports it. */
 @ParameterizedClass
@@ -64,6 +65,7 @@ class RefundTest {
     "settleAfterFinally, 150",
     "catchAroundFinallyOfSameTurn, 150",
     "endCatchBeforeFinally, 100",
+    "failBranchesInOneTurn, 100",
     "timeOutAfterLosingRace, 101",
     "settleBranchesAfterFailure, 200"
   })
@@ -130,6 +132,15 @@ class RefundTest {
     assertThat(object.unhandledFailures)
         .hasSize(expectedCount)
         .allMatch(failure -> "no".equals(failure.reason()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A throw undoes a refund outside catch and finally like any change, with no dead letter",
+      withExceptions = AssertionError.class)
+  void reportsUndoneRefundOutsideCleanup() {
+    assertThat(runCase("refundOutsideCleanup", "balance").listAmbiguousCleanups()).isNotEmpty();
   }
 
   @Test

@@ -274,6 +274,17 @@ const CASES = {
 
   failAllBranches: (ctx, add) => Promise.all([1, 2, 3].map(() => claimAndRefuse(ctx, add))),
   failAllBranchesUnderLock: (ctx, add) => runWithLock(ctx, () => CASES.failAllBranches(ctx, add)),
+  failBranchesInOneTurn: (ctx, add) =>
+    runWithLock(ctx, () => {
+      const response = wait(ctx);
+      return Promise.all([1, 2, 3].map(() => response.then(() => refuse("no", add(100)))));
+    }),
+  async refundOutsideCleanup(ctx, add) {
+    add(-30);
+    await wait(ctx);
+    add(30);
+    refuse("no");
+  },
   async failAfterLosingRace(ctx, add) {
     await Promise.race([sleep(ctx), claimAndRefuse(ctx, add)]);
     await wait(ctx);

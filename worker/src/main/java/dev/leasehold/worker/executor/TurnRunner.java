@@ -547,8 +547,14 @@ final class TurnRunner {
               invoke.subject(),
               null);
       case ObjectRequest.RetryDeadLetter(DeadLetterContent letter)
-          when StepResult.findWithheldChanges(letter.failure()) instanceof byte[] changes ->
-          invokeForClient(input, TypeBinding.WITHHELD_CHANGES, /* isHook= */ true, changes, null, letter.callId());
+          when StepResult.findWithheldChanges(letter.failure()) != null ->
+          invokeForClient(
+              input,
+              TypeBinding.WITHHELD_CHANGES,
+              /* isHook= */ true,
+              requireNonNull(StepResult.findWithheldChanges(letter.failure())),
+              null,
+              letter.callId());
       case ObjectRequest.RetryDeadLetter(DeadLetterContent letter)
           when HandlerRunner.isReportOnly(letter.failure()) ->
           turn.replyToRead(
