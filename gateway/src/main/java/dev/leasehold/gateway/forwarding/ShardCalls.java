@@ -195,7 +195,12 @@ final class ShardCalls {
       case REPLY -> {
         limit.recordAnswer(call, /* isRefusal= */ false, nowNanos);
         ObjectReply reply = ObjectReply.CODEC.decode(response.reply());
-        answerWithResends(call, answered -> answered.sendWorkerReply(reply));
+        if (reply instanceof ObjectReply.Failure failure && failure.isRetrySafe()) {
+          replaceWithResend(call);
+          call.sendWorkerReply(reply);
+        } else {
+          answerWithResends(call, answered -> answered.sendWorkerReply(reply));
+        }
       }
       case OVERLOADED, REPLY_DISCARDED -> {
         limit.recordAnswer(call, /* isRefusal= */ true, nowNanos);
@@ -286,10 +291,13 @@ final class ShardCalls {
     resends.forEach(sender);
   }
 
-  /**
-   * {@code failure} need not hold for a later submission, so the oldest resend replaces the call.
-   */
   private void failCall(ForwardedCall call, ObjectReply.Failure failure) {
+    replaceWithResend(call);
+    call.sendFailure(failure);
+  }
+
+  /** An unsaved failure need not hold for a later submission, so the oldest resend replaces the call. */
+  private void replaceWithResend(ForwardedCall call) {
     List<ForwardedCall> resends = removeOriginal(call);
     if (!resends.isEmpty()) {
       ForwardedCall successor = resends.getFirst();
@@ -300,7 +308,6 @@ final class ShardCalls {
       limit.addCall(successor);
       startAttemptIfPossible(successor);
     }
-    call.sendFailure(failure);
   }
 
   private void addOriginal(ForwardedCall call) {

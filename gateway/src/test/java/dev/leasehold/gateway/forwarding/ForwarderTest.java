@@ -211,6 +211,20 @@ class ForwarderTest {
   }
 
   @Test
+  void forwardsResendAfterFailureThatLeftTheCallIdUnused() {
+    submitWrite("a");
+    submitWrite("a");
+    answerLastRequest(
+        Verdict.REPLY,
+        ObjectReply.CODEC.encode(
+            ObjectReply.Failure.createScriptError("quarantined").withRetrySafe(true)));
+    loop.advanceMillis(0);
+    answerLastRequest(Verdict.REPLY);
+
+    assertThat(outcomes).containsExactly("script_error", "success");
+  }
+
+  @Test
   void forwardsEveryQueryAndEveryConflictingCall() {
     submitCall(Role.SERVICE, "orc/1", "get", "a");
     submitCall(Role.SERVICE, "orc/1", "get", "a");
