@@ -39,6 +39,9 @@ final class Exchange {
    */
   record Request(ExchangeId id, OperationId operation, Kind kind, byte[] initRequest) {}
 
+  /** Other attempts have no priority, so that a plan that never settles cannot stop its object. */
+  private static final int PLAN_CHANGES_PER_PRIORITY = 4;
+
   final Request request;
   final int attempt;
 
@@ -82,6 +85,11 @@ final class Exchange {
 
   long getSequence() {
     return request.id().sequence();
+  }
+
+  /** Returns whether younger plans, whose decisions keep changing this one, must wait for it. */
+  boolean hasPriority() {
+    return planChangeCount > 0 && planChangeCount % PLAN_CHANGES_PER_PRIORITY == 0;
   }
 
   /** Returns whether the initiator can no longer abort the exchange. */

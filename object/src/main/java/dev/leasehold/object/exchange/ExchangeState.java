@@ -58,6 +58,9 @@ final class ExchangeState {
 
   private final Map<ExchangeId, List<ExchangeMessage.Reserve>> reservations =
       new LinkedHashMap<>(2);
+  /** The sequences of the exchanges for which {@link Exchange#hasPriority} holds. */
+  private final Set<Long> prioritySequences = new TreeSet<>();
+
   private final Map<String, Integer> pinCounts = new HashMap<>(2);
   private final List<AddWaiter> blockedWaiters = new ArrayList<>();
 
@@ -108,6 +111,17 @@ final class ExchangeState {
   List<Exchange> listExchanges(long handlerId) {
     Set<Long> sequences = sequencesByHandler.get(handlerId);
     return sequences == null ? List.of() : sequences.stream().map(this::getExchange).toList();
+  }
+
+  /** Returns an exchange with priority that is older than {@code id} and awaits votes, or null. */
+  @Nullable ExchangeId findPriorityExchange(ExchangeId id) {
+    for (long sequence : prioritySequences) {
+      Exchange exchange = getExchange(sequence);
+      if (exchange.phase == Exchange.Phase.RESERVING && exchange.getId().isOlderThan(id)) {
+        return exchange.getId();
+      }
+    }
+    return null;
   }
 
   Set<ExchangeId> getReservingExchanges() {
@@ -352,6 +366,11 @@ final class ExchangeState {
   }
 
   private void putExchange(Exchange exchange) {
+    if (exchange.hasPriority()) {
+      prioritySequences.add(exchange.getSequence());
+    } else {
+      prioritySequences.remove(exchange.getSequence());
+    }
     Exchange previousAttempt = exchanges.put(exchange.getSequence(), exchange);
     if (previousAttempt != null) {
       exchange.deferredMessages.addAll(previousAttempt.deferredMessages);
@@ -363,6 +382,7 @@ final class ExchangeState {
   }
 
   private void endExchange(long sequence) {
+    prioritySequences.remove(sequence);
     Exchange exchange = exchanges.remove(sequence);
     if (exchange != null) {
       removeUnsentCreation(exchange);

@@ -325,7 +325,8 @@ final class Initiator {
             exchange,
             Plans.splitByParticipant(legs).getOrDefault(objectId, Plans.NO_LEGS),
             ownPins);
-    switch (participant.evaluateRequest(ownRequest)) {
+    ExchangeId priorityId = exchange.request.kind() == Kind.PLAN ? state.findPriorityExchange(exchange.getId()) : null;
+    switch (priorityId != null ? new Blocked(priorityId) : participant.evaluateRequest(ownRequest)) {
       case Impossible(Failure failure) -> rejectExchange(exchange, failure);
       case OutdatedHolder _ -> handleOutdatedHolder(exchange, objectId);
       case Blocked(ExchangeId blocker) -> {
@@ -434,7 +435,8 @@ final class Initiator {
 
   void abortExchanges(long handlerId) {
     for (Exchange exchange : state.listExchanges(handlerId)) {
-      if (!exchange.isDecided()) {
+      // Like a call, a creation needs nothing more from its handler.
+      if (!exchange.isDecided() && exchange.request.kind() != Kind.CREATE) {
         rejectExchange(
             exchange,
             Failure.createScriptError(

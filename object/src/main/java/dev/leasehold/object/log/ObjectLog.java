@@ -218,16 +218,16 @@ public final class ObjectLog {
 
   /** Returns whether state, inventory and balances are still those of {@code objectVersion}. */
   public boolean isUnchangedSince(long objectVersion) {
-    return objectVersion >= contentVersion
-        && objectVersion <= getWrittenVersion()
-        && !hasContentChanges();
+    return hasContentChanges()
+        ? objectVersion == getContentVersion()
+        : (objectVersion >= contentVersion && objectVersion <= getWrittenVersion());
   }
 
   /**
-   * Returns the lowest version for which {@link #isUnchangedSince} held before the current turn.
+   * Returns the lowest version for which {@link #isUnchangedSince} holds. It is that of the current turn if that has changed the content.
    */
   public long getContentVersion() {
-    return contentVersion;
+    return hasContentChanges() ? getWrittenVersion() + 1 : contentVersion;
   }
 
   private boolean hasContentChanges() {
