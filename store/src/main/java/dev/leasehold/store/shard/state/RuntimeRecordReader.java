@@ -53,7 +53,11 @@ public final class RuntimeRecordReader {
     switch (key[0]) {
       case StorageKeys.CALL -> {
         CallTable.SavedCall saved = CallTable.SavedCall.CODEC.decode(value);
-        addCall(CallIdentity.fromStorageKey(key), saved.digest(), requireNonNull(saved.reply()));
+        CallIdentity call = CallIdentity.fromStorageKey(key);
+        // Another timestamp marks the second copy of a late reply, whose ID has expired.
+        if (call.getTimestampMillis() == StorageKeys.decodeTimedKeyTime(key)) {
+          addCall(call, saved.digest(), requireNonNull(saved.reply()));
+        }
       }
       case StorageKeys.DEAD_LETTER ->
           records.add(
