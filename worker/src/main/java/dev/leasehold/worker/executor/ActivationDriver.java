@@ -297,7 +297,13 @@ final class ActivationDriver implements Scheduler.Tasks {
       Activation activation, TypeBinding type, int reversingNumber, boolean isFirstBinding) {
     if (!activation.exists()
         || activation.getScript().getStateVersion() == type.manifest.stateVersion()) {
+      boolean wasTicking = activation.isTicking();
       activation.adoptRelease();
+      if (!wasTicking && activation.isTicking()) {
+        // The shard finds a new owner only for an object whose header says that it ticks.
+        activation.planNextTick(clock.getWallTimeMillis());
+        turn.writeRecord(activation, 0);
+      }
     } else if (!activation.canMigrate()) {
       // A hold would add to the delay of a failover, and is futile while a handler sleeps.
       boolean skipsHold = isFirstBinding || activation.getLog().findEarliestSleep() != null;

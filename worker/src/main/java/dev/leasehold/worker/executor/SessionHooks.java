@@ -81,7 +81,7 @@ final class SessionHooks {
   static List<String> listSessionIds(Activation activation) {
     boolean hasOnConnect = activation.hasHook(TypeManifest.ON_CONNECT);
     return streamSessions(activation)
-        .filter(session -> !hasOnConnect || session.phase() != Phase.PENDING)
+        .filter(session -> !hasOnConnect || session.phase().hasBegun())
         .map(StoredSession::id)
         .sorted()
         .toList();
@@ -96,7 +96,7 @@ final class SessionHooks {
     }
     StoredSession pending =
         streamSessions(activation)
-            .filter(session -> session.phase() == Phase.PENDING)
+            .filter(session -> !session.phase().hasBegun())
             .findFirst()
             .orElse(null);
     if (pending == null) {
@@ -113,13 +113,14 @@ final class SessionHooks {
   /** Stores {@code session}, and starts {@code onConnect} if the type has it. */
   void beginSession(StoredSession session, Chain chain) {
     Activation activation = turn.getActivation();
+    boolean expectsOnDisconnect = session.phase().expectsOnDisconnect() || activation.hasHook(TypeManifest.ON_DISCONNECT);
     if (activation.hasHook(TypeManifest.ON_CONNECT)) {
       writeSession(
           session.withPhase(
-              activation.hasHook(TypeManifest.ON_DISCONNECT) ? Phase.PAIRED : Phase.BEGUN));
+              expectsOnDisconnect ? Phase.PAIRED : Phase.BEGUN));
       startHook(TypeManifest.ON_CONNECT, session, chain);
     } else {
-      writeSession(session);
+      writeSession(expectsOnDisconnect ? session.withPhase(Phase.DISCONNECT_ONLY) : session);
     }
   }
 
@@ -135,7 +136,7 @@ final class SessionHooks {
       writeSession(session.withConnections(List.of(), nowMillis + delayMillis));
     } else if (activation.hasHook(TypeManifest.ON_DISCONNECT)) {
       startHook(TypeManifest.ON_DISCONNECT, session, handlers.createOwnChain());
-    } else if (session.phase() == Phase.PAIRED) {
+    } else if (session.phase().expectsOnDisconnect()) {
       handlers.sendFailure(
           new ReplyAddress.SettlementHook(session.encodeHookArgument()),
           TypeManifest.ON_DISCONNECT,

@@ -17,15 +17,25 @@ record StoredSession(
   enum Phase {
     /** {@code onConnect} has not run, because the object's release has had none. */
     PENDING("leasehold:endPendingSession"),
+    /** Like {@link #PENDING}, but attached under a release with {@code onDisconnect}. */
+    DISCONNECT_ONLY("leasehold:endDisconnectOnlySession"),
     /** Begun by a release without {@code onDisconnect}, or by version 0.2.0. */
     BEGUN("leasehold:endSession"),
-    /** Begun by a release with both hooks. */
+    /** Begun, and attached or begun under a release with {@code onDisconnect}. */
     PAIRED("leasehold:endPairedSession");
 
     private final String timerMethod;
 
     Phase(String timerMethod) {
       this.timerMethod = timerMethod;
+    }
+
+    boolean hasBegun() {
+      return this == BEGUN || this == PAIRED;
+    }
+
+    boolean expectsOnDisconnect() {
+      return this == DISCONNECT_ONLY || this == PAIRED;
     }
   }
 
