@@ -296,7 +296,10 @@ final class ShardCalls {
     call.sendFailure(failure);
   }
 
-  /** An unsaved failure need not hold for a later submission, so the oldest resend replaces the call. */
+  /**
+   * An unsaved failure need not hold for a later submission, so the oldest resend replaces the
+   * call.
+   */
   private void replaceWithResend(ForwardedCall call) {
     List<ForwardedCall> resends = removeOriginal(call);
     if (!resends.isEmpty()) {

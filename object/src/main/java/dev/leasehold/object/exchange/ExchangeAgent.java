@@ -127,7 +127,8 @@ public final class ExchangeAgent {
   }
 
   /**
-   * Aborts the undecided exchanges of a failed or cancelled handler, and rejects their promises. Its {@code ctx.create} calls proceed.
+   * Aborts the undecided exchanges of a failed or cancelled handler, and rejects their promises.
+   * Its {@code ctx.create} calls proceed.
    */
   public void abortExchanges(ExchangeHost host, long handlerId) {
     if (state != null) {

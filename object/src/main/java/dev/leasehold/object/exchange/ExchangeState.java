@@ -58,6 +58,7 @@ final class ExchangeState {
 
   private final Map<ExchangeId, List<ExchangeMessage.Reserve>> reservations =
       new LinkedHashMap<>(2);
+
   /** The sequences of the exchanges for which {@link Exchange#hasPriority} holds. */
   private final Set<Long> prioritySequences = new TreeSet<>();
 

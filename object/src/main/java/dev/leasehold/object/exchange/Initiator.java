@@ -325,8 +325,11 @@ final class Initiator {
             exchange,
             Plans.splitByParticipant(legs).getOrDefault(objectId, Plans.NO_LEGS),
             ownPins);
-    ExchangeId priorityId = exchange.request.kind() == Kind.PLAN ? state.findPriorityExchange(exchange.getId()) : null;
-    switch (priorityId != null ? new Blocked(priorityId) : participant.evaluateRequest(ownRequest)) {
+    ExchangeId priorityId =
+        exchange.request.kind() == Kind.PLAN ? state.findPriorityExchange(exchange.getId()) : null;
+    switch (priorityId != null
+        ? new Blocked(priorityId)
+        : participant.evaluateRequest(ownRequest)) {
       case Impossible(Failure failure) -> rejectExchange(exchange, failure);
       case OutdatedHolder _ -> handleOutdatedHolder(exchange, objectId);
       case Blocked(ExchangeId blocker) -> {

@@ -224,7 +224,8 @@ public final class ObjectLog {
   }
 
   /**
-   * Returns the lowest version for which {@link #isUnchangedSince} holds. It is that of the current turn if that has changed the content.
+   * Returns the lowest version for which {@link #isUnchangedSince} holds. It is that of the current
+   * turn if that has changed the content.
    */
   public long getContentVersion() {
     return hasContentChanges() ? getWrittenVersion() + 1 : contentVersion;

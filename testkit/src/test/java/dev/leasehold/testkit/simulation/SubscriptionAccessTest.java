@@ -23,6 +23,7 @@ class SubscriptionAccessTest extends SessionTestBase {
         methods: {
           say: (ctx, text) => ctx.emit("said", text),
           runLater: (ctx, method) => ctx.setTimer("later", 100, method, "secret"),
+          revoke: (ctx) => ctx.revokeSubscriptions("box/ann"),
           expel(ctx, text) {
             ctx.revokeSubscriptions("box/ann");
             // Moves the revocation out of the events that the shard replays.
@@ -55,6 +56,26 @@ class SubscriptionAccessTest extends SessionTestBase {
 
     assertThat(ann).containsExactly("start", "FORBIDDEN");
     assertThat(owner).containsExactly("start", ownerOutcome);
+  }
+
+  @Test
+  void checkThatOutlastsRevocationStoresNoAdmission() {
+    deployScript(
+        SCRIPT.formatted(
+            OPEN
+                + """
+                queries: { isAllowed: () => true },
+                async canSubscribe(ctx) {
+                  const endMs = Date.now() + 200;
+                  while (Date.now() < endMs) await ctx.call(ctx.id, "isAllowed");
+                  return true;
+                },
+                """));
+    callMethod("box/guild", "runLater", "'revoke'");
+    subscribe(Role.PLAYER, "box/ann", 0);
+    callMethod("box/guild", "say", "'secret'");
+
+    assertThat(subscribe(Role.PLAYER, "box/ann", 0)).containsExactly("start", "gap");
   }
 
   @Test

@@ -72,12 +72,17 @@ final class Activation extends SchedulerEntry {
   private @Nullable ObjectLog log;
   private boolean isLogUnusable;
   private boolean isDeactivationRequested;
+  private boolean hasDiscardedResponse;
   private boolean isDiscarded;
 
   // The header as of the latest record, which may not be committed yet.
   private long recordVersion;
   private long tickNumber;
   private long eventCount;
+
+  /** No event with a higher number is a revocation. */
+  private long maxRevocationNumber;
+
   private int releaseNumber;
   private Existence existence;
   private boolean isTicking;
@@ -136,6 +141,7 @@ final class Activation extends SchedulerEntry {
     recordVersion = header.version();
     tickNumber = header.tickNumber();
     eventCount = header.eventCount();
+    maxRevocationNumber = eventCount;
     storedStatusFlags = header.flags() & ObjectFlags.STATUS_MASK;
     storedWakeTimeMillis = header.wakeTimeMillis();
     releaseNumber = header.release();
@@ -194,7 +200,18 @@ final class Activation extends SchedulerEntry {
   }
 
   boolean isDeactivationRequested() {
-    return isDeactivationRequested;
+    return isDeactivationRequested
+        || (hasDiscardedResponse && !hasRecordedOpenWork && !isLogUnusable);
+  }
+
+  /**
+   * Returns whether a response would wait for the end of a quarantine, so that it need not stay in
+   * memory. The next activation gets it again, and this one ends once it has no open work.
+   */
+  boolean tryDiscardResponse() {
+    boolean mustWait = quarantine != null && hasRecordedOpenWork;
+    hasDiscardedResponse |= mustWait;
+    return mustWait;
   }
 
   boolean isDiscarded() {
@@ -316,8 +333,15 @@ final class Activation extends SchedulerEntry {
     return eventCount;
   }
 
-  void countEvent() {
+  void countEvent(boolean isRevocation) {
     eventCount++;
+    if (isRevocation) {
+      maxRevocationNumber = eventCount;
+    }
+  }
+
+  boolean mayHaveRevokedAfter(long eventNumber) {
+    return maxRevocationNumber > eventNumber;
   }
 
   int getStoredStatusFlags() {

@@ -243,6 +243,13 @@ final class ActivationTable {
   }
 
   private void addInput(Activation activation, Input input) {
+    boolean isResponse =
+        input instanceof Input.FromObject fromObject
+            && (fromObject.message() instanceof ObjectMessage.Result
+                || fromObject.message() instanceof ObjectMessage.Rejection);
+    if (isResponse && activation.tryDiscardResponse()) {
+      return;
+    }
     if (admission.admitInput(activation, input)) {
       activation.mailbox.add(input);
     }

@@ -113,11 +113,10 @@ final class SessionHooks {
   /** Stores {@code session}, and starts {@code onConnect} if the type has it. */
   void beginSession(StoredSession session, Chain chain) {
     Activation activation = turn.getActivation();
-    boolean expectsOnDisconnect = session.phase().expectsOnDisconnect() || activation.hasHook(TypeManifest.ON_DISCONNECT);
+    boolean expectsOnDisconnect =
+        session.phase().expectsOnDisconnect() || activation.hasHook(TypeManifest.ON_DISCONNECT);
     if (activation.hasHook(TypeManifest.ON_CONNECT)) {
-      writeSession(
-          session.withPhase(
-              expectsOnDisconnect ? Phase.PAIRED : Phase.BEGUN));
+      writeSession(session.withPhase(expectsOnDisconnect ? Phase.PAIRED : Phase.BEGUN));
       startHook(TypeManifest.ON_CONNECT, session, chain);
     } else {
       writeSession(expectsOnDisconnect ? session.withPhase(Phase.DISCONNECT_ONLY) : session);

@@ -32,8 +32,12 @@ final class SubscriberAdmissions {
     return timer.method().equals(EXPIRE);
   }
 
-  /** Returns the number of the last event before the admission of {@code subject}. */
-  static long admitSubject(Activation activation, String subject, long nowMillis) {
+  /**
+   * Returns the number of the last event before the admission of {@code subject}. Stores no new
+   * admission if a revocation may have followed {@code startEventCount}, at which the check began.
+   */
+  static long admitSubject(
+      Activation activation, String subject, long startEventCount, long nowMillis) {
     Schedule schedule = activation.getSchedule();
     String timerName = RuntimeTypes.ADMISSION_TIMER_PREFIX + subject;
     ObjectTimer timer = schedule.findTimer(timerName);
@@ -42,7 +46,8 @@ final class SubscriberAdmissions {
     long number = Math.min(storedNumber, activation.getEventCount());
     boolean shouldStore =
         timer == null
-            ? schedule.getTimerBytes() < MAX_TIMER_BYTES
+            ? (schedule.getTimerBytes() < MAX_TIMER_BYTES
+                && !activation.mayHaveRevokedAfter(startEventCount))
             : (number != storedNumber
                 || timer.dueTimeMillis() - nowMillis < RENEWAL_INTERVAL_MILLIS);
     if (shouldStore && activation.exists()) {
@@ -64,7 +69,7 @@ final class SubscriberAdmissions {
    * Counts {@code event}, ends the admissions that it revokes, and returns it as it is published.
    */
   static ObjectEvent recordEvent(Activation activation, ObjectEvent event) {
-    activation.countEvent();
+    activation.countEvent(event.kind() == ObjectEvent.Kind.REVOCATION);
     if (event.kind() == ObjectEvent.Kind.REVOCATION) {
       event.subjects().forEach(subject -> removeSubject(activation, subject));
     }

@@ -2,10 +2,11 @@ package dev.leasehold.worker.executor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.object.SubscriptionVerdict;
 
 /** Marks a read as a run of {@code canSubscribe} of {@code releaseNumber} for {@code subject}. */
-record SubscriptionCheck(String subject, int releaseNumber) {
+record SubscriptionCheck(String subject, int releaseNumber, @Added long startEventCount) {
   /** The result that allows every retained event, as a type without the hook does. */
   static final String ALLOW_HISTORY = "{\"history\":true}";
 
@@ -18,7 +19,8 @@ record SubscriptionCheck(String subject, int releaseNumber) {
               new SubscriptionVerdict(
                   true,
                   releaseNumber,
-                  SubscriberAdmissions.admitSubject(activation, subject, nowMillis));
+                  SubscriberAdmissions.admitSubject(
+                      activation, subject, startEventCount, nowMillis));
           default -> {
             SubscriberAdmissions.removeSubject(activation, subject);
             yield new SubscriptionVerdict(false, releaseNumber, 0);

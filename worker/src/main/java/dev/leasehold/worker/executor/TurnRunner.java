@@ -290,7 +290,8 @@ final class TurnRunner {
     return request instanceof ObjectRequest.InvokeForGateway invoke && invoke.isHook()
         ? new SubscriptionCheck(
             requireNonNull(invoke.subject()),
-            requireNonNull(turn.getActivation().getType()).releaseNumber)
+            requireNonNull(turn.getActivation().getType()).releaseNumber,
+            turn.getActivation().getEventCount())
         : null;
   }
 
