@@ -48,7 +48,14 @@ public interface ScriptInstance {
   long estimateHeapBytes();
 
   /** Returns the state as UTF-8 JSON, with {@code $sortedMap} and {@code $bytes} objects. */
-  byte[] getStateJson();
+  default byte[] getStateJson() {
+    return getStateJson(Integer.MAX_VALUE);
+  }
+
+  /**
+   * As {@link #getStateJson()}, but throws an {@code InvalidValueException} above {@code maxBytes}.
+   */
+  byte[] getStateJson(int maxBytes);
 
   /**
    * Returns null unless the log allows several readings of the state. The result continues a

@@ -645,8 +645,8 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   }
 
   @Override
-  public byte[] getStateJson() {
-    return StateJsonWriter.toJson(getTree().getState());
+  public byte[] getStateJson(int maxBytes) {
+    return StateJsonWriter.toJson(getTree().getState(), maxBytes);
   }
 
   @Override

@@ -23,14 +23,16 @@ public class StateJsonWriter extends JsonWriter {
 
   private int depth;
 
-  private StateJsonWriter() {}
-
   protected StateJsonWriter(byte[] initialBuffer, int maxBytes) {
     super(initialBuffer, maxBytes);
   }
 
   public static byte[] toJson(Object value) {
-    StateJsonWriter writer = new StateJsonWriter();
+    return toJson(value, Integer.MAX_VALUE);
+  }
+
+  public static byte[] toJson(Object value, int maxBytes) {
+    StateJsonWriter writer = new StateJsonWriter(new byte[64], maxBytes);
     writer.writeValue(value);
     return writer.toByteArray();
   }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.worker.executor.ExecutorLimits;
@@ -29,6 +31,7 @@ class OutputBudgetTest extends ScriptedClusterTestBase {
             download(ctx) { ctx.state.count++; return "x".repeat(1 << 20); },
             broadcast(ctx, ids) { ctx.send(ids, "receive", "x".repeat(1 << 20)); },
             receive(ctx) { ctx.state.count++; },
+            addTiles(ctx) { ctx.state.regions.push(String.fromCharCode(1).repeat(6 << 20)); },
             addRegion(ctx) { ctx.state.regions.push(String(ctx.state.count++).padEnd(1 << 20)); },
           },
           queries: { getCount: (ctx) => ctx.state.count, getMap: () => "x".repeat(4 << 20) },
@@ -113,6 +116,19 @@ class OutputBudgetTest extends ScriptedClusterTestBase {
                         .thenApply(ObjectReply.Success.class::isInstance))
             .toList();
     replies.forEach(reply -> assertThat(cluster.waitFor(reply)).isTrue());
+  }
+
+  @Test
+  void inspectionOmitsAStateWhoseJsonIsTooLarge() {
+    callMethod("box/1", "addTiles", "{}");
+    String description =
+        awaitOutcome(
+            cluster.submitRequest(
+                "box/1", GatewayMessage.CallMode.READ, new ObjectRequest.Inspect()));
+    assertThat(description.length()).isLessThan(1_000);
+    assertThat(description)
+        .contains("'version':1", "stateOmittedReason")
+        .doesNotContain("'state':");
   }
 
   private ShardResponse.ImagePage readPage(ShardRequest request) {

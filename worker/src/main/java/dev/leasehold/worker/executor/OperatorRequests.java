@@ -11,6 +11,7 @@ import dev.leasehold.protocol.asset.MoveRecord;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.script.SuspendedHandler;
+import dev.leasehold.script.state.InvalidValueException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class OperatorRequests {
   private static final JsonFactory JSON = new JsonFactory();
   private static final byte[] JSON_NULL = "null".getBytes(UTF_8);
+
+  // A result passes through the shard's leader as one message.
+  private static final int MAX_STATE_JSON_BYTES = 32 << 20;
+  private static final int MAX_RESULT_BYTES = 64 << 20;
 
   private interface JsonContent {
     void write(JsonGenerator json) throws IOException;
@@ -63,6 +68,13 @@ final class OperatorRequests {
             ObjectRequest.RetryDeadLetter _ ->
             throw new IllegalArgumentException("request runs a script: " + request);
       }
+    }
+    if (result.length > MAX_RESULT_BYTES) {
+      failure =
+          new Failure(
+              ErrorCode.TOO_LARGE,
+              "The description of %s has %d bytes; the limit is %d"
+                  .formatted(activation.objectId, result.length, MAX_RESULT_BYTES));
     }
     if (failure == null) {
       handlers.sendResult(replyAddress, result);
@@ -136,8 +148,7 @@ final class OperatorRequests {
     json.writeNumberField("tickNumber", activation.getTickNumber());
     json.writeBooleanField("ticking", activation.isTicking());
     json.writeNumberField("stateVersion", activation.getScript().getStateVersion());
-    json.writeFieldName("state");
-    json.writeRawValue(new String(activation.getScript().getStateJson(), UTF_8));
+    writeState(activation, json);
     writeItems("inventory", custody.listItems(null, 0, Integer.MAX_VALUE), json);
     writeItems("reserved", custody.listReservedItems(), json);
     writeBalances("balances", custody.getBalances(), json);
@@ -158,6 +169,18 @@ final class OperatorRequests {
       json.writeStringField("blockedReason", activation.getBlockingFailure().message());
     }
     json.writeEndObject();
+  }
+
+  private static void writeState(Activation activation, JsonGenerator json) throws IOException {
+    try {
+      byte[] state = activation.getScript().getStateJson(MAX_STATE_JSON_BYTES);
+      json.writeFieldName("state");
+      json.writeRawValue(new String(state, UTF_8));
+    } catch (InvalidValueException error) {
+      json.writeStringField(
+          "stateOmittedReason",
+          error.prependPath("state").getMessage() + "; 'leasehold export' writes the whole state");
+    }
   }
 
   private static void writeHandlers(Activation activation, JsonGenerator json) throws IOException {

@@ -110,7 +110,7 @@ function renderObject(page, object) {
     Holder: object.holder && createPageLink("object", object.holder),
     Items: items.length > MAX_ROW_COUNT ? `${items.length} (${MAX_ROW_COUNT} listed)` : items.length,
   });
-  updateChildren(page.findElement("#state"), [new Text(formatJson(object.state))]);
+  updateChildren(page.findElement("#state"), [new Text(object.stateOmittedReason ?? formatJson(object.state))]);
   const reservedBalances = Object.entries(object.reservedBalances).map(([currency, amount]) => [
     `${currency} (reserved)`,
     amount,
