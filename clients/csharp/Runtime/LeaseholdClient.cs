@@ -66,6 +66,14 @@ namespace Leasehold
         /// </summary>
         public Task<IDisposable> SubscribeAsync(string objectId, SubscribeOptions options)
         {
+            try
+            {
+                PendingCall.RequireEncodable(objectId);
+            }
+            catch (LeaseholdException error)
+            {
+                return Task.FromException<IDisposable>(error);
+            }
             var subscription = new Subscription(
                 objectId, options, disposed => loop.Post(() => subscriptions.RemoveSubscription(disposed)));
             PostRequest(() => subscriptions.StartSubscription(subscription, defaultTimeoutMs));

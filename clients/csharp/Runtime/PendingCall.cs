@@ -29,6 +29,7 @@ namespace Leasehold
             {
                 throw CreateInvalidRequest($"objectId, method, CallId or Caller exceeds {MaxNameLength} characters");
             }
+            RequireEncodable(objectId, method, options.CallId, options.Caller);
             request = new JObject { ["object"] = objectId, ["method"] = method, ["args"] = SerializeArguments(args) };
             IsSuppliedId = options.CallId != null;
             mayReplaceCallId = !IsSuppliedId;
@@ -74,6 +75,19 @@ namespace Leasehold
             IsInFlight = true;
             if (CallId == null) request["callId"] = GenerateUuidV7(serverTimeMs);
             return request;
+        }
+
+        /// <summary>UTF-8 would replace an unpaired surrogate, which makes different names equal.</summary>
+        public static void RequireEncodable(params string[] names)
+        {
+            try
+            {
+                foreach (string name in names) StrictUtf8.GetByteCount(name ?? "");
+            }
+            catch (EncoderFallbackException)
+            {
+                throw CreateInvalidRequest("objectId, method, CallId or Caller has an unpaired surrogate");
+            }
         }
 
         private static JRaw SerializeArguments(object args)

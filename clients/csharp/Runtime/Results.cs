@@ -1,3 +1,4 @@
+using Newtonsoft.Json;
 using Newtonsoft.Json.Linq;
 
 namespace Leasehold
@@ -15,7 +16,14 @@ namespace Leasehold
         /// <summary>The object's version that the result reflects.</summary>
         public long Version { get; }
 
-        public T ConvertTo<T>() => Result.ToObject<T>();
+        public T ConvertTo<T>()
+        {
+            if (Result is JValue) return Result.ToObject<T>();
+            // Keys such as $id and $type are data.
+            JsonSerializer serializer = JsonSerializer.CreateDefault();
+            serializer.MetadataPropertyHandling = MetadataPropertyHandling.Ignore;
+            return Result.ToObject<T>(serializer);
+        }
     }
 
     /// <summary>One <c>ctx.emit(name, data)</c>.</summary>

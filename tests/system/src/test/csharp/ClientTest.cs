@@ -20,6 +20,8 @@ internal static class ClientTest
     private static void Main(string[] args) => MainThreadContext.RunUntilComplete(async () =>
     {
         await ReportsTypedErrors();
+        await RefusesUnpairedSurrogatesInIds();
+        ConvertsKeysThatResembleMetadata();
         await ReplacesRefusedToken();
         await ReadsServerTimeAgainAfterSleep();
         await PreservesValuesAndReportsRevocation(args[0]);
@@ -44,6 +46,28 @@ internal static class ClientTest
         Task unsentCall = neverAuthenticated.CallAsync("counter/cs", "add");
         neverAuthenticated.Dispose();
         await AssertFails(ErrorCodes.Unavailable, unsentCall);
+    }
+
+    private static async Task RefusesUnpairedSurrogatesInIds()
+    {
+        using (var client = new LeaseholdClient(Urls, AdminToken))
+        {
+            var options = new CallOptions { CallId = "a\ud83d" };
+            await AssertFails(ErrorCodes.InvalidRequest, client.CallAsync("counter/cs", "add", null, options));
+            await AssertFails(ErrorCodes.InvalidRequest, client.CallAsync("counter/\ud83d", "add"));
+            await AssertFails(
+                ErrorCodes.InvalidRequest,
+                client.SubscribeAsync("counter/\ud83d", RecordEvents(new ConcurrentQueue<string>())));
+        }
+    }
+
+    private static void ConvertsKeysThatResembleMetadata()
+    {
+        foreach (string key in new[] { "$id", "$type", "$ref" })
+        {
+            var result = new CallResult(new Newtonsoft.Json.Linq.JObject { [key] = "a", ["ann"] = "b" }, 1);
+            AssertEqual(2, result.ConvertTo<Dictionary<string, string>>().Count);
+        }
     }
 
     private static async Task ReplacesRefusedToken()
