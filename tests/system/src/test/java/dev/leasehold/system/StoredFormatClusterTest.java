@@ -170,27 +170,40 @@ final class StoredFormatClusterTest {
   void importsExportsOfSeveralShardsIntoOne() throws Exception {
     try (LocalCluster cluster =
         LocalCluster.start(directory.resolve("imported"), new ClusterSize(1, 1, 1), WORLD)) {
-      AdminClient client = cluster.createAdminClient();
-      List<String> phases = new ArrayList<>();
-      for (Release release : Release.values()) {
-        Path export = extractPath(release.getArchive(), "export.jsonl");
-        Path runtimeFile = extractPath(release.getArchive(), "export.jsonl.runtime");
-        runCommand(cluster, "import", export).requireSuccess();
-        Files.delete(export);
-        Files.delete(runtimeFile);
-
-        String prefix = "account/" + release.checkpointPhase;
-        assertThat(client.inspect(prefix + "-holder").path("inventory"))
-            .map(JsonNode::asText)
-            .containsExactly(prefix + "-sword", prefix + "-shield");
-        phases.add(release.checkpointPhase);
-      }
-      verifySettledState(cluster, phases);
-      verifyFeedEntries(client, Release.V0_2_0.checkpointPhase);
-      verifyFeedEntries(client, Release.V0_3_0.checkpointPhase);
+      importExports(cluster, Release.V0_1_0, Release.V0_2_0);
+      verifyFeedEntries(cluster.createAdminClient(), Release.V0_2_0.checkpointPhase);
       repairAmbiguousState(cluster);
     }
     verifyQuarantineOfImportedAmbiguousState();
+  }
+
+  /** The export of 0.2.0 also has the feed {@code ledger}, so one cluster cannot import both. */
+  @Test
+  void importsExportOfFormatVersion3() throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.start(directory.resolve("imported"), new ClusterSize(1, 1, 1), WORLD)) {
+      importExports(cluster, Release.V0_3_0);
+      verifyFeedEntries(cluster.createAdminClient(), Release.V0_3_0.checkpointPhase);
+    }
+  }
+
+  private void importExports(LocalCluster cluster, Release... releases) throws Exception {
+    AdminClient client = cluster.createAdminClient();
+    List<String> phases = new ArrayList<>();
+    for (Release release : releases) {
+      Path export = extractPath(release.getArchive(), "export.jsonl");
+      Path runtimeFile = extractPath(release.getArchive(), "export.jsonl.runtime");
+      runCommand(cluster, "import", export).requireSuccess();
+      Files.delete(export);
+      Files.delete(runtimeFile);
+
+      String prefix = "account/" + release.checkpointPhase;
+      assertThat(client.inspect(prefix + "-holder").path("inventory"))
+          .map(JsonNode::asText)
+          .containsExactly(prefix + "-sword", prefix + "-shield");
+      phases.add(release.checkpointPhase);
+    }
+    verifySettledState(cluster, phases);
   }
 
   /** The log has the script sections of the case "ambiguous" of {@code KeyListRepairTest}. */
