@@ -226,15 +226,15 @@ final class CleanupFilter extends CleanupRecorder {
   }
 
   /**
-   * Appends {@code other} to a result of {@link CleanupReport#toFailure}, or else returns {@code
-   * other}.
+   * Appends {@code other} to {@code report}. A result of {@link CleanupReport#toFailure} keeps its
+   * reason and details.
    */
   static @Nullable Failure mergeReport(@Nullable Failure report, @Nullable Failure other) {
-    if (report == null || !StepResult.AMBIGUOUS_CLEANUP_REASON.equals(report.reason())) {
-      return other;
+    if (report == null || other == null) {
+      return report == null ? other : report;
     }
-    return other == null
-        ? report
+    return !StepResult.AMBIGUOUS_CLEANUP_REASON.equals(report.reason())
+        ? Failures.combineFailures(List.of(report, other))
         : new Failure(
             report.code(),
             report.message() + "\n" + other.message(),

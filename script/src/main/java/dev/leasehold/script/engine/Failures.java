@@ -1,15 +1,20 @@
 package dev.leasehold.script.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.graal.PropertyKey;
 import dev.leasehold.script.graal.ScriptErrors;
 import dev.leasehold.script.graal.ScriptJson;
 import dev.leasehold.script.graal.Values;
+import java.util.List;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between thrown script values and {@link Failure}. */
 final class Failures {
+  private static final int MAX_COMBINED_MESSAGE_LENGTH = 1 << 20;
   static final int MAX_DETAILS_BYTES = 1 << 20;
   private static final int MAX_CHAINED_MESSAGE_LENGTH = 1500;
   private static final PropertyKey MESSAGE = new PropertyKey("message");
@@ -87,6 +92,27 @@ final class Failures {
         message
             + (stack.isEmpty() ? step.describeLocation() : stack)
             + ScriptErrors.adviseOnRefusedWrite(step.release.realm, thrown, stackSource));
+  }
+
+  /**
+   * Returns the first of {@code causes}. If there are more, its message lists all, with details.
+   */
+  static Failure combineFailures(List<Failure> causes) {
+    if (causes.size() == 1) {
+      return causes.getFirst();
+    }
+    StringJoiner lines = new StringJoiner("\n");
+    int index = 0;
+    for (; index < causes.size() && lines.length() < MAX_COMBINED_MESSAGE_LENGTH; index++) {
+      Failure cause = causes.get(index);
+      byte[] details = cause.details();
+      lines.add(cause.message() + (details == null ? "" : " " + new String(details, UTF_8)));
+    }
+    if (index < causes.size()) {
+      lines.add("and " + (causes.size() - index) + " more errors");
+    }
+    Failure first = causes.getFirst();
+    return new Failure(first.code(), lines.toString(), first.reason(), first.details());
   }
 
   /**

@@ -94,7 +94,8 @@ final class InputDispatcher {
             Set.copyOf(rerun.segmentIds()),
             failsReply,
             caughtValues,
-            continued == null ? 0 : continued.cleanupDepth()));
+            continued == null ? 0 : continued.cleanupDepth(),
+            /* closesIterators= */ rerun.history().runCount() > 0));
     // The first run has written it.
     step.hostAccess.suppressOutput();
   }

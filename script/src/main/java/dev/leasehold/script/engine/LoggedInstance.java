@@ -366,7 +366,9 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
         input instanceof StepInput.Cancel cancel ? cancel.failure() : handler.findStopReason();
     StepResult result;
     if (stopReason != null
-        && (handler.continuation == null || !handler.continuation.cleanups.hasOpenFinally())) {
+        && (handler.continuation == null
+            || (!handler.continuation.cleanups.hasOpenFinally()
+                && handler.continuation.unhandledRejections.isEmpty()))) {
       result = finishHandler(handler, stopReason);
     } else {
       Step step =

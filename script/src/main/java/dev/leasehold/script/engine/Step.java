@@ -66,6 +66,9 @@ final class Step implements StepTrace.Observer {
    */
   final boolean hadOpenFinally;
 
+  /** Whether an earlier step had left a rejection that the handler's end must report. */
+  private final boolean hadRejections;
+
   final boolean hadReplied;
 
   /** Whether the step continues the cleanups of an earlier failed step. */
@@ -139,6 +142,8 @@ final class Step implements StepTrace.Observer {
     Invocation invocation = handler.invocation;
     hadOpenFinally =
         continuation.cleanups.hasOpenFinally() && invocation.kind() != HandlerKind.QUERY;
+    hadRejections =
+        !continuation.unhandledRejections.isEmpty() && invocation.kind() != HandlerKind.QUERY;
     hadReplied =
         continuation.returnedValue == null
             && !(StepInput.getOriginal(input) instanceof StepInput.Start);
@@ -472,7 +477,10 @@ final class Step implements StepTrace.Observer {
 
   private boolean needsReplacement() {
     return rerun != null
-        || (aborted && undone && hadOpenFinally && !(input instanceof StepInput.Cancel));
+        || (aborted
+            && undone
+            && (hadOpenFinally || hadRejections)
+            && !(input instanceof StepInput.Cancel));
   }
 
   void commit() {
@@ -672,6 +680,11 @@ final class Step implements StepTrace.Observer {
       if (continuation.returnedValue == null || isExchangeCallback()) {
         Object reason = Promises.takeOutcome(rejections.getFirst());
         recordFailure(reason, reason);
+        if (hadReplied && !isExchangeCallback()) {
+          List<Failure> causes = takeFailures(rejections);
+          causes.addFirst(requireNonNull(failure));
+          failure = Failures.combineFailures(causes);
+        }
         undoFailedChanges(hadReplied ? rejections : List.of());
       } else if (continuation.unhandledRejections.isEmpty()) {
         continuation.unhandledRejections = new ArrayList<>(rejections);
@@ -682,14 +695,24 @@ final class Step implements StepTrace.Observer {
   }
 
   private void reportEarlierRejections() {
-    for (int index = 0;
-        isHandlerFinished() && index < continuation.unhandledRejections.size();
-        index++) {
-      Object promise = continuation.unhandledRejections.get(index);
-      if (!Promises.isHandled(promise)) {
-        reportUnhandledRejection(Promises.takeOutcome(promise));
+    if (isHandlerFinished() && !continuation.unhandledRejections.isEmpty()) {
+      List<Failure> causes = takeFailures(continuation.unhandledRejections);
+      if (!causes.isEmpty()) {
+        reportUnhandledFailure(Failures.combineFailures(causes));
       }
     }
+  }
+
+  /** Lists the failures of those {@code rejectedPromises} that are unhandled, and marks them. */
+  private List<Failure> takeFailures(List<?> rejectedPromises) {
+    List<Failure> causes = new ArrayList<>();
+    for (Object promise : List.copyOf(rejectedPromises)) {
+      if (!Promises.isHandled(promise)) {
+        Object reason = Promises.takeOutcome(promise);
+        causes.add(release.failures.toFailure(this, reason, reason));
+      }
+    }
+    return causes;
   }
 
   private void reportUnhandledRejection(Object reason) {
@@ -697,8 +720,8 @@ final class Step implements StepTrace.Observer {
   }
 
   void reportUnhandledFailure(Failure cause) {
-    unhandledFailure = cause;
-    hostAccess.log("script_error", "Unhandled rejection: " + unhandledFailure.message());
+    unhandledFailure = CleanupFilter.mergeReport(unhandledFailure, cause);
+    hostAccess.log("script_error", "Unhandled rejection: " + cause.message());
   }
 
   private void prepareChanges() {

@@ -35,13 +35,15 @@ public final class CleanupTracker {
    * @param caughtValues what each {@code catch} receives instead of {@code error}, by its number.
    *     Any other {@code catch} is skipped
    * @param endDepth if not 0, a branch stops unwinding when it has entered this many cleanups
+   * @param closesIterators false for a rerun of format 3. See {@link AsyncLoopNodes}
    */
   public record Unwinding(
       Object error,
       Set<Long> segmentIds,
       boolean coversAllBranches,
       Map<Integer, Object> caughtValues,
-      int endDepth) {}
+      int endDepth,
+      boolean closesIterators) {}
 
   /**
    * An error that has reached a cleanup, which still awaits at the end of the step.
@@ -52,7 +54,8 @@ public final class CleanupTracker {
   public record SuspendedError(
       Object value, boolean canRecover, List<Long> segmentIds, int cleanupDepth) {}
 
-  private record ErrorEntry(Cleanup cleanup, Object error, StepTrace.Segment segment) {}
+  private record ErrorEntry(
+      Cleanup cleanup, Object error, StepTrace.Segment segment, int cleanupDepth) {}
 
   /** The keys of an {@link AsyncContext}, which a job inherits from its registration. */
   private static final Symbol STEP_KEY = Symbol.createPrivateRegistered(Strings.constant("step"));
@@ -62,6 +65,7 @@ public final class CleanupTracker {
 
   public final TryTracker tries = new TryTracker();
   final CleanupNodes nodes = new CleanupNodes(this);
+  final AsyncLoopNodes loopNodes = new AsyncLoopNodes(this);
 
   /** The queue of {@link Promises}. */
   Collection<?> jobs = List.of();
@@ -118,6 +122,7 @@ public final class CleanupTracker {
     awaitingCatches.clear();
     realm.jsRealm.getAgent().asyncContextSwap(AsyncContext.empty());
     nodes.discardNextCleanup();
+    loopNodes.endStep();
     tries.endStep();
     if (trace != null) {
       trace = null;
@@ -210,8 +215,23 @@ public final class CleanupTracker {
   public void unwindAll(Object error) {
     beginStep(requireNonNull(counts), new StepTrace(() -> 0), observer);
     tries.changeStamps = null;
-    unwinding = new Unwinding(error, Set.of(), true, Map.of(), 0);
+    unwinding = new Unwinding(error, Set.of(), true, Map.of(), 0, true);
     hasUnwound = true;
+  }
+
+  /**
+   * Counts the closing of an iterator as a {@code finally} that {@code error} has reached.
+   * Unwinding ends in the iterator's own cleanup. Requires a traced step.
+   */
+  Cleanup beginIteratorClosing(Object error) {
+    Cleanup closing = new Cleanup(0, stepNumber, 0);
+    StepTrace.Segment segment = requireNonNull(trace).current;
+    errorEntries.add(new ErrorEntry(closing, error, segment, segment.cleanupDepth + 1));
+    return closing;
+  }
+
+  boolean closesIterators() {
+    return unwinding != null && unwinding.closesIterators;
   }
 
   public @Nullable StepTrace getTrace() {
@@ -237,7 +257,7 @@ public final class CleanupTracker {
                     entry.cleanup.canRecover(),
                     requireNonNull(trace)
                         .listChangesBefore(entry.segment, siblingErrors.apply(entry.error)),
-                    entry.segment.cleanupDepth))
+                    entry.cleanupDepth))
         .filter(error -> !error.segmentIds.isEmpty())
         .toList();
   }
@@ -388,7 +408,7 @@ public final class CleanupTracker {
         segment.isUnwinding = false;
       }
       if (error != null) {
-        errorEntries.add(new ErrorEntry(cleanup, error, segment));
+        errorEntries.add(new ErrorEntry(cleanup, error, segment, segment.cleanupDepth));
       }
     }
   }

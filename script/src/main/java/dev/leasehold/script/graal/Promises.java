@@ -411,11 +411,19 @@ public final class Promises {
       return true;
     } else if (callback instanceof JSObject function
         && JSDynamicObject.getOrNull(function, ASYNC_TARGET) instanceof CallTarget target) {
-      awaitRejecter.execute(
-          target,
-          JSDynamicObject.getOrNull(function, ASYNC_CONTEXT),
-          JSDynamicObject.getOrNull(function, ASYNC_GENERATOR),
-          error);
+      if (reaction.isFulfill() && realm.cleanups.closesIterators()) {
+        realm.cleanups.loopNodes.replacedOutcome =
+            new AsyncLoopNodes.ReplacedOutcome(argumentReader.getValue(job), error);
+      }
+      try {
+        awaitRejecter.execute(
+            target,
+            JSDynamicObject.getOrNull(function, ASYNC_CONTEXT),
+            JSDynamicObject.getOrNull(function, ASYNC_GENERATOR),
+            error);
+      } finally {
+        realm.cleanups.loopNodes.replacedOutcome = null;
+      }
       return false;
     } else if (reaction.isFulfill() && CleanupCallbacks.isScriptCallback(realm, callback)) {
       Values.callFunction(reaction.getCapability().getReject(), Undefined.instance, error);

@@ -6,6 +6,7 @@ import com.oracle.truffle.api.nodes.Node;
 import com.oracle.truffle.api.nodes.NodeUtil;
 import com.oracle.truffle.api.source.SourceSection;
 import com.oracle.truffle.api.strings.TruffleString;
+import com.oracle.truffle.js.nodes.JSFrameSlot;
 import com.oracle.truffle.js.nodes.JavaScriptNode;
 import com.oracle.truffle.js.nodes.NodeFactory;
 import com.oracle.truffle.js.nodes.access.JSConstantNode;
@@ -92,6 +93,35 @@ class ScriptNodeFactory extends NodeFactory {
             false,
             tryBlock instanceof TryCatchNode),
         createExprBlock(new StopCheck(), nodes.new CleanupBlock(finallyBlock, true)));
+  }
+
+  @Override
+  public JavaScriptNode createAsyncIteratorCloseWrapper(
+      JSContext context,
+      JSFrameSlot stateSlot,
+      JavaScriptNode loop,
+      JavaScriptNode iterator,
+      JSReadFrameSlotNode asyncContext,
+      JSReadFrameSlotNode asyncResult) {
+    AsyncLoopNodes nodes = realm.cleanups.loopNodes;
+    JavaScriptNode body = nodes.new LoopBody(loop);
+    return nodes
+    .new ClosingScope(
+        super.createAsyncIteratorCloseWrapper(
+            context, stateSlot, body, iterator, asyncContext, asyncResult));
+  }
+
+  @Override
+  public JavaScriptNode createAsyncIteratorNext(
+      JSContext context,
+      JSFrameSlot stateSlot,
+      JavaScriptNode iterator,
+      JSReadFrameSlotNode asyncContext,
+      JSReadFrameSlotNode asyncResult) {
+    AsyncLoopNodes nodes = realm.cleanups.loopNodes;
+    return nodes
+    .new NextResult(
+        super.createAsyncIteratorNext(context, stateSlot, iterator, asyncContext, asyncResult));
   }
 
   @Override
