@@ -13,7 +13,9 @@ public record DeploymentOptions(Checks checks, @Nullable Integer canaryPercent, 
     NONE,
     /** Runs new migrations on a sample, and permits the removal of types and methods. */
     MIGRATIONS,
-    MIGRATIONS_AND_REMOVALS,
+    /** Also refuses to remove a method that is in use, but permits the removal of types. */
+MIGRATIONS_AND_METHODS,
+MIGRATIONS_AND_REMOVALS,
     /** Checks removals, and runs every pending migration of every object. */
     ALL
   }

@@ -85,7 +85,8 @@ final class ReleaseCheck {
                 conflict ->
                     problems.add(conflict + ". Keep the method until such handlers have ended"));
       }
-      running.listTypes().forEach(type -> checkRemovals(type).ifPresent(problems::add));
+      boolean checksTypes = checks != DeploymentOptions.Checks.MIGRATIONS_AND_METHODS;
+running.listTypes().stream().filter(type -> checksTypes || next.manifest().findType(type.name()) != null).forEach(type -> checkRemovals(type).ifPresent(problems::add));
     }
     for (TypeManifest type : next.manifest().types()) {
       checkEarlierReversal(type).ifPresent(problems::add);

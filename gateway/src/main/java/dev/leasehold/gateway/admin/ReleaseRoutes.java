@@ -64,7 +64,7 @@ final class ReleaseRoutes {
   }
 
   private RouteResponse rollBack(RollbackBody body) {
-    Checks checks = body.force() ? Checks.NONE : Checks.MIGRATIONS;
+    Checks checks = body.force() ? Checks.NONE : Checks.MIGRATIONS_AND_METHODS;
     return RouteResponse.json(deployer.rollBack(body.to(), new DeploymentOptions(checks)));
   }
 

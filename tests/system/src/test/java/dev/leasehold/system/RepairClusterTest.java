@@ -1,5 +1,7 @@
 package dev.leasehold.system;
 
+import dev.leasehold.admin.data.ImportSession;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -188,6 +190,45 @@ final class RepairClusterTest {
 
     assertThat(client.call("account/long", "removeText", Map.of(), null).path("result").asInt())
         .isEqualTo(length);
+  }
+
+  @Test
+  void rollbackRefusesToRemoveMethodOfPendingTimer() throws Exception {
+    deployWithMethod("unusedMethod() {}");
+    deployWithMethod("switchAlarm: (ctx, isSet) => isSet ? ctx.setTimer('alarm', 3_600_000, 'switchAlarm') : ctx.cancelTimer('alarm')");
+    client.call("account/alarm", "switchAlarm", true, null);
+
+    assertThat(runCommand("rollback").requireFailure()).contains("pending timer of account/alarm");
+
+    client.call("account/alarm", "switchAlarm", false, null);
+    runCommand("rollback").requireSuccess();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A deployment removes a method that a queued message names, which then becomes a dead letter",
+      withExceptions = AssertionError.class)
+  void deployRefusesToRemoveMethodOfQueuedMessage() throws Exception {
+    Path world = deployWithMethod("unusedMethod() {}");
+    deployWithMethod("relay: (ctx, target) => target && ctx.send(target, 'relay', false)");
+    // Messages to absent objects wait while an import checks its file.
+    try (ImportSession _ = new ImportSession(client)) {
+      client.call("account/sender", "relay", "account/absent", null);
+      runCommand("deploy", world, "--dry-run").requireFailure();
+    } finally {
+      client.waitUntilIdle(Duration.ofSeconds(60));
+    }
+  }
+
+  private static Path deployWithMethod(String method) throws Exception {
+    Path world = Files.createTempDirectory(directory, "world");
+    Path scripts = Files.createDirectory(world.resolve("scripts"));
+    String source = Files.readString(WORLD.resolve("scripts/account.js"));
+    Files.writeString(scripts.resolve("bank.js"), source);
+    Files.writeString(scripts.resolve("account.js"), source.replace("methods: {", "methods: {" + method + ","));
+    client.deploy(world);
+    client.call("account/sender", "getCallId", Map.of(), null);
+    return world;
   }
 
   private static CommandResult editState(String objectId, String... arguments) throws Exception {

@@ -1,0 +1,23 @@
+# `rollback` removed methods that were in use
+
+A model reading the release checks noted that `rollback` removes a method that a timer or a suspended handler needs. The timer
+then becomes a dead letter, and the handler fails halfway.
+
+## Cause
+
+So that a release with a new type can be rolled back, `rollback` skipped all checks of removals.
+
+## Fix
+
+It skips only the check of removed types. `dev` is unchanged, because it has no `--force`, and a timer loop would block every
+save.
+
+No deployment checks queued messages. The store does not decode them, so that needs a scan of each shard's backlog by a worker.
+
+## Cost
+
+Such a rollback needs `handlers cancel` first, or `--force`.
+
+## Test
+
+`RepairClusterTest.rollbackRefusesToRemoveMethodOfPendingTimer`. `deployRefusesToRemoveMethodOfQueuedMessage` is expected to fail.
