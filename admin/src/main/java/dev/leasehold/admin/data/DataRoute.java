@@ -1,5 +1,6 @@
 package dev.leasehold.admin.data;
 
+import dev.leasehold.object.bulk.ImportRelease;
 import dev.leasehold.object.bulk.CheckedBatch;
 import dev.leasehold.object.bulk.ImportBatch;
 import dev.leasehold.protocol.codec.Codec;
@@ -43,8 +44,7 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
               "find-import-conflicts",
               ShardRequest.FindImportConflicts.class,
               ShardResponse.Imported.class);
-  public static final DataRoute<ShardResponse.Done, ReleaseManifest> READ_MANIFEST =
-      defineRoute("read-manifest", ShardResponse.Done.class, ReleaseManifest.class);
+  public static final DataRoute<ShardResponse.Done, ImportRelease> READ_RELEASE = defineRoute("read-release", ShardResponse.Done.class, ImportRelease.class);
   public static final DataRoute<ShardRequest.ImportObjects, ShardResponse.Imported> IMPORT_OBJECTS =
       defineRoute("import-objects", ShardRequest.ImportObjects.class, ShardResponse.Imported.class);
   public static final DataRoute<ShardRequest.ReserveIds, ShardResponse.Imported> RESERVE_IDS =

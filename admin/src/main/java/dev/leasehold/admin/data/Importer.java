@@ -52,6 +52,7 @@ public final class Importer {
   private static final Codec<ObjectHistory> HISTORY_CODEC = Codec.of(ObjectHistory.class);
 
   private final DataClient client;
+private final LineConverter converter;
   private final ImportInput input;
   private final List<ImportSource> sources;
   private final Consumer<String> progressListener;
@@ -67,6 +68,7 @@ public final class Importer {
 
   public Importer(AdminClient client, ImportInput input, Consumer<String> progressListener) {
     this.client = new DataClient(client);
+this.converter = new LineConverter(this.client);
     this.input = input;
     this.sources = input.sources();
     this.progressListener = progressListener;
@@ -85,8 +87,7 @@ public final class Importer {
         (key, lines) -> {
           String name = sources.get(key.sourceIndex()).name();
           CheckedBatch checked =
-              LineConverter.checkLines(
-                  client,
+              converter.checkLines(
                   new ImportBatch(
                       lines.stream()
                           .map(
@@ -302,7 +303,7 @@ public final class Importer {
   private void sendLines(List<ImportBatch.Line> lines, Progress progress)
       throws IOException, InterruptedException {
     List<String> existingIds =
-        LineConverter.importLines(client, new ImportBatch(lines)).existingObjectIds();
+        converter.importLines( new ImportBatch(lines)).existingObjectIds();
     skippedIds.addAll(existingIds);
     existing.addObjects(existingIds);
     progress.addCount(lines.size());

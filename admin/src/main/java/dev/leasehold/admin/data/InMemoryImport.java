@@ -1,5 +1,6 @@
 package dev.leasehold.admin.data;
 
+import dev.leasehold.object.bulk.ImportRelease;
 import dev.leasehold.admin.data.ImportIndex.Entry;
 import dev.leasehold.object.bulk.CheckedBatch;
 import dev.leasehold.object.bulk.ImportBatch;
@@ -37,8 +38,7 @@ public final class InMemoryImport {
             new ImportBatch(
                 lines.stream()
                     .map(json -> new ImportBatch.Line(json, List.of(), false, ObjectHistory.NONE))
-                    .toList()),
-            manifest);
+                    .toList()), new ImportRelease(manifest));
     for (CheckedBatch.Line line : checked.lines()) {
       Entry entry = new Entry(line, sourceName, index.size() + 1L);
       if (!line.hasKnownType()) {

@@ -5,6 +5,8 @@ import dev.leasehold.object.bulk.ImportBatch;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import java.io.IOException;
+import dev.leasehold.object.bulk.ImportRelease;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks and imports batches of lines. Workers convert them, except a batch with a long line: JSON
@@ -13,28 +15,30 @@ import java.io.IOException;
 final class LineConverter {
   private static final int MAX_SENT_LINE_BYTES = 4 * LineReader.BATCH_BYTES;
 
-  private LineConverter() {}
+  private final DataClient client;
+  private @Nullable ImportRelease release;
 
-  static CheckedBatch checkLines(DataClient client, ImportBatch batch)
-      throws IOException, InterruptedException {
-    return hasLongLine(batch)
-        ? CheckedBatch.checkLines(batch, fetchManifest(client))
-        : client.sendRequest(DataRoute.CHECK_LINES, batch);
+  LineConverter(DataClient client) { this.client = client; }
+
+  CheckedBatch checkLines(ImportBatch batch) throws IOException, InterruptedException {
+    return hasLongLine(batch) ? CheckedBatch.checkLines(batch, getOrFetchRelease()) : client.sendRequest(DataRoute.CHECK_LINES, new ImportBatch(batch.lines(), getOrFetchRelease()));
   }
 
-  static ShardResponse.Imported importLines(DataClient client, ImportBatch batch)
-      throws IOException, InterruptedException {
+  ShardResponse.Imported importLines(ImportBatch batch) throws IOException, InterruptedException {
     return hasLongLine(batch)
-        ? client.sendRequest(DataRoute.IMPORT_OBJECTS, batch.buildObjects(fetchManifest(client)))
-        : client.sendRequest(DataRoute.IMPORT_LINES, batch);
+        ? client.sendRequest(DataRoute.IMPORT_OBJECTS, batch.buildObjects(getOrFetchRelease()))
+        : client.sendRequest(DataRoute.IMPORT_LINES, new ImportBatch(batch.lines(), getOrFetchRelease()));
   }
 
   private static boolean hasLongLine(ImportBatch batch) {
     return batch.lines().stream().anyMatch(line -> line.json().length > MAX_SENT_LINE_BYTES);
   }
 
-  private static ReleaseManifest fetchManifest(DataClient client)
-      throws IOException, InterruptedException {
-    return client.sendRequest(DataRoute.READ_MANIFEST, new ShardResponse.Done());
+  /** A later deployment must not change the default {@code stateVersion} of the remaining lines. */
+  private synchronized ImportRelease getOrFetchRelease() throws IOException, InterruptedException {
+    if (release == null) {
+      release = client.sendRequest(DataRoute.READ_RELEASE, new ShardResponse.Done());
+    }
+    return release;
   }
 }

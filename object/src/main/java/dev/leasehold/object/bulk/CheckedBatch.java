@@ -23,12 +23,13 @@ public record CheckedBatch(List<Line> lines, @Nullable String error) {
       @Nullable String originDigest) {}
 
   /** Converts each line as the import will, and discards the result. */
-  public static CheckedBatch checkLines(ImportBatch batch, ReleaseManifest manifest) {
+  public static CheckedBatch checkLines(ImportBatch batch, ImportRelease release) {
     List<Line> checked = new ArrayList<>();
     for (ImportBatch.Line line : batch.lines()) {
       try {
         ObjectLine object = ObjectLineParser.parseLine(line.json());
-        object.buildObject(manifest, List.of(), false, ObjectHistory.NONE);
+        ReleaseManifest manifest = release.selectManifest(object);
+object.buildObject(manifest, List.of(), false, ObjectHistory.NONE);
         boolean hasKnownType = manifest.findType(ObjectIds.getType(object.id())) != null;
         checked.add(
             new Line(

@@ -1,11 +1,18 @@
 package dev.leasehold.object.bulk;
 
+import org.jspecify.annotations.Nullable;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.shard.ShardRequest;
 import java.util.List;
 
-/** The body of a request to check or import lines. */
-public record ImportBatch(List<Line> lines) {
+/**
+ * The body of a request to check or import lines.
+ *
+ * @param release null for the active one
+ */
+public record ImportBatch(List<Line> lines, @Nullable ImportRelease release) {
+  public ImportBatch(List<Line> lines) { this(lines, null); }
+
 
   public record HeldItem(String id, long moveCount) {}
 
@@ -20,14 +27,12 @@ public record ImportBatch(List<Line> lines) {
       byte[] json, List<HeldItem> inventory, boolean notifiesHolder, ObjectHistory history) {}
 
   /** Converts the lines, or throws an {@link IllegalArgumentException} that names the cause. */
-  public ShardRequest.ImportObjects buildObjects(ReleaseManifest manifest) {
+  public ShardRequest.ImportObjects buildObjects(ImportRelease targetRelease) {
     return new ShardRequest.ImportObjects(
         lines.stream()
             .map(
                 line ->
-                    ObjectLineParser.parseLine(line.json())
-                        .buildObject(
-                            manifest, line.inventory(), line.notifiesHolder(), line.history()))
+                    { ObjectLine object = ObjectLineParser.parseLine(line.json()); return object.buildObject(targetRelease.selectManifest(object), line.inventory(), line.notifiesHolder(), line.history()); })
             .toList());
   }
 }

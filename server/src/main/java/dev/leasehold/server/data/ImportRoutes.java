@@ -1,5 +1,8 @@
 package dev.leasehold.server.data;
 
+import java.util.Objects;
+import dev.leasehold.protocol.release.Release;
+import dev.leasehold.object.bulk.ImportRelease;
 import dev.leasehold.admin.data.DataRoute;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.admin.ClusterAccess;
@@ -35,12 +38,12 @@ final class ImportRoutes {
 
   void register(Routes routes) {
     DataRoutes.addBinaryRoute(
-        routes, DataRoute.CHECK_LINES, batch -> CheckedBatch.checkLines(batch, fetchManifest()));
+        routes, DataRoute.CHECK_LINES, batch -> CheckedBatch.checkLines(batch, selectRelease(batch)));
     DataRoutes.addBinaryRoute(routes, DataRoute.FIND_OBJECTS, this::findObjects);
     DataRoutes.addBinaryRoute(routes, DataRoute.FIND_IMPORT_CONFLICTS, this::findConflicts);
     DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_LINES, this::importLines);
     DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_OBJECTS, this::importObjects);
-    DataRoutes.addBinaryRoute(routes, DataRoute.READ_MANIFEST, _ -> fetchManifest());
+    DataRoutes.addBinaryRoute(routes, DataRoute.READ_RELEASE, _ -> fetchRelease());
     DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_DISABLED_METHODS, this::disableMethods);
     DataRoutes.addBinaryRoute(
         routes,
@@ -105,9 +108,9 @@ final class ImportRoutes {
   }
 
   private ShardResponse.Imported importLines(ImportBatch batch) {
-    ReleaseManifest manifest = fetchManifest();
+    
     try {
-      return importObjects(batch.buildObjects(manifest));
+      return importObjects(batch.buildObjects(selectRelease(batch)));
     } catch (IllegalArgumentException error) {
       throw new ApiException(
           ErrorCode.INVALID_REQUEST, "a line is no longer valid: " + error.getMessage(), error);
@@ -129,15 +132,16 @@ final class ImportRoutes {
             .toList());
   }
 
-  private ReleaseManifest fetchManifest() {
+  private ImportRelease selectRelease(ImportBatch batch) { return Objects.requireNonNullElseGet(batch.release(), this::fetchRelease); }
+
+private ImportRelease fetchRelease() {
     int release = control.fetchConfiguration().join().settings().activeRelease();
     if (release == 0) {
       throw new ApiException(
           ErrorCode.INVALID_REQUEST,
           "the cluster has no scripts; run 'leasehold deploy WORLD' before an import");
     }
-    // A canary can migrate the state of its base, but not the other way round.
-    int baseNumber = control.fetchRelease(release).join().getBaseNumber();
-    return control.fetchRelease(baseNumber).join().manifest();
+    Release active = control.fetchRelease(release).join();
+return new ImportRelease(control.fetchRelease(active.getBaseNumber()).join().manifest(), active.canary(), active.manifest());
   }
 }

@@ -1,5 +1,11 @@
 package dev.leasehold.system;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.nio.charset.StandardCharsets;
+import java.io.ByteArrayInputStream;
+import dev.leasehold.admin.data.ImportSource;
+import java.util.List;
 import dev.leasehold.admin.data.ImportSession;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -229,6 +235,51 @@ final class RepairClusterTest {
     client.deploy(world);
     client.call("account/sender", "getCallId", Map.of(), null);
     return world;
+  }
+
+  @Test
+  void deploymentDuringImportSkipsNoMigration() throws Exception {
+    Path world = deployWithMethod("unusedMethod() {}");
+    Path script = world.resolve("scripts/bank.js");
+    Files.writeString(script, Files.readString(script).replace("init:", "stateVersion: 2, migrations: { 2(state) { state.isMigrated = true; } }, reverseMigrations: { 2() {} }, init:"));
+
+    importLine("{'id':'bank/imported','state':{}}", () -> runCommand("deploy", world).requireSuccess());
+
+    client.call("bank/imported", "getCallId", Map.of(), null);
+    JsonNode state = client.inspect("bank/imported").path("state");
+    runCommand("rollback").requireSuccess();
+    assertThat(state.has("isMigrated")).isTrue();
+  }
+
+  /** Runs {@code action} after the check of {@code line}, and before it is written. */
+  private static void importLine(String line, Runnable action) throws Exception {
+    try (ImportSession session = new ImportSession(client)) {
+      session.importSources(createSources(line, action), _ -> {});
+    }
+  }
+
+  private static List<ImportSource> createSources(String line, Runnable action) {
+    AtomicInteger readCount = new AtomicInteger();
+    return List.of(new ImportSource("input", () -> {
+      if (readCount.incrementAndGet() == 2) {
+        action.run();
+      }
+      return new ByteArrayInputStream(line.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+    }));
+  }
+
+  @Test
+  void importAcceptsTheStateVersionOfACanary() throws Exception {
+    Path world = deployWithMethod("unusedMethod() {}");
+    Path script = world.resolve("scripts/bank.js");
+    Files.writeString(script, Files.readString(script).replace("init:", "stateVersion: 2, migrations: { 2() {} }, reverseMigrations: { 2() {} }, init:"));
+    runCommand("deploy", world, "--canary=99").requireSuccess();
+    try {
+      importLine("{'id':'bank/canary','state':{},'stateVersion':2}", () -> {});
+      assertThat(client.inspect("bank/canary").path("stateVersion").asInt()).isEqualTo(2);
+    } finally {
+      runCommand("rollback").requireSuccess();
+    }
   }
 
   private static CommandResult editState(String objectId, String... arguments) throws Exception {
