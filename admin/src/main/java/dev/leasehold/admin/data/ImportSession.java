@@ -25,12 +25,22 @@ public final class ImportSession implements AutoCloseable {
   /** A renewal must reach another worker before the phase expires, if its first one is paused. */
   private static final Duration RENEWAL_TIMEOUT = Duration.ofSeconds(2);
 
+  /** A shard ends a phase that was not renewed for this long. */
+  private static final Duration PHASE_TIMEOUT = Duration.ofSeconds(6);
+
+  private static final int MAX_LISTED_ID_COUNT = 20;
+
   private final AdminClient adminClient;
   private final DataClient client;
   private final DataClient renewalClient;
   private final long importId = new SecureRandom().nextLong();
   private final ScheduledExecutorService renewals = Executors.newSingleThreadScheduledExecutor();
   private ImportPhase phase = ImportPhase.RESERVING;
+
+/** When the latest successful request for the phase began. */
+private long renewalNanos = System.nanoTime();
+
+private boolean mayHaveExpired;
 
   /**
    * When this returns, no object is created until an {@link Importer} has reserved its IDs or the
@@ -63,7 +73,7 @@ public final class ImportSession implements AutoCloseable {
     Importer importer = new Importer(adminClient, input, progressListener);
     importer.checkLines();
     try {
-      importer.reserveIds();
+      List<String> existingIds = importer.reserveIds();
       RuntimeFile runtimeFile = input.runtimeFile();
       if (runtimeFile != null) {
         // No object can run or be created yet, so none does so without its records.
@@ -72,7 +82,8 @@ public final class ImportSession implements AutoCloseable {
         disableMethods(runtimeFile.getDisabledMethods(), progressListener);
         client.sendRequest(DataRoute.RECORD_IMPORT, new ShardResponse.Done());
       }
-      setPhase(ImportPhase.WRITING);
+      requireUnexpiredPhase(existingIds, runtimeFile != null);
+setPhase(ImportPhase.WRITING);
       return importer.writeObjects();
     } catch (IOException error) {
       progressListener.accept(
@@ -94,10 +105,25 @@ public final class ImportSession implements AutoCloseable {
     client.sendRequest(DataRoute.SET_IMPORT_PHASE, new ShardRequest.SetImportPhase(importId, next));
   }
 
-  private synchronized void renewPhase() {
-    try {
+  /** Throws if a call or script may have created an object of the file, or one of an export's destroyed IDs. */
+  private synchronized void requireUnexpiredPhase(List<String> existingIds, boolean isExport) throws IOException {
+    detectExpiry();
+    if (mayHaveExpired && (isExport || !existingIds.isEmpty())) {
+      throw new IOException(
+          "the cluster did not hear from this command for %d s, so its hold on new objects may have expired, and calls may have created objects ahead of the import. Of the file's objects, %d exist, and another run leaves them unchanged: %s"
+              .formatted(PHASE_TIMEOUT.toSeconds(), existingIds.size(), existingIds.stream().sorted().limit(MAX_LISTED_ID_COUNT).toList()));
+    }
+  }
+
+  private void detectExpiry() {
+    mayHaveExpired |= System.nanoTime() - renewalNanos >= PHASE_TIMEOUT.toNanos();
+  }
+
+  private synchronized void renewPhase() { long startNanos = System.nanoTime(); try {
       renewalClient.sendRequest(
           DataRoute.SET_IMPORT_PHASE, new ShardRequest.SetImportPhase(importId, phase));
+detectExpiry();
+renewalNanos = startNanos;
     } catch (IOException error) {
       LOGGER.warn("Cannot set import phase {} on every shard: {}", phase, error.getMessage());
     } catch (InterruptedException _) {

@@ -176,15 +176,18 @@ this.converter = new LineConverter(this.client);
     }
   }
 
-  /** Ensures that only an import can create the absent objects of the file. */
-  void reserveIds() throws IOException, InterruptedException {
+  /** Ensures that only an import can create the absent objects of the file, and returns the IDs of the others. */
+List<String> reserveIds() throws IOException, InterruptedException {
+List<String> existingIds = Collections.synchronizedList(new ArrayList<>());
     client.sendInBatches(
         DataRoute.RESERVE_IDS,
         index.listObjectIds(),
         batch -> new ShardRequest.ReserveIds(batch, true),
-        response -> existing.addObjects(response.existingObjectIds()));
+        response -> existingIds.addAll(response.existingObjectIds()));
+existing.addObjects(existingIds);
     // If the import phase has expired since the first check, a script may have created a queue.
     existing.checkQueues();
+return existingIds;
   }
 
   /** Creates the objects. When it returns, they are durable. */

@@ -282,6 +282,18 @@ final class RepairClusterTest {
     }
   }
 
+  @Test
+  void importFailsIfAnObjectWasCreatedWhileItsPhaseHadExpired() throws Exception {
+    try (ImportSession session = new ImportSession(client)) {
+      // This lock stalls the renewals, and the call waits until the phase has expired.
+      synchronized (session) {
+        client.call("account/early", "getCallId", Map.of(), null);
+      }
+      assertThatThrownBy(() -> session.importSources(createSources("{'id':'account/early','state':{}}", () -> {}), _ -> {}))
+          .hasMessageContainingAll("expired", "account/early");
+    }
+  }
+
   private static CommandResult editState(String objectId, String... arguments) throws Exception {
     String versionOption = "--expected-version=" + client.inspect(objectId).path("version");
     return runCommand(
