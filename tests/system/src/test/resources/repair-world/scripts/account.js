@@ -15,6 +15,8 @@ export default defineObject({
     publishEntry: (ctx) => ctx.publish("news", 0),
     emitEvent: (ctx) => ctx.emit("changed"),
     getCallId: (ctx) => ctx.callId,
+    sellItem: (ctx, { item, buyer }) =>
+      ctx.exchange(() => ({ creates: [{ item, holder: ctx.id }], transfers: [{ currency: "gold", amount: 1, from: buyer, to: ctx.id }] })),
     removeText(ctx) {
       const { length } = ctx.state.text;
       ctx.state = {};

@@ -1,5 +1,7 @@
 package dev.leasehold.admin.data;
 
+import dev.leasehold.protocol.shard.ShardResponse;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.admin.client.AdminClient;
@@ -49,7 +51,9 @@ public final class Importer {
         throws IOException, InterruptedException;
   }
 
-  private static final Codec<ObjectHistory> HISTORY_CODEC = Codec.of(ObjectHistory.class);
+  private static final int MAX_RESERVATION_RETRY_COUNT = 20;
+private static final long RESERVATION_RETRY_MILLIS = 100;
+private static final Codec<ObjectHistory> HISTORY_CODEC = Codec.of(ObjectHistory.class);
 
   private final DataClient client;
 private final LineConverter converter;
@@ -179,15 +183,35 @@ this.converter = new LineConverter(this.client);
   /** Ensures that only an import can create the absent objects of the file, and returns the IDs of the others. */
 List<String> reserveIds() throws IOException, InterruptedException {
 List<String> existingIds = Collections.synchronizedList(new ArrayList<>());
-    client.sendInBatches(
-        DataRoute.RESERVE_IDS,
-        index.listObjectIds(),
-        batch -> new ShardRequest.ReserveIds(batch, true),
-        response -> existingIds.addAll(response.existingObjectIds()));
+    List<String> undecidedIds = tryReserveIds(index.listObjectIds(), existingIds);
+    for (int retryCount = 0; !undecidedIds.isEmpty(); retryCount++) {
+      if (retryCount == MAX_RESERVATION_RETRY_COUNT) {
+        throw requireNonNull(index.findEntry(undecidedIds.getFirst())).createError("an undecided exchange is creating " + undecidedIds.getFirst());
+      }
+      Thread.sleep(RESERVATION_RETRY_MILLIS);
+      undecidedIds = tryReserveIds(undecidedIds, existingIds);
+    }
 existing.addObjects(existingIds);
     // If the import phase has expired since the first check, a script may have created a queue.
     existing.checkQueues();
 return existingIds;
+  }
+
+  /** Adds those that exist or were destroyed to {@code existingIds}, and returns those whose creation is undecided. */
+  private List<String> tryReserveIds(List<String> objectIds, List<String> existingIds) throws IOException, InterruptedException {
+    Set<String> unreservedIds = ConcurrentHashMap.newKeySet();
+    client.sendInBatches(DataRoute.RESERVE_IDS, objectIds, batch -> new ShardRequest.ReserveIds(batch, true), response -> unreservedIds.addAll(response.existingObjectIds()));
+    client.sendInBatches(
+        DataRoute.FIND_OBJECTS,
+        List.copyOf(unreservedIds),
+        ShardRequest.FindObjects::new,
+        page -> {
+          for (ShardResponse.ObjectSummary object : page.objects()) {
+            unreservedIds.remove(object.header().objectId());
+            existingIds.add(object.header().objectId());
+          }
+        });
+    return List.copyOf(unreservedIds);
   }
 
   /** Creates the objects. When it returns, they are durable. */

@@ -294,6 +294,22 @@ final class RepairClusterTest {
     }
   }
 
+  @Test
+  void importDoesNotSkipAnUndecidedCreation() throws Exception {
+    importLine(
+        "{'id':'account/buyer','state':{}}",
+        () -> {
+          runCommand("call", "account/smith", "sendMessage", "{'method':'sellItem','args':{'item':'account/sword','buyer':'account/buyer'}}".replace('\'', '"')).requireSuccess();
+          assertThatThrownBy(
+                  () -> {
+                    Polling.awaitCondition("the plan waits for the buyer", () -> client.get("/v1/admin/idle").path("openWorkCount").asInt() == 2);
+                    importLine("{'id':'account/sword','state':{}}", () -> {});
+                  })
+              .hasMessageContainingAll("account/sword", "undecided");
+        });
+    client.waitUntilIdle(Duration.ofSeconds(60));
+  }
+
   private static CommandResult editState(String objectId, String... arguments) throws Exception {
     String versionOption = "--expected-version=" + client.inspect(objectId).path("version");
     return runCommand(
