@@ -153,6 +153,9 @@ public final class ImportCommand implements Callable<Integer> {
           " %d hold imported items, and stay reserved until their lines are imported with those of the items: %s"
               .formatted(holders.size(), abbreviateIds(holders));
     }
+    if (!result.reservedFeeds().isEmpty()) {
+      text += " These feeds stay reserved until their lines are imported, or their consumers would delete all entries: " + abbreviateIds(result.reservedFeeds());
+    }
     output.print(new ObjectMapper().valueToTree(result), text);
   }
 

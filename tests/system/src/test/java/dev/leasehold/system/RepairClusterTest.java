@@ -310,6 +310,16 @@ final class RepairClusterTest {
     client.waitUntilIdle(Duration.ofSeconds(60));
   }
 
+  @Test
+  void cancelledImportKeepsItsFeedReserved() throws Exception {
+    String line = "{'id':'leasehold-feed/cancelled','state':{}}";
+    assertThatThrownBy(() -> importLine(line, () -> { throw new IllegalStateException("interrupted"); })).hasStackTraceContaining("interrupted");
+
+    assertThat(runCommand("import", "--cancel").requireSuccess()).contains("leasehold-feed/cancelled");
+
+    importLine(line, () -> {});
+  }
+
   private static CommandResult editState(String objectId, String... arguments) throws Exception {
     String versionOption = "--expected-version=" + client.inspect(objectId).path("version");
     return runCommand(
