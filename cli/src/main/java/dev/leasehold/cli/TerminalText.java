@@ -4,12 +4,12 @@ import java.util.regex.Pattern;
 
 /** Keeps players' text in results and errors from sending commands to the operator's terminal. */
 public final class TerminalText {
-  private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}&&[^\\n\\t]]");
+  private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cs}&&[^\\n\\t]]");
 
   private TerminalText() {}
 
   /**
-   * Replaces control characters, except line feeds and tabs, with JSON escapes. JSON text keeps its
+   * Replaces unpaired surrogates and control characters, except line feeds and tabs, with JSON escapes. JSON text keeps its
    * value.
    */
   public static String escapeLines(String text) {

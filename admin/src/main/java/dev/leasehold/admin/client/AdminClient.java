@@ -1,5 +1,7 @@
 package dev.leasehold.admin.client;
 
+import java.nio.charset.CharacterCodingException;
+import dev.leasehold.protocol.JsonText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -205,7 +207,7 @@ public final class AdminClient {
     JsonNode problem;
     try {
       problem = readJson(response.body());
-    } catch (JsonProcessingException e) {
+    } catch (JsonProcessingException | CharacterCodingException e) {
       problem = JSON.createObjectNode().put("detail", response.uri() + " did not answer with JSON");
     }
     throw new AdminException(response.statusCode(), problem);
@@ -217,7 +219,7 @@ public final class AdminClient {
 
   private static JsonNode readJson(InputStream body) throws IOException {
     try (body) {
-      return JSON.readTree(body.readAllBytes());
+      return JSON.readTree(JsonText.decodeJson(body.readAllBytes()));
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.cli.admin;
 
+import dev.leasehold.protocol.JsonText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -22,7 +23,7 @@ final class JsonArguments {
     try {
       if (AdminClient.JSON
           .reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .readTree(text)
+          .readTree(JsonText.decodeJson(text.getBytes(UTF_8)))
           .isMissingNode()) {
         throw new IOException("expected a JSON value, but the input is empty");
       }

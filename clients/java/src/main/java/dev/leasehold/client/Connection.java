@@ -176,7 +176,7 @@ final class Connection {
 
   private void dispatchMessage(String text) {
     try {
-      JsonNode message = Json.MAPPER.readTree(text);
+      JsonNode message = Json.parseText(text);
       if (!message.has("id")) {
         listener.onNotification(message);
         return;

@@ -1,5 +1,8 @@
 package dev.leasehold.client;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.regex.Pattern;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -24,7 +27,12 @@ final class Json {
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT);
 
-  private Json() {}
+  private static final Pattern ESCAPE = Pattern.compile("\\\\(?:u([dD][89a-fA-F]\\p{XDigit}{2})|\\\\)");
+
+private Json() {}
+
+/** Jackson accepts an unpaired surrogate in a key only if it is not escaped. */
+static JsonNode parseText(String text) throws JsonProcessingException { return MAPPER.readTree(ESCAPE.matcher(text).replaceAll(match -> match.group(1) == null ? "$0" : String.valueOf((char) Integer.parseInt(match.group(1), 16)))); }
 
   static ObjectNode createRequest(String operation) {
     return MAPPER.createObjectNode().put("op", operation);

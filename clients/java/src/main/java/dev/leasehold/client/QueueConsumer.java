@@ -227,7 +227,7 @@ public final class QueueConsumer implements AutoCloseable {
     for (JsonNode text :
         callQueue("read", Map.of("restoreId", key.restoreId(), "from", key.from(), "to", to))) {
       try {
-        entries.add(Json.MAPPER.readTree(text.asText()));
+        entries.add(Json.parseText(text.asText()));
       } catch (IOException error) {
         throw new UncheckedIOException(error);
       }

@@ -1,5 +1,6 @@
 package dev.leasehold.client;
 
+import com.fasterxml.jackson.databind.util.RawValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -135,6 +136,13 @@ class RetryTest {
     assertThatThrownBy(() -> client.call("orc/1", "hit", null))
         .isInstanceOfSatisfying(
             LeaseholdException.class, error -> assertThat(error.getReason()).isEqualTo("revoked"));
+  }
+
+  @Test
+  void readsKeyWithUnpairedSurrogate() {
+    result.putRawValue("names", new RawValue("{\"\\uD83D\":1,\"\\\\uD83D\":2}"));
+    JsonNode names = client.call("orc/1", "hit", null).result().path("names");
+    assertThat(names.fieldNames()).toIterable().containsExactly(String.valueOf((char) 0xD83D), "\\uD83D");
   }
 
   @Test

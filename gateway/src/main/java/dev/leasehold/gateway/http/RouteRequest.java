@@ -1,5 +1,7 @@
 package dev.leasehold.gateway.http;
 
+import java.nio.charset.CharacterCodingException;
+import dev.leasehold.protocol.JsonText;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -68,7 +70,7 @@ public record RouteRequest(
   /** Binds the body to {@code type}; a mismatch is an {@code invalid_request}. */
   public <T> T readJson(Class<T> type) {
     try {
-      T value = MAPPER.readValue(body, type);
+      T value = MAPPER.readValue(JsonText.decodeJson(body).replaceFirst("^\uFEFF", ""), type);
       if (value == null) {
         throw new ApiException(ErrorCode.INVALID_REQUEST, "request body must not be null");
       }
@@ -76,8 +78,7 @@ public record RouteRequest(
     } catch (JsonProcessingException error) {
       throw new ApiException(
           ErrorCode.INVALID_REQUEST, "invalid request body: " + error.getOriginalMessage(), error);
-    } catch (IOException error) {
-      throw new UncheckedIOException(error);
+    } catch (CharacterCodingException error) { throw new ApiException(ErrorCode.INVALID_REQUEST, "the request body is not UTF-8", error);
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.leasehold.object.bulk;
 
+import dev.leasehold.protocol.JsonText;
+import java.nio.charset.CharacterCodingException;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -25,39 +27,45 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectLineParser {
   private static final JsonFactory JSON =
       JsonFactory.builder()
-          .disable(JsonFactory.Feature.CHARSET_DETECTION)
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-          .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .streamReadConstraints(
               StreamReadConstraints.builder().maxNameLength(Integer.MAX_VALUE).build())
           .build();
   private static final long MAX_SAFE_INTEGER = AssetLedger.MAX_BALANCE;
   private static final int MAX_QUOTED_LENGTH = 80;
 
-  private final byte[] line;
+  private final String line;
   private final JsonParser parser;
 
-  private ObjectLineParser(byte[] line, JsonParser parser) {
+  private ObjectLineParser(String line, JsonParser parser) {
     this.line = line;
     this.parser = parser;
   }
 
   /** Parses UTF-8 JSON, or throws an {@link IllegalArgumentException} that names the cause. */
   public static ObjectLine parseLine(byte[] line) {
-    try (JsonParser parser = JSON.createParser(line)) {
-      return new ObjectLineParser(line, parser).parseObject();
+    String text = decodeLine(line);
+try (JsonParser parser = JSON.createParser(text.toCharArray())) { return new ObjectLineParser(text, parser).parseObject();
     } catch (JsonEOFException error) {
       throw new IllegalArgumentException(
           "invalid JSON: the line ends inside a value; each object must be on one line", error);
     } catch (JsonProcessingException error) {
       String location =
-          error.getLocation() == null ? "" : " at byte " + error.getLocation().getByteOffset();
+          error.getLocation() == null ? "" : " at byte " + JsonText.encodeJson(text.substring(0, Math.clamp(error.getLocation().getCharOffset(), 0, text.length()))).length;
       // Jackson suggests parser features, which a user of the command cannot enable.
       String cause =
           error.getOriginalMessage().replaceFirst(": enable `.*| \\(not recognized as one .*", "");
       throw new IllegalArgumentException("invalid JSON" + location + ": " + cause, error);
     } catch (IOException error) {
       throw new IllegalArgumentException("invalid JSON: " + error.getMessage(), error);
+    }
+  }
+
+  private static String decodeLine(byte[] line) {
+    try {
+      return JsonText.decodeJson(line);
+    } catch (CharacterCodingException error) {
+      throw new IllegalArgumentException("invalid JSON: the text is not UTF-8", error);
     }
   }
 
@@ -186,9 +194,9 @@ public final class ObjectLineParser {
   }
 
   private byte[] readRawValue() throws IOException {
-    int start = (int) parser.currentTokenLocation().getByteOffset();
+    int start = (int) parser.currentTokenLocation().getCharOffset();
     parser.skipChildren().finishToken();
-    return Arrays.copyOfRange(line, start, (int) parser.currentLocation().getByteOffset());
+    return JsonText.encodeJson(line.substring(start, (int) parser.currentLocation().getCharOffset()));
   }
 
   private String readString(String field) throws IOException {

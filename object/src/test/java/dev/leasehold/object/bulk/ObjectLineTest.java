@@ -64,4 +64,10 @@ final class ObjectLineTest {
   private static ObjectLine parseLine(String line) {
     return ObjectLineParser.parseLine(line.getBytes(UTF_8));
   }
+
+  @Test
+  void keepsUnpairedSurrogateInAKey() {
+    String state = "{\"é😀\\uD83D\":1}";
+    assertThat(parseLine("{\"id\":\"orc/é\",\"state\":" + state + "}").state()).asString(UTF_8).isEqualTo(state);
+  }
 }

@@ -320,6 +320,17 @@ final class RepairClusterTest {
     importLine(line, () -> {});
   }
 
+  @Test
+  void inspectPrintsWhatEditAccepts() throws Exception {
+    String state = "{\"Ann\\ud83d\":\"\\ud83d\"}";
+    client.call("account/text", "getCallId", Map.of(), null);
+
+    editState("account/text", state).requireSuccess();
+
+    assertThat(runCommand("inspect", "account/text", "--json").requireSuccess()).contains(state);
+    editState("account/text", "{\"gold\":1e999}").requireFailure();
+  }
+
   private static CommandResult editState(String objectId, String... arguments) throws Exception {
     String versionOption = "--expected-version=" + client.inspect(objectId).path("version");
     return runCommand(
