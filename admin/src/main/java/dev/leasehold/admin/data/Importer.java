@@ -127,6 +127,9 @@ this.converter = new LineConverter(this.client);
           }
           removedTypeCounts.merge(ObjectIds.getType(entry.line.id()), 1, Integer::sum);
         }
+        if (entry.line.unknownTimerMethod() != null && !isExport) {
+          throw entry.createError("a timer names the method '" + entry.line.unknownTimerMethod() + "', which the type lacks");
+        }
         index.addEntry(entry);
       }
       IOException error = errors.get(batch.getKey());

@@ -20,7 +20,7 @@ public record CheckedBatch(List<Line> lines, @Nullable String error) {
       long moveCount,
       boolean hasKnownType,
       boolean needsRuntimeFile,
-      @Nullable String originDigest) {}
+      @Nullable String originDigest, @Nullable String unknownTimerMethod) {}
 
   /** Converts each line as the import will, and discards the result. */
   public static CheckedBatch checkLines(ImportBatch batch, ImportRelease release) {
@@ -38,7 +38,7 @@ object.buildObject(manifest, List.of(), false, ObjectHistory.NONE);
                 object.moveCount(),
                 hasKnownType,
                 object.needsRuntimeFile(),
-                object.computeOriginDigest()));
+                object.computeOriginDigest(), object.findUnknownTimerMethod(manifest)));
       } catch (IllegalArgumentException error) {
         return new CheckedBatch(checked, String.valueOf(error.getMessage()));
       }

@@ -97,7 +97,8 @@ public record ObjectLine(
     }
     boolean isStopped = ticking != null && !ticking;
     log.getSchedule().setStopped(isStopped);
-    timers.forEach(log.getSchedule()::setTimer);
+    timers.forEach(TimerArguments::checkArguments);
+timers.forEach(log.getSchedule()::setTimer);
     boolean hasTicks = type == null ? ticking != null : type.tickIntervalMillis() > 0;
     int flags =
         ObjectFlags.EXISTS
@@ -122,6 +123,12 @@ public record ObjectLine(
       return null;
     }
     return UUID.nameUUIDFromBytes(state).toString();
+  }
+
+  /** Returns a method that a timer names and the object's type lacks, or null. */
+  @Nullable String findUnknownTimerMethod(ReleaseManifest manifest) {
+    TypeManifest type = manifest.findType(ObjectIds.getType(id));
+    return timers.stream().map(ObjectTimer::method).filter(method -> type != null && !type.methods().contains(method) && !method.startsWith("leasehold:")).findFirst().orElse(null);
   }
 
   public static String describeMissingType(String objectId) {

@@ -331,6 +331,13 @@ final class RepairClusterTest {
     editState("account/text", "{\"gold\":1e999}").requireFailure();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"'method':'SetState'", "'method':'setState','args':[1234567890123456789]"})
+  void importRefusesTimerThatCannotRun(String members) {
+    String line = "{'id':'account/timer','state':{},'timers':[{'name':'a','dueTimeMs':9e12," + members + "}]}";
+    assertThatThrownBy(() -> importLine(line, () -> {})).hasMessageContainingAll("line 1", "timer");
+  }
+
   private static CommandResult editState(String objectId, String... arguments) throws Exception {
     String versionOption = "--expected-version=" + client.inspect(objectId).path("version");
     return runCommand(
