@@ -13,7 +13,7 @@ export default defineObject({
   methods: {
     add(ctx) { ctx.emit("added", ++ctx.state.count); return ctx.state.count; },
     echo: (ctx, { text }) => text,
-    roll: (ctx) => [Math.random(), Date.now(), ctx.callId],
+    roll: (ctx) => [Math.random(), Date.now(), ctx.callId, crypto.randomUUID()],
     decline: () => refuse("too_far", { distance: 9 }),
     fail() { throw new Error("broken"); },
     loop() { for (;;); },

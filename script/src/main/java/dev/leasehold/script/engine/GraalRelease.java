@@ -61,6 +61,10 @@ final class GraalRelease implements LoadedRelease {
   private final Mode mode;
   private final LocalsChecksum localsChecksum;
   private final @Nullable Watchdog watchdog;
+
+/** Whether secure random numbers come from the host's seed, as in simulations and script tests. */
+private final boolean isDeterministic;
+
   private final Consumer<GraalRelease> onClose;
   private final Map<String, ObjectType> types = new LinkedHashMap<>();
   private @Nullable Step currentStep;
@@ -87,10 +91,11 @@ final class GraalRelease implements LoadedRelease {
   }
 
   GraalRelease(
-      Release release, Mode mode, @Nullable Watchdog watchdog, Consumer<GraalRelease> onClose) {
+      Release release, Mode mode, @Nullable Watchdog watchdog, boolean isDeterministic, Consumer<GraalRelease> onClose) {
     this.release = release;
     this.mode = mode;
     this.watchdog = watchdog;
+this.isDeterministic = isDeterministic;
     this.onClose = onClose;
     try {
       ReleaseSources sources = new ReleaseSources(release.sources());
@@ -268,7 +273,7 @@ final class GraalRelease implements LoadedRelease {
         ? this
         : variants.computeIfAbsent(
             variantMode,
-            _ -> new GraalRelease(release, variantMode, watchdog, GraalRelease::closeRealms));
+            _ -> new GraalRelease(release, variantMode, watchdog, isDeterministic, GraalRelease::closeRealms));
   }
 
   /** Compiled and interpreted functions hold different temporary values. */
@@ -292,7 +297,7 @@ final class GraalRelease implements LoadedRelease {
   }
 
   boolean isDeterministic() {
-    return watchdog == null;
+    return isDeterministic;
   }
 
   void closeRealms() {
