@@ -130,30 +130,25 @@ final class RepairClusterTest {
 
   @Test
   void editRepairsObjectAboveTheStateVersionOfItsType() throws Exception {
-    Path laterWorld = directory.resolve("later-world");
-    Files.writeString(
-        Files.createDirectories(laterWorld.resolve("scripts")).resolve("account.js"),
-        Files.readString(WORLD.resolve("scripts/account.js")));
-    Path script =
-        Files.copy(WORLD.resolve("scripts/account.js"), laterWorld.resolve("scripts/bank.js"));
-    client.deploy(laterWorld);
+Path laterWorld = deployWithMethod("unusedMethod() {}");
+Path script = laterWorld.resolve("scripts/vault.js");
     Files.writeString(
         script,
         Files.readString(script)
             .replace("init:", "stateVersion: 2, migrations: { 2() {} }, init:"));
     client.deploy(laterWorld);
-    client.call("bank/1", "setState", Map.of("coins", 1), null);
+    client.call("vault/1", "setState", Map.of("coins", 1), null);
     runCommand("rollback", "--force");
-    assertThat(runCommand("call", "bank/1", "getCallId").requireFailure())
+    assertThat(runCommand("call", "vault/1", "getCallId").requireFailure())
         .contains("reverseMigrations");
 
-    assertThat(editState("bank/1", "{}").requireFailure()).contains("--state-version");
-    assertThat(editState("bank/1", "{}", "--state-version=3").requireFailure())
+    assertThat(editState("vault/1", "{}").requireFailure()).contains("--state-version");
+    assertThat(editState("vault/1", "{}", "--state-version=3").requireFailure())
         .contains("stateVersion (3)");
-    editState("bank/1", "{\"gold\":1}", "--state-version=1").requireSuccess();
+    editState("vault/1", "{\"gold\":1}", "--state-version=1").requireSuccess();
 
-    runCommand("call", "bank/1", "getCallId").requireSuccess();
-    assertThat(client.inspect("bank/1").path("state")).hasToString("{\"gold\":1}");
+    runCommand("call", "vault/1", "getCallId").requireSuccess();
+    assertThat(client.inspect("vault/1").path("state")).hasToString("{\"gold\":1}");
   }
 
   private static String createDeadLetter(String objectId, int failedTurn) throws Exception {
@@ -231,6 +226,7 @@ final class RepairClusterTest {
     Path scripts = Files.createDirectory(world.resolve("scripts"));
     String source = Files.readString(WORLD.resolve("scripts/account.js"));
     Files.writeString(scripts.resolve("bank.js"), source);
+Files.writeString(scripts.resolve("vault.js"), source);
     Files.writeString(scripts.resolve("account.js"), source.replace("methods: {", "methods: {" + method + ","));
     client.deploy(world);
     client.call("account/sender", "getCallId", Map.of(), null);
