@@ -15,6 +15,7 @@ export default defineObject({
     publishEntry: (ctx) => ctx.publish("news", 0),
     emitEvent: (ctx) => ctx.emit("changed"),
     getCallId: (ctx) => ctx.callId,
+    destroyObject: (ctx) => ctx.destroy(),
     sellItem: (ctx, { item, buyer }) =>
       ctx.exchange(() => ({ creates: [{ item, holder: ctx.id }], transfers: [{ currency: "gold", amount: 1, from: buyer, to: ctx.id }] })),
     removeText(ctx) {

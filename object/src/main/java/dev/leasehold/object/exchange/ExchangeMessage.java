@@ -137,4 +137,8 @@ sealed interface ExchangeMessage {
   /** Follows the new attempt's {@link Reserve}, if the participant gets one. */
   @Tag(12)
   record Retried(ExchangeId id) implements ExchangeMessage {}
+
+  /** Answers an {@link AddImportedItem} if the holder no longer exists. */
+  @Tag(47)
+  record ImportedItemRefused() implements ExchangeMessage {}
 }

@@ -334,6 +334,17 @@ Files.writeString(scripts.resolve("vault.js"), source);
     assertThatThrownBy(() -> importLine(line, () -> {})).hasMessageContainingAll("line 1", "timer");
   }
 
+  @Test
+  void importReportsHolderThatIsDestroyedAfterTheCheck() throws Exception {
+    client.call("account/chest", "getCallId", Map.of(), null);
+
+    assertThatThrownBy(() -> importLine("{'id':'account/ring','state':{},'holder':'account/chest'}", () -> runCommand("call", "account/chest", "destroyObject").requireSuccess()))
+        .hasMessageContaining("account/chest was destroyed");
+
+    runCommand("audit").requireSuccess();
+    runCommand("call", "account/ring", "destroyObject").requireSuccess();
+  }
+
   private static CommandResult editState(String objectId, String... arguments) throws Exception {
     String versionOption = "--expected-version=" + client.inspect(objectId).path("version");
     return runCommand(
