@@ -201,6 +201,17 @@ class ImportTest extends ExecutorTestBase {
   }
 
   @Test
+  void queryWaitsForTheImportedObject() {
+    setReserved(true);
+    var query = submitCall(LATE_ID, "getEntries", "{}");
+    cluster.runFor(Duration.ofSeconds(1));
+
+    importLateObject();
+
+    assertThat(awaitResult(query)).hasToString("[\"imported\"]");
+  }
+
+  @Test
   void importedObjectStartsTickingWhenTheImportEnds() {
     setPhase(ImportPhase.WRITING);
     importLateObject();
