@@ -51,6 +51,9 @@ public final class Exporter {
   private final List<RuntimeRecord> addedRecords = new ArrayList<>();
   private boolean isFirstLine = true;
 
+/** Whether an object that may end without a holder is deferred. Later ones must then follow it. */
+private boolean defersAllObjects;
+
   private Exporter(OutputStream output, Spool spool, Consumer<String> progressListener) {
     this.output = output;
     this.spool = spool;
@@ -116,7 +119,8 @@ public final class Exporter {
     if (!exists && !log.getExchanges().isLocked()) {
       return;
     }
-    if (ledger.getHolder() == null && !log.getExchanges().hasOpenWork()) {
+    defersAllObjects |= ledger.getHolder() == null && log.getExchanges().hasOpenWork();
+if (ledger.getHolder() == null && !defersAllObjects) {
       writeLine(image.header(), log, ledger);
     } else {
       deferredObjects.put(
