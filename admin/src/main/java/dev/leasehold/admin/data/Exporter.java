@@ -168,8 +168,9 @@ if (ledger.getHolder() == null && !defersAllObjects) {
     isFirstLine = false;
     output.write(line);
     LineReader.addToDigest(linesDigest, line);
-    unspooledHistories.put(
-        header.objectId(), new ObjectHistory(log.getVersion(), ledger.getMoveRecords()));
+    ObjectHistory history = new ObjectHistory(log.getVersion(), ledger.getMoveRecords(), log.getVersion() - log.getContentVersion());
+    // The settlement of an open exchange may have changed the inventory or balances.
+    unspooledHistories.put(header.objectId(), ledger.hasAssetChanges() ? history.addChange() : history);
     if (unspooledHistories.size() == HISTORY_PAGE_SIZE) {
       spoolHistories();
     }

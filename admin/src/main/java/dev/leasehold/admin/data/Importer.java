@@ -172,9 +172,7 @@ this.converter = new LineConverter(this.client);
       }
       // The state of an edited line must not pass for that of the exported version.
       ObjectHistory history =
-          new ObjectHistory(
-              saved.getValue().version() + (differsFromRuntimeFile ? 1 : 0),
-              saved.getValue().moves());
+          differsFromRuntimeFile ? saved.getValue().addChange() : saved.getValue();
       if (history.moves().isEmpty()) {
         entry.history = history;
       } else {

@@ -1,5 +1,6 @@
 package dev.leasehold.object.bulk;
 
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.asset.MoveRecord;
 import java.util.List;
 
@@ -8,7 +9,13 @@ import java.util.List;
  *
  * @param version the version that clients and scripts see
  * @param moves oldest first
+ * @param unchangedVersionCount how many earlier versions had the same state, inventory and balances
  */
-public record ObjectHistory(long version, List<MoveRecord> moves) {
-  public static final ObjectHistory NONE = new ObjectHistory(1, List.of());
+public record ObjectHistory(long version, List<MoveRecord> moves, @Added long unchangedVersionCount) {
+  public static final ObjectHistory NONE = new ObjectHistory(1, List.of(), 0);
+
+  /** Returns the history after a change of the content that was made outside of a turn. */
+  public ObjectHistory addChange() {
+    return new ObjectHistory(version + 1, moves, 0);
+  }
 }

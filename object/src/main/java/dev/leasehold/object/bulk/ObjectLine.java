@@ -109,7 +109,7 @@ timers.forEach(log.getSchedule()::setTimer);
         flags,
         tickNumber,
         log.getWakeTimeMillis(),
-        log.encodeChanges(history.version()),
+        log.encodeChanges(history.version(), history.version() - history.unchangedVersionCount()),
         computeOriginDigest());
   }
 

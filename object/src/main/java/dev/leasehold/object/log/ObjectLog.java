@@ -273,11 +273,12 @@ public final class ObjectLog {
     return appendChanges(output);
   }
 
-  /** As {@link #encodeChanges()}, for an object whose version becomes {@code newVersion}. */
-  public byte[] encodeChanges(long newVersion) {
+  /** As {@link #encodeChanges()}, for an object whose versions become the given ones. */
+public byte[] encodeChanges(long newVersion, long newContentVersion) {
     ByteWriter output = new ByteWriter();
     output.writeByte(VERSION_SECTION);
     output.writeLong(newVersion);
+if (newContentVersion != newVersion) { output.writeByte(CONTENT_VERSION_SECTION); output.writeLong(newContentVersion); }
     return appendChanges(output);
   }
 
