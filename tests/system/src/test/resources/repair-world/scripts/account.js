@@ -15,6 +15,10 @@ export default defineObject({
     publishEntry: (ctx) => ctx.publish("news", 0),
     emitEvent: (ctx) => ctx.emit("changed"),
     getCallId: (ctx) => ctx.callId,
+    createItem: (ctx, item) => ctx.create(item, {}, { holder: ctx.id }),
+    async requireVersion(ctx, { item, version }) {
+      await ctx.exchange(() => ({ requires: [{ item, holder: ctx.id, version }] }));
+    },
     destroyObject: (ctx) => ctx.destroy(),
     sellItem: (ctx, { item, buyer }) =>
       ctx.exchange(() => ({ creates: [{ item, holder: ctx.id }], transfers: [{ currency: "gold", amount: 1, from: buyer, to: ctx.id }] })),

@@ -16,7 +16,7 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
   /**
    * A consistent cut. Messages between objects were held for at most {@code holdMillis} to take it.
    */
-  public record Cut(long id, int shardCount, long holdMillis) {}
+  public record Cut(long id, int shardCount, long holdMillis, long eventNumberOffset) {}
 
   /** Asks for what follows the key or UTF-8 object ID {@code after}. An empty page is the last. */
   public record PageRequest(long cutId, int groupId, byte[] after) {}
@@ -26,12 +26,14 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
   /** {@code names} have the form {@code type.method}. A runtime file stores this record. */
   public record DisabledMethods(List<String> names) {}
 
+/** The exported world's {@code eventNumberOffset}. A runtime file stores this record. */
+public record EventNumbering(long offset) {}
+
   public static final DataRoute<ShardResponse.Done, DisabledMethods> READ_DISABLED_METHODS =
       defineRoute("read-disabled-methods", ShardResponse.Done.class, DisabledMethods.class);
   public static final DataRoute<DisabledMethods, ShardResponse.Done> IMPORT_DISABLED_METHODS =
       defineRoute("import-disabled-methods", DisabledMethods.class, ShardResponse.Done.class);
-  public static final DataRoute<ShardResponse.Done, ShardResponse.Done> RECORD_IMPORT =
-      defineRoute("record-import", ShardResponse.Done.class, ShardResponse.Done.class);
+  public static final DataRoute<EventNumbering, ShardResponse.Done> RECORD_IMPORT = defineRoute("record-import", EventNumbering.class, ShardResponse.Done.class);
   public static final DataRoute<ImportBatch, CheckedBatch> CHECK_LINES =
       defineRoute("check-lines", ImportBatch.class, CheckedBatch.class);
   public static final DataRoute<ImportBatch, ShardResponse.Imported> IMPORT_LINES =

@@ -80,7 +80,7 @@ private boolean mayHaveExpired;
         progressListener.accept("Importing " + runtimeFile.getPath());
         runtimeFile.readRecords(page -> client.sendRequest(DataRoute.IMPORT_RUNTIME_RECORDS, page));
         disableMethods(runtimeFile.getDisabledMethods(), progressListener);
-        client.sendRequest(DataRoute.RECORD_IMPORT, new ShardResponse.Done());
+        client.sendRequest(DataRoute.RECORD_IMPORT, runtimeFile.getEventNumbering());
       }
       requireUnexpiredPhase(existingIds, runtimeFile != null);
 setPhase(ImportPhase.WRITING);

@@ -1,5 +1,8 @@
 package dev.leasehold.admin.data;
 
+import java.nio.ByteBuffer;
+import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.object.bulk.ObjectHistory;
@@ -32,16 +35,17 @@ import org.jspecify.annotations.Nullable;
  * every line.
  *
  * <p>It is one gzip stream, whose trailer detects damage: a header line, the SHA-256 of the
- * export's lines, and one section each of records, histories and disabled methods. A section has
+ * export's lines, and one section each of records, histories, disabled methods and event numbering. A section has
  * pages that each follow their 4-byte length, and ends with a length of 0. Format 1 has only the
- * header and the records, and format 2 lacks the disabled methods.
+ * header and the records, format 2 ends with the histories, and format 3 with the disabled methods.
  */
 public final class RuntimeFile {
   private static final byte[] FORMAT_1_HEADER =
       "leasehold runtime records, format 1\n".getBytes(UTF_8);
   private static final byte[] FORMAT_2_HEADER =
       "leasehold runtime records, format 2\n".getBytes(UTF_8);
-  private static final byte[] HEADER = "leasehold runtime records, format 3\n".getBytes(UTF_8);
+  private static final byte[] FORMAT_3_HEADER = "leasehold runtime records, format 3\n".getBytes(UTF_8);
+private static final byte[] HEADER = "leasehold runtime records, format 4\n".getBytes(UTF_8);
   private static final int DIGEST_BYTES = 32;
   private static final int BUFFER_BYTES = 1 << 16;
   private static final int MAX_PAGE_BYTES = 64 << 20;
@@ -49,12 +53,13 @@ public final class RuntimeFile {
       DataRoute.IMPORT_RUNTIME_RECORDS.requestCodec();
   private static final Codec<DataRoute.DisabledMethods> METHODS_CODEC =
       DataRoute.IMPORT_DISABLED_METHODS.requestCodec();
+private static final Codec<DataRoute.EventNumbering> NUMBERING_CODEC = DataRoute.RECORD_IMPORT.requestCodec();
 
   private final Path path;
   private final Summary summary;
 
   /** The parts that stay in memory. {@code linesDigest} is null for format 1. */
-  private record Summary(byte @Nullable [] linesDigest, List<String> disabledMethods) {}
+  private record Summary(byte @Nullable [] linesDigest, List<String> disabledMethods, long eventNumberOffset) {}
 
   record HistoryPage(Map<String, ObjectHistory> historiesById) {
     static final Codec<HistoryPage> CODEC = Codec.of(HistoryPage.class);
@@ -110,8 +115,12 @@ public final class RuntimeFile {
     data.writeInt(0);
     writePage(data, METHODS_CODEC.encode(cut.readDisabledMethods()));
     data.writeInt(0);
-    compressed.finish();
+    writePage(data, NUMBERING_CODEC.encode(cut.getEventNumbering()));
+data.writeInt(0);
+compressed.finish();
   }
+
+DataRoute.EventNumbering getEventNumbering() { return new DataRoute.EventNumbering(summary.eventNumberOffset()); }
 
   List<String> getDisabledMethods() {
     return summary.disabledMethods();
@@ -157,17 +166,17 @@ public final class RuntimeFile {
       throws IOException, InterruptedException {
     try (InputStream input = Files.newInputStream(file);
         DataInputStream data = new DataInputStream(new GZIPInputStream(input, BUFFER_BYTES))) {
-      byte[] header = data.readNBytes(HEADER.length);
+      int format = findFormat(data.readNBytes(HEADER.length));
       byte[] digest = null;
       List<String> disabledMethods = new ArrayList<>();
-      if (Arrays.equals(header, HEADER) || Arrays.equals(header, FORMAT_2_HEADER)) {
+      AtomicLong eventNumberOffset = new AtomicLong();
+if (format >= 2) {
         digest = data.readNBytes(DIGEST_BYTES);
         readSection(data, PAGE_CODEC, recordHandler);
         readSection(data, HistoryPage.CODEC, historyHandler);
-        if (Arrays.equals(header, HEADER)) {
-          readSection(data, METHODS_CODEC, page -> disabledMethods.addAll(page.names()));
-        }
-      } else if (Arrays.equals(header, FORMAT_1_HEADER)) {
+        if (format >= 3) { readSection(data, METHODS_CODEC, page -> disabledMethods.addAll(page.names())); }
+if (format >= 4) { readSection(data, NUMBERING_CODEC, page -> eventNumberOffset.set(page.offset())); }
+      } else if (format == 1) {
         readSection(data, PAGE_CODEC, recordHandler);
       } else {
         throw new DecodingException("unknown header; a newer version may have written it");
@@ -176,11 +185,16 @@ public final class RuntimeFile {
       if (data.read() >= 0) {
         throw new DecodingException("data follows the last page");
       }
-      return new Summary(digest, disabledMethods);
+      return new Summary(digest, disabledMethods, eventNumberOffset.get());
     } catch (EOFException | ZipException | DecodingException error) {
       throw new IOException(
           file + " is damaged, or is not the runtime file of an export: " + error, error);
     }
+  }
+
+  /** Returns 0 for an unknown {@code header}. */
+  private static int findFormat(byte[] header) {
+    return 1 + Stream.of(FORMAT_1_HEADER, FORMAT_2_HEADER, FORMAT_3_HEADER, HEADER).map(ByteBuffer::wrap).toList().indexOf(ByteBuffer.wrap(header));
   }
 
   private static <T> void readSection(DataInputStream data, Codec<T> codec, PageHandler<T> handler)

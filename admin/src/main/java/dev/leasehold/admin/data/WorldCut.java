@@ -93,7 +93,9 @@ final class WorldCut implements AutoCloseable {
     return cut.shardCount();
   }
 
-  long getHoldMillis() {
+  DataRoute.EventNumbering getEventNumbering() { return new DataRoute.EventNumbering(cut.eventNumberOffset()); }
+
+long getHoldMillis() {
     return cut.holdMillis();
   }
 

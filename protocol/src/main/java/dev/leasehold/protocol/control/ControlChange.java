@@ -70,9 +70,12 @@ public sealed interface ControlChange {
   @Tag(20)
   record ActivateFormat(int version) implements ControlChange {}
 
-  /** Raises the world's restore ID, because consumers may have read past an imported export. */
+  /** Raises the world's restore ID, because consumers may have read past an imported export.
+   *
+   * @param eventNumberOffset that of the exported world; it is adopted if it is higher
+   */
   @Tag(30)
-  record RecordImport(long timeMillis) implements ControlChange {}
+  record RecordImport(long timeMillis, @Added long eventNumberOffset) implements ControlChange {}
 
   /**
    * Continues from a shard's {@code settings} if they are newer than the control group's, which has

@@ -115,7 +115,7 @@ final class CutRoutes {
   private DataRoute.Cut takeCut(boolean requiresSettledState) {
     for (int attempt = 1; ; attempt++) {
       // No channel is held until every shard has a leader.
-      shards.sendToAllShards(new ShardRequest.GetStatus(), LEADER_TIMEOUT);
+      ShardResponse.Status status = (ShardResponse.Status) shards.sendToAllShards(new ShardRequest.GetStatus(), LEADER_TIMEOUT).getFirst();
       long cutId = random.nextLong(Long.MAX_VALUE);
       long startNanos = System.nanoTime();
       try {
@@ -126,7 +126,7 @@ final class CutRoutes {
         return new DataRoute.Cut(
             cutId,
             cluster.getShardCount(),
-            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos), status.settings().eventNumberOffset());
       } catch (ApiException error) {
         releaseCut(cutId);
         if (attempt == MAX_ATTEMPT_COUNT || error.getCode() == ErrorCode.REFUSED) {

@@ -48,8 +48,7 @@ final class ImportRoutes {
     DataRoutes.addBinaryRoute(
         routes,
         DataRoute.RECORD_IMPORT,
-        _ -> {
-          cluster.applyChange(new ControlChange.RecordImport(cluster.getTimeMillis()));
+        numbering -> { cluster.applyChange(new ControlChange.RecordImport(cluster.getTimeMillis(), numbering.offset()));
           return new ShardResponse.Done();
         });
     DataRoutes.addBinaryRoute(

@@ -229,12 +229,7 @@ final class ControlState {
         settings.importId());
   }
 
-  ControlResponse recordImport(long timeMillis) {
-    WorldSettings settings = configuration.settings();
-    return replaceRuntimeSettings(
-        settings.eventNumberOffset(),
-        settings.activatedFormatVersion(),
-        settings.createRestoreId(timeMillis));
+  ControlResponse recordImport(long timeMillis, long eventNumberOffset) { WorldSettings settings = configuration.settings(); return replaceRuntimeSettings(Math.max(settings.eventNumberOffset(), eventNumberOffset), settings.activatedFormatVersion(), Math.max(settings.createRestoreId(timeMillis), eventNumberOffset + 1));
   }
 
   /** Keeps the active release, which the caller must have activated. */

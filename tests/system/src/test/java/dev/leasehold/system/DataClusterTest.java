@@ -296,6 +296,7 @@ final class DataClusterTest {
     runCommand("quarantine", "add", "vault/peer-0", "--reason", "under review").requireSuccess();
     runCommand("method", "disable", "vault.trade").requireSuccess();
     runCommand("export", first).requireSuccess();
+long eventPosition = readEventPosition();
     JsonNode history = runCommand("history", "vault/item-0").requireJson();
     JsonNode version = client.inspect("vault/trader-0").path("version");
     Files.delete(world.resolve("scripts/clock.js"));
@@ -333,7 +334,7 @@ final class DataClusterTest {
     assertThat(runCommand("call", "vault/trader-1", "trade").requireFailure()).contains("disabled");
     assertThat(runCommand("call", "vault/gone", "stop").requireFailure()).contains("not_found");
     client.call("vault/speaker", "announce", Map.of(), "announcement-1");
-    assertThat(readEventPosition()).isEqualTo(1);
+    assertThat(readEventPosition()).isEqualTo(eventPosition);
     assertThat(
             runCommand("call", "vault/speaker", "stop", "--call-id", "announcement-1")
                 .requireFailure())
