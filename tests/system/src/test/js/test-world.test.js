@@ -151,7 +151,11 @@ test("times out in virtual time, and rejects pending requests on close", async (
 test("refuses the call IDs and callers that a gateway refuses", async (context) => {
   const world = await createTestWorld(writeWorld(context));
   context.after(() => world.close());
-  for (const options of [{ callId: "order-1", player: "box/1" }, { callId: "x".repeat(257) }, { caller: "x".repeat(1000) }]) {
+  for (const options of [
+    { callId: "order-1", player: "box/1" },
+    { callId: "x".repeat(257) },
+    { caller: "x".repeat(1000) },
+  ]) {
     await assert.rejects(world.call("box/1", "add", {}, options), { code: "invalid_request" });
   }
   await assert.rejects(world.call("box/1", "add", {}, { player: "ann" }), { code: "unauthenticated" });

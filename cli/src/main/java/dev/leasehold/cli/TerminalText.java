@@ -9,8 +9,8 @@ public final class TerminalText {
   private TerminalText() {}
 
   /**
-   * Replaces unpaired surrogates and control characters, except line feeds and tabs, with JSON escapes. JSON text keeps its
-   * value.
+   * Replaces unpaired surrogates and control characters, except line feeds and tabs, with JSON
+   * escapes. JSON text keeps its value.
    */
   public static String escapeLines(String text) {
     return CONTROL_CHARACTER

@@ -6,9 +6,13 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.regex.Pattern;
 
-/** Converts script data for Jackson, which accepts an unpaired surrogate in a key only if it is not escaped. */
+/**
+ * Converts script data for Jackson, which accepts an unpaired surrogate in a key only if it is not
+ * escaped.
+ */
 public final class JsonText {
-  private static final Pattern ESCAPE = Pattern.compile("\\\\(?:u([dD][89a-fA-F]\\p{XDigit}{2})|\\\\)");
+  private static final Pattern ESCAPE =
+      Pattern.compile("\\\\(?:u([dD][89a-fA-F]\\p{XDigit}{2})|\\\\)");
   private static final Pattern UNPAIRED_SURROGATE = Pattern.compile("\\p{Cs}");
 
   private JsonText() {}
@@ -19,11 +23,20 @@ public final class JsonText {
     if (text.indexOf(0xFFFD) >= 0) {
       text = UTF_8.newDecoder().decode(ByteBuffer.wrap(json)).toString();
     }
-    return ESCAPE.matcher(text).replaceAll(match -> match.group(1) == null ? "$0" : String.valueOf((char) Integer.parseInt(match.group(1), 16)));
+    return ESCAPE
+        .matcher(text)
+        .replaceAll(
+            match ->
+                match.group(1) == null
+                    ? "$0"
+                    : String.valueOf((char) Integer.parseInt(match.group(1), 16)));
   }
 
   /** Reverses {@link #decodeJson}. */
   public static byte[] encodeJson(String text) {
-    return UNPAIRED_SURROGATE.matcher(text).replaceAll(match -> "\\\\u%04X".formatted((int) match.group().charAt(0))).getBytes(UTF_8);
+    return UNPAIRED_SURROGATE
+        .matcher(text)
+        .replaceAll(match -> "\\\\u%04X".formatted((int) match.group().charAt(0)))
+        .getBytes(UTF_8);
   }
 }

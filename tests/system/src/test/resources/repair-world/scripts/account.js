@@ -21,7 +21,10 @@ export default defineObject({
     },
     destroyObject: (ctx) => ctx.destroy(),
     sellItem: (ctx, { item, buyer }) =>
-      ctx.exchange(() => ({ creates: [{ item, holder: ctx.id }], transfers: [{ currency: "gold", amount: 1, from: buyer, to: ctx.id }] })),
+      ctx.exchange(() => ({
+        creates: [{ item, holder: ctx.id }],
+        transfers: [{ currency: "gold", amount: 1, from: buyer, to: ctx.id }],
+      })),
     removeText(ctx) {
       const { length } = ctx.state.text;
       ctx.state = {};

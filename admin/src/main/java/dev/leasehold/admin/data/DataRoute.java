@@ -1,10 +1,9 @@
 package dev.leasehold.admin.data;
 
-import dev.leasehold.object.bulk.ImportRelease;
 import dev.leasehold.object.bulk.CheckedBatch;
 import dev.leasehold.object.bulk.ImportBatch;
+import dev.leasehold.object.bulk.ImportRelease;
 import dev.leasehold.protocol.codec.Codec;
-import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import java.util.List;
@@ -26,14 +25,15 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
   /** {@code names} have the form {@code type.method}. A runtime file stores this record. */
   public record DisabledMethods(List<String> names) {}
 
-/** The exported world's {@code eventNumberOffset}. A runtime file stores this record. */
-public record EventNumbering(long offset) {}
+  /** The exported world's {@code eventNumberOffset}. A runtime file stores this record. */
+  public record EventNumbering(long offset) {}
 
   public static final DataRoute<ShardResponse.Done, DisabledMethods> READ_DISABLED_METHODS =
       defineRoute("read-disabled-methods", ShardResponse.Done.class, DisabledMethods.class);
   public static final DataRoute<DisabledMethods, ShardResponse.Done> IMPORT_DISABLED_METHODS =
       defineRoute("import-disabled-methods", DisabledMethods.class, ShardResponse.Done.class);
-  public static final DataRoute<EventNumbering, ShardResponse.Done> RECORD_IMPORT = defineRoute("record-import", EventNumbering.class, ShardResponse.Done.class);
+  public static final DataRoute<EventNumbering, ShardResponse.Done> RECORD_IMPORT =
+      defineRoute("record-import", EventNumbering.class, ShardResponse.Done.class);
   public static final DataRoute<ImportBatch, CheckedBatch> CHECK_LINES =
       defineRoute("check-lines", ImportBatch.class, CheckedBatch.class);
   public static final DataRoute<ImportBatch, ShardResponse.Imported> IMPORT_LINES =
@@ -46,7 +46,8 @@ public record EventNumbering(long offset) {}
               "find-import-conflicts",
               ShardRequest.FindImportConflicts.class,
               ShardResponse.Imported.class);
-  public static final DataRoute<ShardResponse.Done, ImportRelease> READ_RELEASE = defineRoute("read-release", ShardResponse.Done.class, ImportRelease.class);
+  public static final DataRoute<ShardResponse.Done, ImportRelease> READ_RELEASE =
+      defineRoute("read-release", ShardResponse.Done.class, ImportRelease.class);
   public static final DataRoute<ShardRequest.ImportObjects, ShardResponse.Imported> IMPORT_OBJECTS =
       defineRoute("import-objects", ShardRequest.ImportObjects.class, ShardResponse.Imported.class);
   public static final DataRoute<ShardRequest.ReserveIds, ShardResponse.Imported> RESERVE_IDS =

@@ -212,10 +212,15 @@ final class ExistingObjects {
                   + "; another import may have created that holder. Run 'leasehold audit'");
         }
         Thread.sleep(POLL_INTERVAL);
-        heldItems = fetchHeldItems(holder); }
-      JsonNode object = heldItems.contains(item.line.id()) || containsObject(item.line.id()) ? null : client.inspectObject(item.line.id());
+        heldItems = fetchHeldItems(holder);
+      }
+      JsonNode object =
+          heldItems.contains(item.line.id()) || containsObject(item.line.id())
+              ? null
+              : client.inspectObject(item.line.id());
       if (object != null && object.path("holder").isNull()) {
-        throw item.createError(holder + " was destroyed during the import, so " + item.line.id() + " has no holder");
+        throw item.createError(
+            holder + " was destroyed during the import, so " + item.line.id() + " has no holder");
       }
     }
   }

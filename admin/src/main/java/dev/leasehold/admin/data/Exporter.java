@@ -51,8 +51,10 @@ public final class Exporter {
   private final List<RuntimeRecord> addedRecords = new ArrayList<>();
   private boolean isFirstLine = true;
 
-/** Whether an object that may end without a holder is deferred. Later ones must then follow it. */
-private boolean defersAllObjects;
+  /**
+   * Whether an object that may end without a holder is deferred. Later ones must then follow it.
+   */
+  private boolean defersAllObjects;
 
   private Exporter(OutputStream output, Spool spool, Consumer<String> progressListener) {
     this.output = output;
@@ -120,7 +122,7 @@ private boolean defersAllObjects;
       return;
     }
     defersAllObjects |= ledger.getHolder() == null && log.getExchanges().hasOpenWork();
-if (ledger.getHolder() == null && !defersAllObjects) {
+    if (ledger.getHolder() == null && !defersAllObjects) {
       writeLine(image.header(), log, ledger);
     } else {
       deferredObjects.put(
@@ -168,9 +170,15 @@ if (ledger.getHolder() == null && !defersAllObjects) {
     isFirstLine = false;
     output.write(line);
     LineReader.addToDigest(linesDigest, line);
-    ObjectHistory history = new ObjectHistory(log.getVersion(), ledger.getMoveRecords(), log.getVersion() - log.getContentVersion());
+    ObjectHistory history =
+        new ObjectHistory(
+            log.getVersion(),
+            ledger.getMoveRecords(),
+            log.getVersion() - log.getContentVersion(),
+            (header.flags() & ObjectFlags.TICKING) == 0);
     // The settlement of an open exchange may have changed the inventory or balances.
-    unspooledHistories.put(header.objectId(), ledger.hasAssetChanges() ? history.addChange() : history);
+    unspooledHistories.put(
+        header.objectId(), ledger.hasAssetChanges() ? history.addChange() : history);
     if (unspooledHistories.size() == HISTORY_PAGE_SIZE) {
       spoolHistories();
     }

@@ -1,8 +1,8 @@
 package dev.leasehold.admin.data;
 
-import dev.leasehold.protocol.release.RuntimeTypes;
-import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ShardRequest;
 import java.io.IOException;
@@ -13,8 +13,12 @@ import java.util.function.Consumer;
 
 /** Releases the IDs that interrupted imports have reserved. */
 public final class ImportCanceller {
-  /** The {@code reservedHolders} stay reserved, because imported items name them as their holder. So do the {@code reservedFeeds}: an empty feed would make its consumers delete all their entries. */
-public record Result(int releasedCount, List<String> reservedHolders, List<String> reservedFeeds) {}
+  /**
+   * The {@code reservedHolders} stay reserved, because imported items name them as their holder. So
+   * do the {@code reservedFeeds}: an empty feed would make its consumers delete all their entries.
+   */
+  public record Result(
+      int releasedCount, List<String> reservedHolders, List<String> reservedFeeds) {}
 
   private ImportCanceller() {}
 
@@ -36,8 +40,12 @@ public record Result(int releasedCount, List<String> reservedHolders, List<Strin
     // A holder that init created would not list its items.
     holders.retainAll(reservedIds);
     reservedIds.removeAll(holders);
-List<String> feeds = reservedIds.stream().filter(objectId -> ObjectIds.getType(objectId).equals(RuntimeTypes.FEED.name())).sorted().toList();
-feeds.forEach(reservedIds::remove);
+    List<String> feeds =
+        reservedIds.stream()
+            .filter(objectId -> ObjectIds.getType(objectId).equals(RuntimeTypes.FEED.name()))
+            .sorted()
+            .toList();
+    feeds.forEach(reservedIds::remove);
     new DataClient(client)
         .sendInBatches(
             DataRoute.RESERVE_IDS,

@@ -3,7 +3,6 @@ package dev.leasehold.admin.data;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.ShardRequest;
-import dev.leasehold.protocol.shard.ShardResponse;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -37,10 +36,10 @@ public final class ImportSession implements AutoCloseable {
   private final ScheduledExecutorService renewals = Executors.newSingleThreadScheduledExecutor();
   private ImportPhase phase = ImportPhase.RESERVING;
 
-/** When the latest successful request for the phase began. */
-private long renewalNanos = System.nanoTime();
+  /** When the latest successful request for the phase began. */
+  private long renewalNanos = System.nanoTime();
 
-private boolean mayHaveExpired;
+  private boolean mayHaveExpired;
 
   /**
    * When this returns, no object is created until an {@link Importer} has reserved its IDs or the
@@ -83,7 +82,7 @@ private boolean mayHaveExpired;
         client.sendRequest(DataRoute.RECORD_IMPORT, runtimeFile.getEventNumbering());
       }
       requireUnexpiredPhase(existingIds, runtimeFile != null);
-setPhase(ImportPhase.WRITING);
+      setPhase(ImportPhase.WRITING);
       return importer.writeObjects();
     } catch (IOException error) {
       progressListener.accept(
@@ -105,13 +104,20 @@ setPhase(ImportPhase.WRITING);
     client.sendRequest(DataRoute.SET_IMPORT_PHASE, new ShardRequest.SetImportPhase(importId, next));
   }
 
-  /** Throws if a call or script may have created an object of the file, or one of an export's destroyed IDs. */
-  private synchronized void requireUnexpiredPhase(List<String> existingIds, boolean isExport) throws IOException {
+  /**
+   * Throws if a call or script may have created an object of the file, or one of an export's
+   * destroyed IDs.
+   */
+  private synchronized void requireUnexpiredPhase(List<String> existingIds, boolean isExport)
+      throws IOException {
     detectExpiry();
     if (mayHaveExpired && (isExport || !existingIds.isEmpty())) {
       throw new IOException(
           "the cluster did not hear from this command for %d s, so its hold on new objects may have expired, and calls may have created objects ahead of the import. Of the file's objects, %d exist, and another run leaves them unchanged: %s"
-              .formatted(PHASE_TIMEOUT.toSeconds(), existingIds.size(), existingIds.stream().sorted().limit(MAX_LISTED_ID_COUNT).toList()));
+              .formatted(
+                  PHASE_TIMEOUT.toSeconds(),
+                  existingIds.size(),
+                  existingIds.stream().sorted().limit(MAX_LISTED_ID_COUNT).toList()));
     }
   }
 
@@ -119,11 +125,13 @@ setPhase(ImportPhase.WRITING);
     mayHaveExpired |= System.nanoTime() - renewalNanos >= PHASE_TIMEOUT.toNanos();
   }
 
-  private synchronized void renewPhase() { long startNanos = System.nanoTime(); try {
+  private synchronized void renewPhase() {
+    long startNanos = System.nanoTime();
+    try {
       renewalClient.sendRequest(
           DataRoute.SET_IMPORT_PHASE, new ShardRequest.SetImportPhase(importId, phase));
-detectExpiry();
-renewalNanos = startNanos;
+      detectExpiry();
+      renewalNanos = startNanos;
     } catch (IOException error) {
       LOGGER.warn("Cannot set import phase {} on every shard: {}", phase, error.getMessage());
     } catch (InterruptedException _) {

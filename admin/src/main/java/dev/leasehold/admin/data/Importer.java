@@ -1,7 +1,5 @@
 package dev.leasehold.admin.data;
 
-import dev.leasehold.protocol.shard.ShardResponse;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.admin.client.AdminClient;
@@ -15,6 +13,7 @@ import dev.leasehold.object.bulk.ObjectLine;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -52,11 +52,11 @@ public final class Importer {
   }
 
   private static final int MAX_RESERVATION_RETRY_COUNT = 20;
-private static final long RESERVATION_RETRY_MILLIS = 100;
-private static final Codec<ObjectHistory> HISTORY_CODEC = Codec.of(ObjectHistory.class);
+  private static final long RESERVATION_RETRY_MILLIS = 100;
+  private static final Codec<ObjectHistory> HISTORY_CODEC = Codec.of(ObjectHistory.class);
 
   private final DataClient client;
-private final LineConverter converter;
+  private final LineConverter converter;
   private final ImportInput input;
   private final List<ImportSource> sources;
   private final Consumer<String> progressListener;
@@ -72,7 +72,7 @@ private final LineConverter converter;
 
   public Importer(AdminClient client, ImportInput input, Consumer<String> progressListener) {
     this.client = new DataClient(client);
-this.converter = new LineConverter(this.client);
+    this.converter = new LineConverter(this.client);
     this.input = input;
     this.sources = input.sources();
     this.progressListener = progressListener;
@@ -128,7 +128,10 @@ this.converter = new LineConverter(this.client);
           removedTypeCounts.merge(ObjectIds.getType(entry.line.id()), 1, Integer::sum);
         }
         if (entry.line.unknownTimerMethod() != null && !isExport) {
-          throw entry.createError("a timer names the method '" + entry.line.unknownTimerMethod() + "', which the type lacks");
+          throw entry.createError(
+              "a timer names the method '"
+                  + entry.line.unknownTimerMethod()
+                  + "', which the type lacks");
         }
         index.addEntry(entry);
       }
@@ -181,27 +184,39 @@ this.converter = new LineConverter(this.client);
     }
   }
 
-  /** Ensures that only an import can create the absent objects of the file, and returns the IDs of the others. */
-List<String> reserveIds() throws IOException, InterruptedException {
-List<String> existingIds = Collections.synchronizedList(new ArrayList<>());
+  /**
+   * Ensures that only an import can create the absent objects of the file, and returns the IDs of
+   * the others.
+   */
+  List<String> reserveIds() throws IOException, InterruptedException {
+    List<String> existingIds = Collections.synchronizedList(new ArrayList<>());
     List<String> undecidedIds = tryReserveIds(index.listObjectIds(), existingIds);
     for (int retryCount = 0; !undecidedIds.isEmpty(); retryCount++) {
       if (retryCount == MAX_RESERVATION_RETRY_COUNT) {
-        throw requireNonNull(index.findEntry(undecidedIds.getFirst())).createError("an undecided exchange is creating " + undecidedIds.getFirst());
+        throw requireNonNull(index.findEntry(undecidedIds.getFirst()))
+            .createError("an undecided exchange is creating " + undecidedIds.getFirst());
       }
       Thread.sleep(RESERVATION_RETRY_MILLIS);
       undecidedIds = tryReserveIds(undecidedIds, existingIds);
     }
-existing.addObjects(existingIds);
+    existing.addObjects(existingIds);
     // If the import phase has expired since the first check, a script may have created a queue.
     existing.checkQueues();
-return existingIds;
+    return existingIds;
   }
 
-  /** Adds those that exist or were destroyed to {@code existingIds}, and returns those whose creation is undecided. */
-  private List<String> tryReserveIds(List<String> objectIds, List<String> existingIds) throws IOException, InterruptedException {
+  /**
+   * Adds those that exist or were destroyed to {@code existingIds}, and returns those whose
+   * creation is undecided.
+   */
+  private List<String> tryReserveIds(List<String> objectIds, List<String> existingIds)
+      throws IOException, InterruptedException {
     Set<String> unreservedIds = ConcurrentHashMap.newKeySet();
-    client.sendInBatches(DataRoute.RESERVE_IDS, objectIds, batch -> new ShardRequest.ReserveIds(batch, true), response -> unreservedIds.addAll(response.existingObjectIds()));
+    client.sendInBatches(
+        DataRoute.RESERVE_IDS,
+        objectIds,
+        batch -> new ShardRequest.ReserveIds(batch, true),
+        response -> unreservedIds.addAll(response.existingObjectIds()));
     client.sendInBatches(
         DataRoute.FIND_OBJECTS,
         List.copyOf(unreservedIds),
@@ -330,8 +345,7 @@ return existingIds;
 
   private void sendLines(List<ImportBatch.Line> lines, Progress progress)
       throws IOException, InterruptedException {
-    List<String> existingIds =
-        converter.importLines( new ImportBatch(lines)).existingObjectIds();
+    List<String> existingIds = converter.importLines(new ImportBatch(lines)).existingObjectIds();
     skippedIds.addAll(existingIds);
     existing.addObjects(existingIds);
     progress.addCount(lines.size());

@@ -1,9 +1,9 @@
 package dev.leasehold.admin.data;
 
-import dev.leasehold.object.bulk.ImportRelease;
 import dev.leasehold.admin.data.ImportIndex.Entry;
 import dev.leasehold.object.bulk.CheckedBatch;
 import dev.leasehold.object.bulk.ImportBatch;
+import dev.leasehold.object.bulk.ImportRelease;
 import dev.leasehold.object.bulk.ObjectHistory;
 import dev.leasehold.object.bulk.ObjectLine;
 import dev.leasehold.object.bulk.ObjectLineParser;
@@ -38,7 +38,8 @@ public final class InMemoryImport {
             new ImportBatch(
                 lines.stream()
                     .map(json -> new ImportBatch.Line(json, List.of(), false, ObjectHistory.NONE))
-                    .toList()), new ImportRelease(manifest));
+                    .toList()),
+            new ImportRelease(manifest));
     for (CheckedBatch.Line line : checked.lines()) {
       Entry entry = new Entry(line, sourceName, index.size() + 1L);
       if (!line.hasKnownType()) {

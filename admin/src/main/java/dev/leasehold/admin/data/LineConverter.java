@@ -2,10 +2,9 @@ package dev.leasehold.admin.data;
 
 import dev.leasehold.object.bulk.CheckedBatch;
 import dev.leasehold.object.bulk.ImportBatch;
-import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.object.bulk.ImportRelease;
 import dev.leasehold.protocol.shard.ShardResponse;
 import java.io.IOException;
-import dev.leasehold.object.bulk.ImportRelease;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,16 +17,22 @@ final class LineConverter {
   private final DataClient client;
   private @Nullable ImportRelease release;
 
-  LineConverter(DataClient client) { this.client = client; }
+  LineConverter(DataClient client) {
+    this.client = client;
+  }
 
   CheckedBatch checkLines(ImportBatch batch) throws IOException, InterruptedException {
-    return hasLongLine(batch) ? CheckedBatch.checkLines(batch, getOrFetchRelease()) : client.sendRequest(DataRoute.CHECK_LINES, new ImportBatch(batch.lines(), getOrFetchRelease()));
+    return hasLongLine(batch)
+        ? CheckedBatch.checkLines(batch, getOrFetchRelease())
+        : client.sendRequest(
+            DataRoute.CHECK_LINES, new ImportBatch(batch.lines(), getOrFetchRelease()));
   }
 
   ShardResponse.Imported importLines(ImportBatch batch) throws IOException, InterruptedException {
     return hasLongLine(batch)
         ? client.sendRequest(DataRoute.IMPORT_OBJECTS, batch.buildObjects(getOrFetchRelease()))
-        : client.sendRequest(DataRoute.IMPORT_LINES, new ImportBatch(batch.lines(), getOrFetchRelease()));
+        : client.sendRequest(
+            DataRoute.IMPORT_LINES, new ImportBatch(batch.lines(), getOrFetchRelease()));
   }
 
   private static boolean hasLongLine(ImportBatch batch) {

@@ -1,8 +1,5 @@
 package dev.leasehold.admin.data;
 
-import java.nio.ByteBuffer;
-import java.util.stream.Stream;
-import java.util.concurrent.atomic.AtomicLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.object.bulk.ObjectHistory;
@@ -17,6 +14,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -24,6 +22,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
@@ -35,17 +35,19 @@ import org.jspecify.annotations.Nullable;
  * every line.
  *
  * <p>It is one gzip stream, whose trailer detects damage: a header line, the SHA-256 of the
- * export's lines, and one section each of records, histories, disabled methods and event numbering. A section has
- * pages that each follow their 4-byte length, and ends with a length of 0. Format 1 has only the
- * header and the records, format 2 ends with the histories, and format 3 with the disabled methods.
+ * export's lines, and one section each of records, histories, disabled methods and event numbering.
+ * A section has pages that each follow their 4-byte length, and ends with a length of 0. Format 1
+ * has only the header and the records, format 2 ends with the histories, and format 3 with the
+ * disabled methods.
  */
 public final class RuntimeFile {
   private static final byte[] FORMAT_1_HEADER =
       "leasehold runtime records, format 1\n".getBytes(UTF_8);
   private static final byte[] FORMAT_2_HEADER =
       "leasehold runtime records, format 2\n".getBytes(UTF_8);
-  private static final byte[] FORMAT_3_HEADER = "leasehold runtime records, format 3\n".getBytes(UTF_8);
-private static final byte[] HEADER = "leasehold runtime records, format 4\n".getBytes(UTF_8);
+  private static final byte[] FORMAT_3_HEADER =
+      "leasehold runtime records, format 3\n".getBytes(UTF_8);
+  private static final byte[] HEADER = "leasehold runtime records, format 4\n".getBytes(UTF_8);
   private static final int DIGEST_BYTES = 32;
   private static final int BUFFER_BYTES = 1 << 16;
   private static final int MAX_PAGE_BYTES = 64 << 20;
@@ -53,13 +55,15 @@ private static final byte[] HEADER = "leasehold runtime records, format 4\n".get
       DataRoute.IMPORT_RUNTIME_RECORDS.requestCodec();
   private static final Codec<DataRoute.DisabledMethods> METHODS_CODEC =
       DataRoute.IMPORT_DISABLED_METHODS.requestCodec();
-private static final Codec<DataRoute.EventNumbering> NUMBERING_CODEC = DataRoute.RECORD_IMPORT.requestCodec();
+  private static final Codec<DataRoute.EventNumbering> NUMBERING_CODEC =
+      DataRoute.RECORD_IMPORT.requestCodec();
 
   private final Path path;
   private final Summary summary;
 
   /** The parts that stay in memory. {@code linesDigest} is null for format 1. */
-  private record Summary(byte @Nullable [] linesDigest, List<String> disabledMethods, long eventNumberOffset) {}
+  private record Summary(
+      byte @Nullable [] linesDigest, List<String> disabledMethods, long eventNumberOffset) {}
 
   record HistoryPage(Map<String, ObjectHistory> historiesById) {
     static final Codec<HistoryPage> CODEC = Codec.of(HistoryPage.class);
@@ -116,11 +120,13 @@ private static final Codec<DataRoute.EventNumbering> NUMBERING_CODEC = DataRoute
     writePage(data, METHODS_CODEC.encode(cut.readDisabledMethods()));
     data.writeInt(0);
     writePage(data, NUMBERING_CODEC.encode(cut.getEventNumbering()));
-data.writeInt(0);
-compressed.finish();
+    data.writeInt(0);
+    compressed.finish();
   }
 
-DataRoute.EventNumbering getEventNumbering() { return new DataRoute.EventNumbering(summary.eventNumberOffset()); }
+  DataRoute.EventNumbering getEventNumbering() {
+    return new DataRoute.EventNumbering(summary.eventNumberOffset());
+  }
 
   List<String> getDisabledMethods() {
     return summary.disabledMethods();
@@ -170,12 +176,16 @@ DataRoute.EventNumbering getEventNumbering() { return new DataRoute.EventNumberi
       byte[] digest = null;
       List<String> disabledMethods = new ArrayList<>();
       AtomicLong eventNumberOffset = new AtomicLong();
-if (format >= 2) {
+      if (format >= 2) {
         digest = data.readNBytes(DIGEST_BYTES);
         readSection(data, PAGE_CODEC, recordHandler);
         readSection(data, HistoryPage.CODEC, historyHandler);
-        if (format >= 3) { readSection(data, METHODS_CODEC, page -> disabledMethods.addAll(page.names())); }
-if (format >= 4) { readSection(data, NUMBERING_CODEC, page -> eventNumberOffset.set(page.offset())); }
+        if (format >= 3) {
+          readSection(data, METHODS_CODEC, page -> disabledMethods.addAll(page.names()));
+        }
+        if (format >= 4) {
+          readSection(data, NUMBERING_CODEC, page -> eventNumberOffset.set(page.offset()));
+        }
       } else if (format == 1) {
         readSection(data, PAGE_CODEC, recordHandler);
       } else {
@@ -194,7 +204,11 @@ if (format >= 4) { readSection(data, NUMBERING_CODEC, page -> eventNumberOffset.
 
   /** Returns 0 for an unknown {@code header}. */
   private static int findFormat(byte[] header) {
-    return 1 + Stream.of(FORMAT_1_HEADER, FORMAT_2_HEADER, FORMAT_3_HEADER, HEADER).map(ByteBuffer::wrap).toList().indexOf(ByteBuffer.wrap(header));
+    return 1
+        + Stream.of(FORMAT_1_HEADER, FORMAT_2_HEADER, FORMAT_3_HEADER, HEADER)
+            .map(ByteBuffer::wrap)
+            .toList()
+            .indexOf(ByteBuffer.wrap(header));
   }
 
   private static <T> void readSection(DataInputStream data, Codec<T> codec, PageHandler<T> handler)

@@ -93,9 +93,11 @@ final class WorldCut implements AutoCloseable {
     return cut.shardCount();
   }
 
-  DataRoute.EventNumbering getEventNumbering() { return new DataRoute.EventNumbering(cut.eventNumberOffset()); }
+  DataRoute.EventNumbering getEventNumbering() {
+    return new DataRoute.EventNumbering(cut.eventNumberOffset());
+  }
 
-long getHoldMillis() {
+  long getHoldMillis() {
     return cut.holdMillis();
   }
 

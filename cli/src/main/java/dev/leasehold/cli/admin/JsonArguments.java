@@ -1,12 +1,12 @@
 package dev.leasehold.cli.admin;
 
-import dev.leasehold.protocol.JsonText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.protocol.JsonText;
 import dev.leasehold.transport.machine.TextFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;

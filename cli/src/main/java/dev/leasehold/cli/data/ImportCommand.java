@@ -154,7 +154,9 @@ public final class ImportCommand implements Callable<Integer> {
               .formatted(holders.size(), abbreviateIds(holders));
     }
     if (!result.reservedFeeds().isEmpty()) {
-      text += " These feeds stay reserved until their lines are imported, or their consumers would delete all entries: " + abbreviateIds(result.reservedFeeds());
+      text +=
+          " These feeds stay reserved until their lines are imported, or their consumers would delete all entries: "
+              + abbreviateIds(result.reservedFeeds());
     }
     output.print(new ObjectMapper().valueToTree(result), text);
   }

@@ -1,13 +1,13 @@
 package dev.leasehold.client;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.regex.Pattern;
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.regex.Pattern;
 
 /** The client's Jackson configuration. */
 final class Json {
@@ -27,12 +27,22 @@ final class Json {
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT);
 
-  private static final Pattern ESCAPE = Pattern.compile("\\\\(?:u([dD][89a-fA-F]\\p{XDigit}{2})|\\\\)");
+  private static final Pattern ESCAPE =
+      Pattern.compile("\\\\(?:u([dD][89a-fA-F]\\p{XDigit}{2})|\\\\)");
 
-private Json() {}
+  private Json() {}
 
-/** Jackson accepts an unpaired surrogate in a key only if it is not escaped. */
-static JsonNode parseText(String text) throws JsonProcessingException { return MAPPER.readTree(ESCAPE.matcher(text).replaceAll(match -> match.group(1) == null ? "$0" : String.valueOf((char) Integer.parseInt(match.group(1), 16)))); }
+  /** Jackson accepts an unpaired surrogate in a key only if it is not escaped. */
+  static JsonNode parseText(String text) throws JsonProcessingException {
+    return MAPPER.readTree(
+        ESCAPE
+            .matcher(text)
+            .replaceAll(
+                match ->
+                    match.group(1) == null
+                        ? "$0"
+                        : String.valueOf((char) Integer.parseInt(match.group(1), 16))));
+  }
 
   static ObjectNode createRequest(String operation) {
     return MAPPER.createObjectNode().put("op", operation);

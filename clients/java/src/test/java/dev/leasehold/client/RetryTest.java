@@ -1,12 +1,12 @@
 package dev.leasehold.client;
 
-import com.fasterxml.jackson.databind.util.RawValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -142,7 +142,9 @@ class RetryTest {
   void readsKeyWithUnpairedSurrogate() {
     result.putRawValue("names", new RawValue("{\"\\uD83D\":1,\"\\\\uD83D\":2}"));
     JsonNode names = client.call("orc/1", "hit", null).result().path("names");
-    assertThat(names.fieldNames()).toIterable().containsExactly(String.valueOf((char) 0xD83D), "\\uD83D");
+    assertThat(names.fieldNames())
+        .toIterable()
+        .containsExactly(String.valueOf((char) 0xD83D), "\\uD83D");
   }
 
   @Test

@@ -14,8 +14,8 @@ public record DeploymentOptions(Checks checks, @Nullable Integer canaryPercent, 
     /** Runs new migrations on a sample, and permits the removal of types and methods. */
     MIGRATIONS,
     /** Also refuses to remove a method that is in use, but permits the removal of types. */
-MIGRATIONS_AND_METHODS,
-MIGRATIONS_AND_REMOVALS,
+    MIGRATIONS_AND_METHODS,
+    MIGRATIONS_AND_REMOVALS,
     /** Checks removals, and runs every pending migration of every object. */
     ALL
   }

@@ -1,9 +1,9 @@
 package dev.leasehold.gateway.admin;
 
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.gateway.ApiException;
@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /** Lists, moves, edits and quarantines objects, and lists and cancels their suspended handlers. */
 final class ObjectRoutes {
   /** An edit's number beyond the range of a double must stay invalid, and not become a string. */
-private static final ObjectMapper JSON = JsonMapper.builder().disable(JsonWriteFeature.WRITE_NAN_AS_STRINGS).build();
+  private static final ObjectMapper JSON =
+      JsonMapper.builder().disable(JsonWriteFeature.WRITE_NAN_AS_STRINGS).build();
 
   private record MoveBody(@Nullable String id, @Nullable String worker) {}
 

@@ -86,7 +86,9 @@ final class ReleaseCheck {
                     problems.add(conflict + ". Keep the method until such handlers have ended"));
       }
       boolean checksTypes = checks != DeploymentOptions.Checks.MIGRATIONS_AND_METHODS;
-running.listTypes().stream().filter(type -> checksTypes || next.manifest().findType(type.name()) != null).forEach(type -> checkRemovals(type).ifPresent(problems::add));
+      running.listTypes().stream()
+          .filter(type -> checksTypes || next.manifest().findType(type.name()) != null)
+          .forEach(type -> checkRemovals(type).ifPresent(problems::add));
     }
     for (TypeManifest type : next.manifest().types()) {
       checkEarlierReversal(type).ifPresent(problems::add);

@@ -1,15 +1,13 @@
 package dev.leasehold.gateway.http;
 
-import java.nio.charset.CharacterCodingException;
-import dev.leasehold.protocol.JsonText;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.protocol.ErrorCode;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import dev.leasehold.protocol.JsonText;
+import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +76,8 @@ public record RouteRequest(
     } catch (JsonProcessingException error) {
       throw new ApiException(
           ErrorCode.INVALID_REQUEST, "invalid request body: " + error.getOriginalMessage(), error);
-    } catch (CharacterCodingException error) { throw new ApiException(ErrorCode.INVALID_REQUEST, "the request body is not UTF-8", error);
+    } catch (CharacterCodingException error) {
+      throw new ApiException(ErrorCode.INVALID_REQUEST, "the request body is not UTF-8", error);
     }
   }
 }

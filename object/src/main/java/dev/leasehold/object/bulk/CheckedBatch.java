@@ -20,7 +20,8 @@ public record CheckedBatch(List<Line> lines, @Nullable String error) {
       long moveCount,
       boolean hasKnownType,
       boolean needsRuntimeFile,
-      @Nullable String originDigest, @Nullable String unknownTimerMethod) {}
+      @Nullable String originDigest,
+      @Nullable String unknownTimerMethod) {}
 
   /** Converts each line as the import will, and discards the result. */
   public static CheckedBatch checkLines(ImportBatch batch, ImportRelease release) {
@@ -29,7 +30,7 @@ public record CheckedBatch(List<Line> lines, @Nullable String error) {
       try {
         ObjectLine object = ObjectLineParser.parseLine(line.json());
         ReleaseManifest manifest = release.selectManifest(object);
-object.buildObject(manifest, List.of(), false, ObjectHistory.NONE);
+        object.buildObject(manifest, List.of(), false, ObjectHistory.NONE);
         boolean hasKnownType = manifest.findType(ObjectIds.getType(object.id())) != null;
         checked.add(
             new Line(
@@ -38,7 +39,8 @@ object.buildObject(manifest, List.of(), false, ObjectHistory.NONE);
                 object.moveCount(),
                 hasKnownType,
                 object.needsRuntimeFile(),
-                object.computeOriginDigest(), object.findUnknownTimerMethod(manifest)));
+                object.computeOriginDigest(),
+                object.findUnknownTimerMethod(manifest)));
       } catch (IllegalArgumentException error) {
         return new CheckedBatch(checked, String.valueOf(error.getMessage()));
       }

@@ -1,9 +1,8 @@
 package dev.leasehold.object.bulk;
 
-import org.jspecify.annotations.Nullable;
-import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.shard.ShardRequest;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of a request to check or import lines.
@@ -11,8 +10,9 @@ import java.util.List;
  * @param release null for the active one
  */
 public record ImportBatch(List<Line> lines, @Nullable ImportRelease release) {
-  public ImportBatch(List<Line> lines) { this(lines, null); }
-
+  public ImportBatch(List<Line> lines) {
+    this(lines, null);
+  }
 
   public record HeldItem(String id, long moveCount) {}
 
@@ -31,8 +31,14 @@ public record ImportBatch(List<Line> lines, @Nullable ImportRelease release) {
     return new ShardRequest.ImportObjects(
         lines.stream()
             .map(
-                line ->
-                    { ObjectLine object = ObjectLineParser.parseLine(line.json()); return object.buildObject(targetRelease.selectManifest(object), line.inventory(), line.notifiesHolder(), line.history()); })
+                line -> {
+                  ObjectLine object = ObjectLineParser.parseLine(line.json());
+                  return object.buildObject(
+                      targetRelease.selectManifest(object),
+                      line.inventory(),
+                      line.notifiesHolder(),
+                      line.history());
+                })
             .toList());
   }
 }

@@ -5,13 +5,16 @@ import dev.leasehold.protocol.release.ReleaseManifest;
 import org.jspecify.annotations.Nullable;
 
 /** The types against which all lines of one import are converted. */
-public record ImportRelease(ReleaseManifest baseManifest, @Nullable Canary canary, ReleaseManifest canaryManifest) {
+public record ImportRelease(
+    ReleaseManifest baseManifest, @Nullable Canary canary, ReleaseManifest canaryManifest) {
   public ImportRelease(ReleaseManifest manifest) {
     this(manifest, null, manifest);
   }
 
   /** A line without {@code stateVersion} has that of the base, which a canary can migrate. */
   ReleaseManifest selectManifest(ObjectLine line) {
-    return line.stateVersion() != 0 && canary != null && canary.includesObject(line.id()) ? canaryManifest : baseManifest;
+    return line.stateVersion() != 0 && canary != null && canary.includesObject(line.id())
+        ? canaryManifest
+        : baseManifest;
   }
 }

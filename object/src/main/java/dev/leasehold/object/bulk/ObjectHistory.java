@@ -1,7 +1,7 @@
 package dev.leasehold.object.bulk;
 
-import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.asset.MoveRecord;
+import dev.leasehold.protocol.codec.Added;
 import java.util.List;
 
 /**
@@ -10,12 +10,17 @@ import java.util.List;
  * @param version the version that clients and scripts see
  * @param moves oldest first
  * @param unchangedVersionCount how many earlier versions had the same state, inventory and balances
+ * @param isDormant the object did not tick, also if its type has a tick
  */
-public record ObjectHistory(long version, List<MoveRecord> moves, @Added long unchangedVersionCount) {
-  public static final ObjectHistory NONE = new ObjectHistory(1, List.of(), 0);
+public record ObjectHistory(
+    long version,
+    List<MoveRecord> moves,
+    @Added long unchangedVersionCount,
+    @Added boolean isDormant) {
+  public static final ObjectHistory NONE = new ObjectHistory(1, List.of(), 0, false);
 
   /** Returns the history after a change of the content that was made outside of a turn. */
   public ObjectHistory addChange() {
-    return new ObjectHistory(version + 1, moves, 0);
+    return new ObjectHistory(version + 1, moves, 0, isDormant);
   }
 }

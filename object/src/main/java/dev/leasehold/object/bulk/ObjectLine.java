@@ -98,8 +98,9 @@ public record ObjectLine(
     boolean isStopped = ticking != null && !ticking;
     log.getSchedule().setStopped(isStopped);
     timers.forEach(TimerArguments::checkArguments);
-timers.forEach(log.getSchedule()::setTimer);
-    boolean hasTicks = type == null ? ticking != null : type.tickIntervalMillis() > 0;
+    timers.forEach(log.getSchedule()::setTimer);
+    boolean hasTicks =
+        ticking != null || (type != null && type.tickIntervalMillis() > 0 && !history.isDormant());
     int flags =
         ObjectFlags.EXISTS
             | (hasTicks && !isStopped ? ObjectFlags.TICKING : 0)
@@ -128,7 +129,15 @@ timers.forEach(log.getSchedule()::setTimer);
   /** Returns a method that a timer names and the object's type lacks, or null. */
   @Nullable String findUnknownTimerMethod(ReleaseManifest manifest) {
     TypeManifest type = manifest.findType(ObjectIds.getType(id));
-    return timers.stream().map(ObjectTimer::method).filter(method -> type != null && !type.methods().contains(method) && !method.startsWith("leasehold:")).findFirst().orElse(null);
+    return timers.stream()
+        .map(ObjectTimer::method)
+        .filter(
+            method ->
+                type != null
+                    && !type.methods().contains(method)
+                    && !method.startsWith("leasehold:"))
+        .findFirst()
+        .orElse(null);
   }
 
   public static String describeMissingType(String objectId) {

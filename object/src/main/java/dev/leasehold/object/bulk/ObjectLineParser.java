@@ -1,7 +1,5 @@
 package dev.leasehold.object.bulk;
 
-import dev.leasehold.protocol.JsonText;
-import java.nio.charset.CharacterCodingException;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -10,9 +8,10 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.object.schedule.ObjectTimer;
+import dev.leasehold.protocol.JsonText;
 import dev.leasehold.protocol.ObjectIds;
 import java.io.IOException;
-import java.util.Arrays;
+import java.nio.charset.CharacterCodingException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,13 +44,20 @@ public final class ObjectLineParser {
   /** Parses UTF-8 JSON, or throws an {@link IllegalArgumentException} that names the cause. */
   public static ObjectLine parseLine(byte[] line) {
     String text = decodeLine(line);
-try (JsonParser parser = JSON.createParser(text.toCharArray())) { return new ObjectLineParser(text, parser).parseObject();
+    try (JsonParser parser = JSON.createParser(text.toCharArray())) {
+      return new ObjectLineParser(text, parser).parseObject();
     } catch (JsonEOFException error) {
       throw new IllegalArgumentException(
           "invalid JSON: the line ends inside a value; each object must be on one line", error);
     } catch (JsonProcessingException error) {
       String location =
-          error.getLocation() == null ? "" : " at byte " + JsonText.encodeJson(text.substring(0, Math.clamp(error.getLocation().getCharOffset(), 0, text.length()))).length;
+          error.getLocation() == null
+              ? ""
+              : " at byte "
+                  + JsonText.encodeJson(
+                          text.substring(
+                              0, Math.clamp(error.getLocation().getCharOffset(), 0, text.length())))
+                      .length;
       // Jackson suggests parser features, which a user of the command cannot enable.
       String cause =
           error.getOriginalMessage().replaceFirst(": enable `.*| \\(not recognized as one .*", "");
@@ -196,7 +202,8 @@ try (JsonParser parser = JSON.createParser(text.toCharArray())) { return new Obj
   private byte[] readRawValue() throws IOException {
     int start = (int) parser.currentTokenLocation().getCharOffset();
     parser.skipChildren().finishToken();
-    return JsonText.encodeJson(line.substring(start, (int) parser.currentLocation().getCharOffset()));
+    return JsonText.encodeJson(
+        line.substring(start, (int) parser.currentLocation().getCharOffset()));
   }
 
   private String readString(String field) throws IOException {

@@ -16,7 +16,8 @@ final class TimerArguments extends JsonReader {
     try {
       new TimerArguments(timer.arguments()).readDocument();
     } catch (IllegalArgumentException | InvalidValueException error) {
-      throw new IllegalArgumentException("args of timer '" + timer.name() + "': " + error.getMessage(), error);
+      throw new IllegalArgumentException(
+          "args of timer '" + timer.name() + "': " + error.getMessage(), error);
     }
   }
 

@@ -149,9 +149,17 @@ public final class ExchangeAgent {
       case ExchangeMessage.Create request -> createParticipant(host).handleCreate(request);
       case ExchangeMessage.AddImportedItem(long moveCount) -> {
         if (!host.objectExists()) {
-          host.sendStep(sender, ExchangeMessage.CODEC.encode(new ExchangeMessage.ImportedItemRefused()));
-        } else if (!ledger.holdsItem(sender)) { ledger.addItem(sender, moveCount); } }
-      case ExchangeMessage.ImportedItemRefused _ -> { if (sender.equals(ledger.getHolder())) { ledger.clearHolder(); } }
+          host.sendStep(
+              sender, ExchangeMessage.CODEC.encode(new ExchangeMessage.ImportedItemRefused()));
+        } else if (!ledger.holdsItem(sender)) {
+          ledger.addItem(sender, moveCount);
+        }
+      }
+      case ExchangeMessage.ImportedItemRefused _ -> {
+        if (sender.equals(ledger.getHolder())) {
+          ledger.clearHolder();
+        }
+      }
       case ExchangeMessage.RetryExclusively(ExchangeId id, int attempt) -> {
         createInitiator(host).handleVote(sender, new ExchangeMessage.Retry(id.sequence(), attempt));
         host.sendStep(sender, ExchangeMessage.CODEC.encode(new ExchangeMessage.Retried(id)));

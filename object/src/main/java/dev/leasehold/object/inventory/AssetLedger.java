@@ -101,9 +101,11 @@ public final class AssetLedger implements LedgerView {
     recordChange(new SetHolder(initialHolder, initialMoveCount), new SetHolder(holder, moveCount));
   }
 
-  public void clearHolder() { recordChange(new SetHolder(null, 0), new SetHolder(holder, moveCount)); }
+  public void clearHolder() {
+    recordChange(new SetHolder(null, 0), new SetHolder(holder, moveCount));
+  }
 
-/** Undoes a provisional {@code init}, which can have changed nothing else here. */
+  /** Undoes a provisional {@code init}, which can have changed nothing else here. */
   public void clearHolderAndBalances() {
     clearHolder();
     getBalances().forEach((currency, amount) -> adjustBalance(currency, -amount));

@@ -274,11 +274,14 @@ public final class ObjectLog {
   }
 
   /** As {@link #encodeChanges()}, for an object whose versions become the given ones. */
-public byte[] encodeChanges(long newVersion, long newContentVersion) {
+  public byte[] encodeChanges(long newVersion, long newContentVersion) {
     ByteWriter output = new ByteWriter();
     output.writeByte(VERSION_SECTION);
     output.writeLong(newVersion);
-if (newContentVersion != newVersion) { output.writeByte(CONTENT_VERSION_SECTION); output.writeLong(newContentVersion); }
+    if (newContentVersion != newVersion) {
+      output.writeByte(CONTENT_VERSION_SECTION);
+      output.writeLong(newContentVersion);
+    }
     return appendChanges(output);
   }
 

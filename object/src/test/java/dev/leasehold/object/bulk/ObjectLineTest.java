@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.protocol.release.TypeManifest;
+import dev.leasehold.protocol.shard.ObjectFlags;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +72,30 @@ final class ObjectLineTest {
   @Test
   void keepsUnpairedSurrogateInAKey() {
     String state = "{\"é😀\\uD83D\":1}";
-    assertThat(parseLine("{\"id\":\"orc/é\",\"state\":" + state + "}").state()).asString(UTF_8).isEqualTo(state);
+    assertThat(parseLine("{\"id\":\"orc/é\",\"state\":" + state + "}").state())
+        .asString(UTF_8)
+        .isEqualTo(state);
+  }
+
+  @Test
+  void keepsTickingFlagWhileTheTypeHasNoTick() {
+    assertThat(isImportedAsTicking(",\"ticking\":true", 0, ObjectHistory.NONE)).isTrue();
+  }
+
+  @Test
+  void ticksByDefaultUnlessTheExportedObjectWasDormant() {
+    assertThat(isImportedAsTicking("", 1000, ObjectHistory.NONE)).isTrue();
+    assertThat(isImportedAsTicking("", 1000, new ObjectHistory(1, List.of(), 0, true))).isFalse();
+  }
+
+  private static boolean isImportedAsTicking(
+      String members, int tickIntervalMillis, ObjectHistory history) {
+    var type =
+        new TypeManifest(
+            "orc", List.of(), List.of(), 1, tickIntervalMillis, true, Map.of(), List.of());
+    ObjectLine line = parseLine("{\"id\":\"orc/1\",\"state\":{}" + members + "}");
+    int flags =
+        line.buildObject(new ReleaseManifest(List.of(type)), List.of(), false, history).flags();
+    return (flags & ObjectFlags.TICKING) != 0;
   }
 }

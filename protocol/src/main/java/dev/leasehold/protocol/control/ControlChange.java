@@ -70,7 +70,8 @@ public sealed interface ControlChange {
   @Tag(20)
   record ActivateFormat(int version) implements ControlChange {}
 
-  /** Raises the world's restore ID, because consumers may have read past an imported export.
+  /**
+   * Raises the world's restore ID, because consumers may have read past an imported export.
    *
    * @param eventNumberOffset that of the exported world; it is adopted if it is higher
    */

@@ -55,7 +55,9 @@ public final class GraalEngine implements ScriptEngine {
     GraalRelease loaded =
         sharesReleases
             ? sharedReleases.computeIfAbsent(
-                release, _ -> new GraalRelease(release, mode, watchdog, /* isDeterministic= */ true, _ -> {}))
+                release,
+                _ ->
+                    new GraalRelease(release, mode, watchdog, /* isDeterministic= */ true, _ -> {}))
             : loadOnOwnThread(release);
     releases.add(loaded);
     return loaded;
@@ -64,7 +66,9 @@ public final class GraalEngine implements ScriptEngine {
   private GraalRelease loadOnOwnThread(Release release) {
     try {
       return CompletableFuture.supplyAsync(
-              () -> new GraalRelease(release, mode, watchdog, /* isDeterministic= */ false, this::closeRelease),
+              () ->
+                  new GraalRelease(
+                      release, mode, watchdog, /* isDeterministic= */ false, this::closeRelease),
               GraalEngine::startLoaderThread)
           .join();
     } catch (CompletionException error) {

@@ -62,8 +62,10 @@ final class GraalRelease implements LoadedRelease {
   private final LocalsChecksum localsChecksum;
   private final @Nullable Watchdog watchdog;
 
-/** Whether secure random numbers come from the host's seed, as in simulations and script tests. */
-private final boolean isDeterministic;
+  /**
+   * Whether secure random numbers come from the host's seed, as in simulations and script tests.
+   */
+  private final boolean isDeterministic;
 
   private final Consumer<GraalRelease> onClose;
   private final Map<String, ObjectType> types = new LinkedHashMap<>();
@@ -91,11 +93,15 @@ private final boolean isDeterministic;
   }
 
   GraalRelease(
-      Release release, Mode mode, @Nullable Watchdog watchdog, boolean isDeterministic, Consumer<GraalRelease> onClose) {
+      Release release,
+      Mode mode,
+      @Nullable Watchdog watchdog,
+      boolean isDeterministic,
+      Consumer<GraalRelease> onClose) {
     this.release = release;
     this.mode = mode;
     this.watchdog = watchdog;
-this.isDeterministic = isDeterministic;
+    this.isDeterministic = isDeterministic;
     this.onClose = onClose;
     try {
       ReleaseSources sources = new ReleaseSources(release.sources());
@@ -273,7 +279,9 @@ this.isDeterministic = isDeterministic;
         ? this
         : variants.computeIfAbsent(
             variantMode,
-            _ -> new GraalRelease(release, variantMode, watchdog, isDeterministic, GraalRelease::closeRealms));
+            _ ->
+                new GraalRelease(
+                    release, variantMode, watchdog, isDeterministic, GraalRelease::closeRealms));
   }
 
   /** Compiled and interpreted functions hold different temporary values. */

@@ -57,7 +57,11 @@ public final class ReleaseValidator {
     Release candidate = new Release(0, sources, new ReleaseManifest(List.of(), loadTimeMillis));
     try (GraalRelease loaded =
         new GraalRelease(
-            candidate, GraalRelease.Mode.VALIDATED, watchdog, /* isDeterministic= */ false, GraalRelease::closeRealms)) {
+            candidate,
+            GraalRelease.Mode.VALIDATED,
+            watchdog,
+            /* isDeterministic= */ false,
+            GraalRelease::closeRealms)) {
       return loaded.createManifest();
     }
   }

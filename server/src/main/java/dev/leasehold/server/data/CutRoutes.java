@@ -115,7 +115,9 @@ final class CutRoutes {
   private DataRoute.Cut takeCut(boolean requiresSettledState) {
     for (int attempt = 1; ; attempt++) {
       // No channel is held until every shard has a leader.
-      ShardResponse.Status status = (ShardResponse.Status) shards.sendToAllShards(new ShardRequest.GetStatus(), LEADER_TIMEOUT).getFirst();
+      ShardResponse.Status status =
+          (ShardResponse.Status)
+              shards.sendToAllShards(new ShardRequest.GetStatus(), LEADER_TIMEOUT).getFirst();
       long cutId = random.nextLong(Long.MAX_VALUE);
       long startNanos = System.nanoTime();
       try {
@@ -126,7 +128,8 @@ final class CutRoutes {
         return new DataRoute.Cut(
             cutId,
             cluster.getShardCount(),
-            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos), status.settings().eventNumberOffset());
+            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+            status.settings().eventNumberOffset());
       } catch (ApiException error) {
         releaseCut(cutId);
         if (attempt == MAX_ATTEMPT_COUNT || error.getCode() == ErrorCode.REFUSED) {

@@ -1,17 +1,15 @@
 package dev.leasehold.server.data;
 
-import java.util.Objects;
-import dev.leasehold.protocol.release.Release;
-import dev.leasehold.object.bulk.ImportRelease;
 import dev.leasehold.admin.data.DataRoute;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.admin.ClusterAccess;
 import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.object.bulk.CheckedBatch;
 import dev.leasehold.object.bulk.ImportBatch;
+import dev.leasehold.object.bulk.ImportRelease;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.control.ControlChange;
-import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
@@ -19,6 +17,7 @@ import dev.leasehold.transport.control.ControlClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** Converts batches of import lines and passes the objects to their shards. */
@@ -38,7 +37,9 @@ final class ImportRoutes {
 
   void register(Routes routes) {
     DataRoutes.addBinaryRoute(
-        routes, DataRoute.CHECK_LINES, batch -> CheckedBatch.checkLines(batch, selectRelease(batch)));
+        routes,
+        DataRoute.CHECK_LINES,
+        batch -> CheckedBatch.checkLines(batch, selectRelease(batch)));
     DataRoutes.addBinaryRoute(routes, DataRoute.FIND_OBJECTS, this::findObjects);
     DataRoutes.addBinaryRoute(routes, DataRoute.FIND_IMPORT_CONFLICTS, this::findConflicts);
     DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_LINES, this::importLines);
@@ -48,7 +49,9 @@ final class ImportRoutes {
     DataRoutes.addBinaryRoute(
         routes,
         DataRoute.RECORD_IMPORT,
-        numbering -> { cluster.applyChange(new ControlChange.RecordImport(cluster.getTimeMillis(), numbering.offset()));
+        numbering -> {
+          cluster.applyChange(
+              new ControlChange.RecordImport(cluster.getTimeMillis(), numbering.offset()));
           return new ShardResponse.Done();
         });
     DataRoutes.addBinaryRoute(
@@ -107,7 +110,7 @@ final class ImportRoutes {
   }
 
   private ShardResponse.Imported importLines(ImportBatch batch) {
-    
+
     try {
       return importObjects(batch.buildObjects(selectRelease(batch)));
     } catch (IllegalArgumentException error) {
@@ -131,9 +134,11 @@ final class ImportRoutes {
             .toList());
   }
 
-  private ImportRelease selectRelease(ImportBatch batch) { return Objects.requireNonNullElseGet(batch.release(), this::fetchRelease); }
+  private ImportRelease selectRelease(ImportBatch batch) {
+    return Objects.requireNonNullElseGet(batch.release(), this::fetchRelease);
+  }
 
-private ImportRelease fetchRelease() {
+  private ImportRelease fetchRelease() {
     int release = control.fetchConfiguration().join().settings().activeRelease();
     if (release == 0) {
       throw new ApiException(
@@ -141,6 +146,9 @@ private ImportRelease fetchRelease() {
           "the cluster has no scripts; run 'leasehold deploy WORLD' before an import");
     }
     Release active = control.fetchRelease(release).join();
-return new ImportRelease(control.fetchRelease(active.getBaseNumber()).join().manifest(), active.canary(), active.manifest());
+    return new ImportRelease(
+        control.fetchRelease(active.getBaseNumber()).join().manifest(),
+        active.canary(),
+        active.manifest());
   }
 }

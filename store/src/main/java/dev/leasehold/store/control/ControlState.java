@@ -229,7 +229,12 @@ final class ControlState {
         settings.importId());
   }
 
-  ControlResponse recordImport(long timeMillis, long eventNumberOffset) { WorldSettings settings = configuration.settings(); return replaceRuntimeSettings(Math.max(settings.eventNumberOffset(), eventNumberOffset), settings.activatedFormatVersion(), Math.max(settings.createRestoreId(timeMillis), eventNumberOffset + 1));
+  ControlResponse recordImport(long timeMillis, long eventNumberOffset) {
+    WorldSettings settings = configuration.settings();
+    return replaceRuntimeSettings(
+        Math.max(settings.eventNumberOffset(), eventNumberOffset),
+        settings.activatedFormatVersion(),
+        Math.max(settings.createRestoreId(timeMillis), eventNumberOffset + 1));
   }
 
   /** Keeps the active release, which the caller must have activated. */

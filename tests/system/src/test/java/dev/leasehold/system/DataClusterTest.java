@@ -296,7 +296,7 @@ final class DataClusterTest {
     runCommand("quarantine", "add", "vault/peer-0", "--reason", "under review").requireSuccess();
     runCommand("method", "disable", "vault.trade").requireSuccess();
     runCommand("export", first).requireSuccess();
-long eventPosition = readEventPosition();
+    long eventPosition = readEventPosition();
     JsonNode history = runCommand("history", "vault/item-0").requireJson();
     JsonNode version = client.inspect("vault/trader-0").path("version");
     Files.delete(world.resolve("scripts/clock.js"));

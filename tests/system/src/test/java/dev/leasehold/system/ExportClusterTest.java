@@ -49,14 +49,18 @@ final class ExportClusterTest {
     runCommand("backup", directory.resolve("backup"));
     cluster.close();
     Path restored = directory.resolve("restored");
-    CommandResult.execute("restore", directory.resolve("backup"), "--data-dir", restored).requireSuccess();
-    CommandResult startup = CommandResult.execute("cluster", "up", "--data-dir", restored, "--workers=1", "--stores=1", "--port=0");
+    CommandResult.execute("restore", directory.resolve("backup"), "--data-dir", restored)
+        .requireSuccess();
+    CommandResult startup =
+        CommandResult.execute(
+            "cluster", "up", "--data-dir", restored, "--workers=1", "--stores=1", "--port=0");
     cluster = LocalCluster.open(restored);
     startup.requireSuccess();
     connectToCluster();
 
     client.call("account/holder", "createItem", "account/item", null);
-    contentVersion = client.call("account/item", "setState", Map.of("count", 1), null).path("version").asLong();
+    contentVersion =
+        client.call("account/item", "setState", Map.of("count", 1), null).path("version").asLong();
     client.call("account/item", "emitEvent", Map.of(), null);
     exportedEventNumber = Long.parseLong(readEventField("", "id"));
     openExchange("account/busy");
@@ -80,13 +84,15 @@ final class ExportClusterTest {
   @Test
   void secondExportHasTheSameBytes() {
     runCommand("export", directory.resolve("second.jsonl"));
-    assertThat(directory.resolve("second.jsonl")).hasSameBinaryContentAs(directory.resolve("first.jsonl"));
+    assertThat(directory.resolve("second.jsonl"))
+        .hasSameBinaryContentAs(directory.resolve("first.jsonl"));
   }
 
   @Test
   void requiresAcceptsTheSameVersionsAsBefore() {
     assertThatCode(() -> requireVersion(contentVersion)).doesNotThrowAnyException();
-    assertThatThrownBy(() -> requireVersion(contentVersion - 1)).hasMessageContaining("version_changed");
+    assertThatThrownBy(() -> requireVersion(contentVersion - 1))
+        .hasMessageContaining("version_changed");
   }
 
   @Test
@@ -97,7 +103,8 @@ final class ExportClusterTest {
 
   @Test
   @ExpectedToFail(
-      value = "An import reuses the numbers of the events that followed the export, so their subscriber skips new events without a gap",
+      value =
+          "An import reuses the numbers of the events that followed the export, so their subscriber skips new events without a gap",
       withExceptions = AssertionError.class)
   void subscriberOfAnEventAfterTheExportGetsGap() throws IOException {
     assertThat(readEventField(String.valueOf(exportedEventNumber + 1), "event")).contains("gap");
@@ -106,33 +113,66 @@ final class ExportClusterTest {
   /** Waits until the worker has loaded the release. */
   private static void connectToCluster() throws Exception {
     client = cluster.createAdminClient();
-    new RetryPolicy(6, Duration.ofMillis(100)).sendWithRetries(() -> client.call("account/probe", "getCallId", Map.of(), null));
+    new RetryPolicy(6, Duration.ofMillis(100))
+        .sendWithRetries(() -> client.call("account/probe", "getCallId", Map.of(), null));
   }
 
   private static void requireVersion(long version) throws Exception {
-    client.call("account/holder", "requireVersion", Map.of("item", "account/item", "version", version), null);
+    client.call(
+        "account/holder",
+        "requireVersion",
+        Map.of("item", "account/item", "version", version),
+        null);
   }
 
   /** The creation of a reserved ID waits for ever. */
   private static void openExchange(String objectId) throws Exception {
-    byte[] reservation = DataRoute.RESERVE_IDS.requestCodec().encode(new ShardRequest.ReserveIds(List.of("account/reserved"), true));
-    client.openStream("POST", DataClient.PATH_PREFIX + DataRoute.RESERVE_IDS.name(), BodyPublishers.ofByteArray(reservation), TIMEOUT).close();
-    client.call(objectId, "sendMessage", Map.of("method", "createItem", "args", "account/reserved"), null);
-    Polling.awaitCondition("the handler is suspended", () -> client.inspect(objectId).path("suspendedHandlerCount").asInt() == 1);
+    byte[] reservation =
+        DataRoute.RESERVE_IDS
+            .requestCodec()
+            .encode(new ShardRequest.ReserveIds(List.of("account/reserved"), true));
+    client
+        .openStream(
+            "POST",
+            DataClient.PATH_PREFIX + DataRoute.RESERVE_IDS.name(),
+            BodyPublishers.ofByteArray(reservation),
+            TIMEOUT)
+        .close();
+    client.call(
+        objectId, "sendMessage", Map.of("method", "createItem", "args", "account/reserved"), null);
+    Polling.awaitCondition(
+        "the handler is suspended",
+        () -> client.inspect(objectId).path("suspendedHandlerCount").asInt() == 1);
   }
 
   /** Returns the first value of {@code field} in the item's event stream. */
   private static String readEventField(String lastEventId, String field) throws IOException {
-    URLConnection connection = client.getUrls().getFirst().resolve("/v1/objects/account/item/events").toURL().openConnection();
+    URLConnection connection =
+        client
+            .getUrls()
+            .getFirst()
+            .resolve("/v1/objects/account/item/events")
+            .toURL()
+            .openConnection();
     connection.setReadTimeout((int) TIMEOUT.toMillis());
     connection.setRequestProperty("Authorization", "Bearer " + client.getToken());
     connection.setRequestProperty("Last-Event-ID", lastEventId);
-    try (var events = new BufferedReader(new InputStreamReader(connection.getInputStream(), UTF_8))) {
-      return events.lines().limit(20).filter(line -> line.startsWith(field + ": ")).findFirst().orElseThrow().substring(field.length() + 2);
+    try (var events =
+        new BufferedReader(new InputStreamReader(connection.getInputStream(), UTF_8))) {
+      return events
+          .lines()
+          .limit(20)
+          .filter(line -> line.startsWith(field + ": "))
+          .findFirst()
+          .orElseThrow()
+          .substring(field.length() + 2);
     }
   }
 
   private static void runCommand(Object... arguments) {
-    CommandResult.execute(Stream.concat(Stream.of(arguments), Stream.of("--data-dir=" + cluster.getDirectory())).toArray()).requireSuccess();
+    CommandResult.execute(
+            Stream.concat(Stream.of(arguments), Stream.of("--data-dir=" + cluster.getDirectory()))
+                .toArray())
+        .requireSuccess();
   }
 }

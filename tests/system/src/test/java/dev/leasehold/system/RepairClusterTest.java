@@ -1,25 +1,24 @@
 package dev.leasehold.system;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.nio.charset.StandardCharsets;
-import java.io.ByteArrayInputStream;
-import dev.leasehold.admin.data.ImportSource;
-import java.util.List;
-import dev.leasehold.admin.data.ImportSession;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.cluster.ClusterSize;
 import dev.leasehold.admin.cluster.LocalCluster;
+import dev.leasehold.admin.data.ImportSession;
+import dev.leasehold.admin.data.ImportSource;
 import dev.leasehold.transport.machine.Polling;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator's command that exits with 0 has lost and repeated nothing. */
 final class RepairClusterTest {
@@ -130,8 +130,8 @@ final class RepairClusterTest {
 
   @Test
   void editRepairsObjectAboveTheStateVersionOfItsType() throws Exception {
-Path laterWorld = deployWithMethod("unusedMethod() {}");
-Path script = laterWorld.resolve("scripts/vault.js");
+    Path laterWorld = deployWithMethod("unusedMethod() {}");
+    Path script = laterWorld.resolve("scripts/vault.js");
     Files.writeString(
         script,
         Files.readString(script)
@@ -196,7 +196,8 @@ Path script = laterWorld.resolve("scripts/vault.js");
   @Test
   void rollbackRefusesToRemoveMethodOfPendingTimer() throws Exception {
     deployWithMethod("unusedMethod() {}");
-    deployWithMethod("switchAlarm: (ctx, isSet) => isSet ? ctx.setTimer('alarm', 3_600_000, 'switchAlarm') : ctx.cancelTimer('alarm')");
+    deployWithMethod(
+        "switchAlarm: (ctx, isSet) => isSet ? ctx.setTimer('alarm', 3_600_000, 'switchAlarm') : ctx.cancelTimer('alarm')");
     client.call("account/alarm", "switchAlarm", true, null);
 
     assertThat(runCommand("rollback").requireFailure()).contains("pending timer of account/alarm");
@@ -207,7 +208,8 @@ Path script = laterWorld.resolve("scripts/vault.js");
 
   @Test
   @ExpectedToFail(
-      value = "A deployment removes a method that a queued message names, which then becomes a dead letter",
+      value =
+          "A deployment removes a method that a queued message names, which then becomes a dead letter",
       withExceptions = AssertionError.class)
   void deployRefusesToRemoveMethodOfQueuedMessage() throws Exception {
     Path world = deployWithMethod("unusedMethod() {}");
@@ -226,8 +228,9 @@ Path script = laterWorld.resolve("scripts/vault.js");
     Path scripts = Files.createDirectory(world.resolve("scripts"));
     String source = Files.readString(WORLD.resolve("scripts/account.js"));
     Files.writeString(scripts.resolve("bank.js"), source);
-Files.writeString(scripts.resolve("vault.js"), source);
-    Files.writeString(scripts.resolve("account.js"), source.replace("methods: {", "methods: {" + method + ","));
+    Files.writeString(scripts.resolve("vault.js"), source);
+    Files.writeString(
+        scripts.resolve("account.js"), source.replace("methods: {", "methods: {" + method + ","));
     client.deploy(world);
     client.call("account/sender", "getCallId", Map.of(), null);
     return world;
@@ -237,9 +240,15 @@ Files.writeString(scripts.resolve("vault.js"), source);
   void deploymentDuringImportSkipsNoMigration() throws Exception {
     Path world = deployWithMethod("unusedMethod() {}");
     Path script = world.resolve("scripts/bank.js");
-    Files.writeString(script, Files.readString(script).replace("init:", "stateVersion: 2, migrations: { 2(state) { state.isMigrated = true; } }, reverseMigrations: { 2() {} }, init:"));
+    Files.writeString(
+        script,
+        Files.readString(script)
+            .replace(
+                "init:",
+                "stateVersion: 2, migrations: { 2(state) { state.isMigrated = true; } }, reverseMigrations: { 2() {} }, init:"));
 
-    importLine("{'id':'bank/imported','state':{}}", () -> runCommand("deploy", world).requireSuccess());
+    importLine(
+        "{'id':'bank/imported','state':{}}", () -> runCommand("deploy", world).requireSuccess());
 
     client.call("bank/imported", "getCallId", Map.of(), null);
     JsonNode state = client.inspect("bank/imported").path("state");
@@ -256,19 +265,28 @@ Files.writeString(scripts.resolve("vault.js"), source);
 
   private static List<ImportSource> createSources(String line, Runnable action) {
     AtomicInteger readCount = new AtomicInteger();
-    return List.of(new ImportSource("input", () -> {
-      if (readCount.incrementAndGet() == 2) {
-        action.run();
-      }
-      return new ByteArrayInputStream(line.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
-    }));
+    return List.of(
+        new ImportSource(
+            "input",
+            () -> {
+              if (readCount.incrementAndGet() == 2) {
+                action.run();
+              }
+              return new ByteArrayInputStream(
+                  line.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+            }));
   }
 
   @Test
   void importAcceptsTheStateVersionOfACanary() throws Exception {
     Path world = deployWithMethod("unusedMethod() {}");
     Path script = world.resolve("scripts/bank.js");
-    Files.writeString(script, Files.readString(script).replace("init:", "stateVersion: 2, migrations: { 2() {} }, reverseMigrations: { 2() {} }, init:"));
+    Files.writeString(
+        script,
+        Files.readString(script)
+            .replace(
+                "init:",
+                "stateVersion: 2, migrations: { 2() {} }, reverseMigrations: { 2() {} }, init:"));
     runCommand("deploy", world, "--canary=99").requireSuccess();
     try {
       importLine("{'id':'bank/canary','state':{},'stateVersion':2}", () -> {});
@@ -285,7 +303,10 @@ Files.writeString(scripts.resolve("vault.js"), source);
       synchronized (session) {
         client.call("account/early", "getCallId", Map.of(), null);
       }
-      assertThatThrownBy(() -> session.importSources(createSources("{'id':'account/early','state':{}}", () -> {}), _ -> {}))
+      assertThatThrownBy(
+              () ->
+                  session.importSources(
+                      createSources("{'id':'account/early','state':{}}", () -> {}), _ -> {}))
           .hasMessageContainingAll("expired", "account/early");
     }
   }
@@ -295,10 +316,18 @@ Files.writeString(scripts.resolve("vault.js"), source);
     importLine(
         "{'id':'account/buyer','state':{}}",
         () -> {
-          runCommand("call", "account/smith", "sendMessage", "{'method':'sellItem','args':{'item':'account/sword','buyer':'account/buyer'}}".replace('\'', '"')).requireSuccess();
+          runCommand(
+                  "call",
+                  "account/smith",
+                  "sendMessage",
+                  "{'method':'sellItem','args':{'item':'account/sword','buyer':'account/buyer'}}"
+                      .replace('\'', '"'))
+              .requireSuccess();
           assertThatThrownBy(
                   () -> {
-                    Polling.awaitCondition("the plan waits for the buyer", () -> client.get("/v1/admin/idle").path("openWorkCount").asInt() == 2);
+                    Polling.awaitCondition(
+                        "the plan waits for the buyer",
+                        () -> client.get("/v1/admin/idle").path("openWorkCount").asInt() == 2);
                     importLine("{'id':'account/sword','state':{}}", () -> {});
                   })
               .hasMessageContainingAll("account/sword", "undecided");
@@ -309,9 +338,17 @@ Files.writeString(scripts.resolve("vault.js"), source);
   @Test
   void cancelledImportKeepsItsFeedReserved() throws Exception {
     String line = "{'id':'leasehold-feed/cancelled','state':{}}";
-    assertThatThrownBy(() -> importLine(line, () -> { throw new IllegalStateException("interrupted"); })).hasStackTraceContaining("interrupted");
+    assertThatThrownBy(
+            () ->
+                importLine(
+                    line,
+                    () -> {
+                      throw new IllegalStateException("interrupted");
+                    }))
+        .hasStackTraceContaining("interrupted");
 
-    assertThat(runCommand("import", "--cancel").requireSuccess()).contains("leasehold-feed/cancelled");
+    assertThat(runCommand("import", "--cancel").requireSuccess())
+        .contains("leasehold-feed/cancelled");
 
     importLine(line, () -> {});
   }
@@ -328,9 +365,13 @@ Files.writeString(scripts.resolve("vault.js"), source);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"'method':'SetState'", "'method':'setState','args':[1234567890123456789]"})
+  @ValueSource(
+      strings = {"'method':'SetState'", "'method':'setState','args':[1234567890123456789]"})
   void importRefusesTimerThatCannotRun(String members) {
-    String line = "{'id':'account/timer','state':{},'timers':[{'name':'a','dueTimeMs':9e12," + members + "}]}";
+    String line =
+        "{'id':'account/timer','state':{},'timers':[{'name':'a','dueTimeMs':9e12,"
+            + members
+            + "}]}";
     assertThatThrownBy(() -> importLine(line, () -> {})).hasMessageContainingAll("line 1", "timer");
   }
 
@@ -338,7 +379,11 @@ Files.writeString(scripts.resolve("vault.js"), source);
   void importReportsHolderThatIsDestroyedAfterTheCheck() throws Exception {
     client.call("account/chest", "getCallId", Map.of(), null);
 
-    assertThatThrownBy(() -> importLine("{'id':'account/ring','state':{},'holder':'account/chest'}", () -> runCommand("call", "account/chest", "destroyObject").requireSuccess()))
+    assertThatThrownBy(
+            () ->
+                importLine(
+                    "{'id':'account/ring','state':{},'holder':'account/chest'}",
+                    () -> runCommand("call", "account/chest", "destroyObject").requireSuccess()))
         .hasMessageContaining("account/chest was destroyed");
 
     runCommand("audit").requireSuccess();
