@@ -48,5 +48,8 @@ the same handler's next failure gets the new rules.
 `RefundTest` runs each case with a balance, a property, an added key and a replaced container.
 
 The reference of `DifferentialFuzzer` copies the product's rule, so it could not find this. `ConservationFuzzer` knows no rule: a program that conserves gold as plain
-JavaScript must conserve it here, or have dead letters that list at least the difference. It found two gaps in the first version of the fix: a refund to another account than the
-one that paid, and a due refund that a second failure of the same handler lost.
+JavaScript must conserve it here, or have dead letters that list at least the difference. It found gaps in the first versions of the fix: a refund to another account than the
+one that paid, a due refund that a second failure of the same handler lost, and amounts that no letter listed because the handler already had one.
+
+A model testing the fix found that it saw only the length of an array. `stacks[0] -= 30; pot += 30` had half of its reversal withheld, which created gold where 0.3.0 had not.
+Numbers in arrays are now amounts too. For values that are no amounts, such as texts and new records, a location that both the failed code and a cleanup wrote is reported if the two runs leave different values.

@@ -6,6 +6,7 @@ import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.graal.WriteRecorder.Location;
 import dev.leasehold.script.replay.ChangeSummary;
 import dev.leasehold.script.replay.ChangeSummary.Amount;
+import dev.leasehold.script.replay.ChangeSummary.Conflict;
 import dev.leasehold.script.replay.ChangeSummary.Message;
 import dev.leasehold.script.replay.ChangeSummary.Origin;
 import dev.leasehold.script.replay.ChangeSummary.Target;
@@ -37,6 +38,9 @@ final class ChangeTracker implements WriteListener {
   private static final int MAX_SUMMARY_LENGTH = 4 << 20;
   private static final int MAX_VALUE_COUNT = 16;
 
+  /** Further writes of elements count as opaque writes of their array, which is much cheaper. */
+  private static final int MAX_ELEMENT_WRITE_COUNT = 10_000;
+
   /** Keeps the cost of {@link #collectKeyChanges} in one step from being quadratic. */
   private static final int MAX_SCANNED_VIEW_COUNT = 2_000_000;
 
@@ -64,7 +68,16 @@ final class ChangeTracker implements WriteListener {
 
     @Nullable Object value;
     List<Double> cleanupValues = List.of();
-    boolean hasOrdinaryWrite;
+    int ordinaryWriteCount;
+
+    /** The origin of the latest write of any kind, or null. */
+    @Nullable Origin latestOrigin;
+
+    /** Whether the sums may not describe a write, as for a text or an array's contents. */
+    private boolean hasOpaqueWrite;
+
+    private @Nullable Integer valueHash;
+
     boolean hasCleanupWrite;
 
     /** See {@link Amount#isNet}. */
@@ -127,6 +140,11 @@ final class ChangeTracker implements WriteListener {
 
   /** The entry of the latest write, whose new value has not been read yet. */
   private @Nullable Entry pendingEntry;
+
+  private int elementWriteCount;
+
+  /** Whether {@link #onNumberWrite} has recorded the write that is reported next. */
+  private boolean isElementWrite;
 
   private long scannedViewCount;
   private boolean hasRunCleanup;
@@ -197,11 +215,49 @@ final class ChangeTracker implements WriteListener {
 
   @Override
   public void onWrite(Node node, @Nullable String key, @Nullable Object value) {
-    if (!isStopped) {
+    if (isElementWrite) {
+      isElementWrite = false;
+    } else if (!isStopped) {
       readPendingWrite();
       Location location = new Location(node, key);
       pendingEntry = findEntry(location, location);
+
+      if (pendingEntry != null && key == null && mayHoldAmount(value)) {
+        pendingEntry.hasOpaqueWrite = true;
+        pendingEntry.otherWriteOrigin = origin;
+      }
     }
+  }
+
+  @Override
+  public void onNumberWrite(ArrayNode array, int index) {
+    if (elementWriteCount < MAX_ELEMENT_WRITE_COUNT) {
+      elementWriteCount++;
+      onWrite(array, Integer.toString(index), null);
+      isElementWrite = true;
+    }
+  }
+
+  /** Texts in an array are names or log lines, for which its length says enough. */
+  private static boolean mayHoldAmount(@Nullable Object element) {
+    return element != null && !(normalizeValue(element) instanceof String);
+  }
+
+  private static boolean isSameValue(@Nullable Object first, @Nullable Object second) {
+    return first == second
+        || (first != null
+            && second != null
+            && normalizeValue(first).equals(normalizeValue(second)));
+  }
+
+  /** An entry holds a script's primitive until its transaction is prepared. */
+  private static Object normalizeValue(Object value) {
+    if (value instanceof Number number) {
+      return number.doubleValue();
+    }
+    return value instanceof Constant || Values.isAbsent(value)
+        ? Constant.NULL
+        : Objects.requireNonNullElse(Values.asString(value), value);
   }
 
   private void readPendingWrite() {
@@ -223,7 +279,7 @@ final class ChangeTracker implements WriteListener {
       for (Location location : locations) {
         Object value = changes.containsKey(location) ? changes.get(location) : location.readValue();
         Entry entry = findEntry(location, location);
-        if (entry != null && !Objects.equals(entry.value, value)) {
+        if (entry != null && !isSameValue(entry.value, value)) {
           recordWrite(entry, value, 0);
           entry.isNet |= isOrdinary(origin);
         }
@@ -259,13 +315,16 @@ final class ChangeTracker implements WriteListener {
   private void recordWrite(Entry entry, @Nullable Object value, int depth) {
     Object previous = entry.value;
     entry.value = value;
+    entry.latestOrigin = origin;
     if (previous instanceof Node replaced
         && value instanceof Node copy
         && (copy == replaced || recordCopy(replaced, copy, depth))) {
       return;
     }
     entry.hasCleanupWrite |= origin.isCleanup();
-    entry.hasOrdinaryWrite |= !origin.isCleanup() && origin != Origin.RECOVERY;
+    entry.ordinaryWriteCount += isOrdinary(origin) ? 1 : 0;
+    // A script can have another default than 0 for an absent value.
+    entry.hasOpaqueWrite |= !(previous instanceof Number && value instanceof Number);
     double difference = value instanceof Number ? toNumber(value) - toNumber(previous) : Double.NaN;
     if (!Double.isFinite(difference)) {
       entry.otherWriteOrigin = origin;
@@ -314,6 +373,14 @@ final class ChangeTracker implements WriteListener {
             recordCopiedValue(replaced, new Location(copy, key), value, depth);
             return value;
           });
+      replaced.visitEntries(
+          (key, _, value) -> {
+            Location location = new Location(copy, key);
+            if (!isTruncated && location.readValue() == null) {
+              recordCopiedValue(replaced, location, null, depth);
+            }
+            return value;
+          });
     }
     return true;
   }
@@ -323,13 +390,38 @@ final class ChangeTracker implements WriteListener {
     Location source = new Location(replaced, location.key());
     Node original = originalsByCopy.getOrDefault(replaced, replaced);
     if (location.key() == null
-        || !Objects.equals(source.readValue(), value)
+        || !isSameValue(source.readValue(), value)
         || entries.containsKey(new Location(original, location.key()))) {
       Entry entry = findEntry(location, source);
-      if (entry != null && (location.key() == null || !Objects.equals(entry.value, value))) {
+      if (entry != null && (location.key() == null || !isSameValue(entry.value, value))) {
         recordWrite(entry, value, depth + 1);
+        entry.hasOpaqueWrite |=
+            location.node() instanceof ArrayNode array
+                && array.size() > 0
+                && mayHoldAmount(array.get(0));
       }
     }
+  }
+
+  /** Lets {@link #createSummary} give the values of its conflicts. Must precede the undoing. */
+  void hashConflicts() {
+    entries.values().stream()
+        .filter(ChangeTracker::isConflict)
+        .forEach(entry -> entry.valueHash = hashValue(entry));
+  }
+
+  private static boolean isConflict(Entry entry) {
+    return entry.hasOpaqueWrite && entry.ordinaryWriteCount > 0 && !isOrdinary(entry.latestOrigin);
+  }
+
+  /** Returns null for a saved array, whose contents the hash would not cover. */
+  @Nullable Integer hashValue(Entry entry) {
+    Location location = requireNonNull(entry.location);
+    if (location.key() == null && location.node().isSaved()) {
+      return null;
+    }
+    Object value = location.key() == null ? location.node() : entry.value;
+    return step.release.hashValues(List.of(step.continuation.views.toScriptValue(value)));
   }
 
   /** Requires that tracking has ended. */
@@ -337,6 +429,7 @@ final class ChangeTracker implements WriteListener {
     List<Amount> amounts = new ArrayList<>();
     List<Message> messages = new ArrayList<>();
     List<Target> cleanupTargets = new ArrayList<>();
+    List<Conflict> conflicts = new ArrayList<>();
     long length = 0;
     for (Entry entry : entries.values()) {
       length += String.valueOf(entry.target.key()).length();
@@ -344,6 +437,9 @@ final class ChangeTracker implements WriteListener {
         break;
       } else if (entry.hasCleanupWrite) {
         cleanupTargets.add(entry.target);
+      }
+      if (isConflict(entry)) {
+        conflicts.add(new Conflict(entry.target, entry.ordinaryWriteCount, entry.valueHash));
       }
       for (boolean isIncrease : new boolean[] {true, false}) {
         Sums sums = entry.getSums(isIncrease);
@@ -374,13 +470,14 @@ final class ChangeTracker implements WriteListener {
         amounts,
         messages,
         cleanupTargets,
+        conflicts,
         countOrdinaryWrites(),
         countOtherChanges(),
         isTruncated || length > MAX_SUMMARY_LENGTH);
   }
 
   int countOrdinaryWrites() {
-    return (int) entries.values().stream().filter(entry -> entry.hasOrdinaryWrite).count();
+    return (int) entries.values().stream().filter(entry -> entry.ordinaryWriteCount > 0).count();
   }
 
   /** See {@link ChangeSummary#otherChangeCount}. */

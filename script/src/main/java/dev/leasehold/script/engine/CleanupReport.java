@@ -162,6 +162,11 @@ final class CleanupReport {
 
   /** Requires that {@code location} holds the assigned value. */
   void addAssignment(Outcome outcome, Location location, @Nullable Object previous) {
+    if (location.key() == null) {
+      addLazyFinding(
+          outcome, () -> "the contents of " + location.node().findPath().replaceFirst("^\\.", ""));
+      return;
+    }
     Object value = location.readValue();
     addWrite(
         outcome,

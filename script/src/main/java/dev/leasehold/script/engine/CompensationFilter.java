@@ -8,6 +8,7 @@ import dev.leasehold.script.engine.CleanupReport.Outcome;
 import dev.leasehold.script.engine.Compensations.Account;
 import dev.leasehold.script.graal.WriteRecorder.Location;
 import dev.leasehold.script.replay.ChangeSummary;
+import dev.leasehold.script.replay.ChangeSummary.Conflict;
 import dev.leasehold.script.replay.ChangeSummary.Message;
 import dev.leasehold.script.replay.ChangeSummary.Origin;
 import dev.leasehold.script.replay.ChangeSummary.Target;
@@ -108,8 +109,9 @@ final class CompensationFilter {
       account.recovery -= runsCleanups ? amount : 0;
     }
     boolean isExcess = (summary != null ? account.undone : account.recovery) < -TOLERANCE;
-    if ((isExcess && runsCleanups && isExcessUncertain())
-        || (summary == null && compensations.getUnmatchedAmount(account) > TOLERANCE)) {
+    boolean isReversal = summary == null && compensations.getUnmatchedAmount(account) > TOLERANCE;
+    if (!compensations.hasReportedSavedChange
+        && (isReversal || (isExcess && runsCleanups && isExcessUncertain()))) {
       reportAmount(Outcome.SAVED, account, location, amount);
     }
   }
@@ -146,12 +148,10 @@ final class CompensationFilter {
 
   private void reportAmount(
       Outcome outcome, Account account, @Nullable Location location, double amount) {
-    if (outcome != Outcome.SAVED || !compensations.hasReportedSavedChange) {
-      if (location == null) {
-        step.getReport().addTarget(outcome, account.target, account.applySign(amount));
-      } else {
-        step.getReport().addIncrement(outcome, location, account.applySign(amount));
-      }
+    if (location == null) {
+      step.getReport().addTarget(outcome, account.target, account.applySign(amount));
+    } else {
+      step.getReport().addIncrement(outcome, location, account.applySign(amount));
     }
   }
 
@@ -191,7 +191,8 @@ final class CompensationFilter {
       if (outcome == Outcome.WITHHELD) {
         step.withholdEffect(effect.index(), effect.operationIndex());
         hasWithheld = true;
-      } else if (outcome != null && !compensations.hasReportedSavedChange) {
+      } else if (outcome != null
+          && (isFiltered(effect.origin()) || !compensations.hasReportedSavedChange)) {
         step.getReport().addEffect(outcome, effect.index());
       }
     }
@@ -301,6 +302,7 @@ final class CompensationFilter {
       if (entry.otherWriteOrigin != null
           && isFiltered(entry.otherWriteOrigin)
           && entry.target.nodeId() != 0
+          && entry.target.key() != null
           && isExcessUncertain()
           && !compensations.cleanupTargets.contains(entry.target)) {
         step.getReport().addAssignment(Outcome.SAVED, requireNonNull(entry.location), null);
@@ -316,6 +318,28 @@ final class CompensationFilter {
     if (step.result != null && compensations.undoneError != null) {
       step.getReport()
           .addFinding(Outcome.UNDONE, "those before the caught " + compensations.undoneError);
+    }
+  }
+
+  /** Follows all filtering of the step, which has changed {@code restoredLocations}. */
+  void completeReport(ChangeTracker tracker, Set<Location> restoredLocations) {
+    for (ChangeTracker.Entry entry : tracker.listEntries()) {
+      Conflict conflict = compensations.conflicts.get(entry.target);
+      if (conflict != null
+          && summary != null
+          && entry.ordinaryWriteCount >= conflict.ordinaryWriteCount()) {
+        compensations.conflicts.remove(entry.target);
+      } else if (conflict != null
+          && runsCleanups
+          && entry.location != null
+          && !restoredLocations.contains(entry.location)
+          && (conflict.valueHash() == null
+              || !conflict.valueHash().equals(tracker.hashValue(entry)))) {
+        // The cleanup's result depends on the undone write, which it may have meant to reverse.
+        step.getReport().addAssignment(Outcome.SAVED, entry.location, null);
+        compensations.conflicts.remove(entry.target);
+        compensations.isBalanced = false;
+      }
     }
     if (!compensations.isBalanced) {
       step.getReport().includeMatchedChanges();
@@ -422,7 +446,8 @@ final class CompensationFilter {
         account.hasReachedValue = entry.cleanupValues.getLast().equals(account.values.getLast());
       }
     } else if (location.key() != null) {
-      double withheld = filterAmount(account, location, amount, entry.value instanceof Number);
+      double withheld =
+          filterAmount(account, location, amount, holdsTrackedNumber(entry, location));
       if (withheld > 0 && entry.value instanceof Number number) {
         step.restoreValue(
             location, Numbers.boxNumber(number.doubleValue() - account.applySign(withheld)));
@@ -430,7 +455,7 @@ final class CompensationFilter {
     } else {
       // An array can only be restored as a whole.
       boolean canRestore =
-          !entry.hasOrdinaryWrite
+          entry.ordinaryWriteCount == 0
               && entry.getSums(isIncrease).cleanup == amount
               && entry.getSums(!isIncrease).cleanup == 0
               && account.attempted >= compensations.getAllowedAmount(account)
@@ -439,6 +464,13 @@ final class CompensationFilter {
         step.restoreValue(location, null);
       }
     }
+  }
+
+  /** An element can have moved since its write. */
+  private static boolean holdsTrackedNumber(ChangeTracker.Entry entry, Location location) {
+    return entry.value instanceof Number tracked
+        && location.readValue() instanceof Number current
+        && tracked.doubleValue() == current.doubleValue();
   }
 
   private void markCleanupOperations(ChangeTracker tracker) {

@@ -2,6 +2,7 @@ package dev.leasehold.script.engine;
 
 import dev.leasehold.script.replay.ChangeSummary;
 import dev.leasehold.script.replay.ChangeSummary.Amount;
+import dev.leasehold.script.replay.ChangeSummary.Conflict;
 import dev.leasehold.script.replay.ChangeSummary.Message;
 import dev.leasehold.script.replay.ChangeSummary.Origin;
 import dev.leasehold.script.replay.ChangeSummary.Target;
@@ -97,6 +98,7 @@ final class Compensations {
   private final Map<Message, Integer> messageCounts = new LinkedHashMap<>();
 
   final Set<Target> cleanupTargets = new HashSet<>();
+  final Map<Target, Conflict> conflicts = new HashMap<>();
 
   /** Identify the cleanups of the failed steps; see {@code Cleanup.followsStep}. */
   long startSequence;
@@ -112,7 +114,12 @@ final class Compensations {
   /** Whether the handler waits for nothing that the first run has not continued. */
   boolean isFirstRunComplete;
 
+  /** Whether another failure may have undone a reversal whose withholding needed a report. */
+  boolean mayLoseReversal;
+
+  /** Limits the dead letters for code outside cleanups, which may run for many turns. */
   boolean hasReportedSavedChange;
+
   boolean hasReportedWithheldChange;
 
   /** The message of an undone error that was not a refusal, or null. */
@@ -123,6 +130,8 @@ final class Compensations {
     accounts.forEach((key, account) -> copy.accounts.put(key, account.createCopy()));
     copy.messageCounts.putAll(messageCounts);
     copy.cleanupTargets.addAll(cleanupTargets);
+    copy.conflicts.putAll(conflicts);
+    copy.mayLoseReversal = mayLoseReversal;
     copy.startSequence = startSequence;
     copy.endSequence = endSequence;
     copy.isBalanced = isBalanced;
@@ -143,6 +152,7 @@ final class Compensations {
   void addSummary(ChangeSummary summary, boolean coversEarlierCleanups) {
     Map<Account, Double> dueAmounts = new HashMap<>();
     listAccounts().forEach(account -> dueAmounts.put(account, getDueAmount(account)));
+    mayLoseReversal |= coversEarlierCleanups && !isBalanced;
     for (Account account : listAccounts()) {
       getOpposite(account).undone -= account.withheldReversal;
       account.expected =
@@ -178,6 +188,7 @@ final class Compensations {
     }
     summary.messages().forEach(message -> messageCounts.merge(message, 1, Integer::sum));
     cleanupTargets.addAll(summary.cleanupTargets());
+    summary.conflicts().forEach(conflict -> conflicts.put(conflict.target(), conflict));
     hasReportedSavedChange = false;
   }
 
@@ -222,7 +233,10 @@ final class Compensations {
 
   /** Returns the part of {@link #getAllowedAmount} that is not saved yet. */
   double getDueAmount(Account account) {
-    return account.hasReachedValue ? 0 : Math.max(0, getAllowedAmount(account) - account.saved);
+    double omitted = mayLoseReversal ? Math.max(0, account.expected - account.attempted) : 0;
+    return account.hasReachedValue
+        ? 0
+        : Math.max(omitted, getAllowedAmount(account) - account.saved);
   }
 
   /** Returns false if the first runs have no such message left. */

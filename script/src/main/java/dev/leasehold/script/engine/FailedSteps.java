@@ -240,6 +240,7 @@ final class FailedSteps {
     if (tracker != null) {
       continueCleanups(step, tracker);
       tracker.stopTracking();
+      tracker.hashConflicts();
     }
     return step.getSamples().createHistory(step.summarizeChanges());
   }

@@ -116,6 +116,7 @@ final class Step implements StepTrace.Observer {
   private @Nullable Long timeMillis;
   private @Nullable CleanupReport report;
   private int withheldOperationCount;
+  private Set<Location> restoredLocations = Set.of();
 
   /** The arrays that the step wrote before it began to track its changes. */
   private Set<Node> untrackedArrays = Set.of();
@@ -240,7 +241,9 @@ final class Step implements StepTrace.Observer {
   /** A cleanup of a step that is undone as a whole may have compensated for an earlier step. */
   private void reportUndoneCleanups() {
     ChangeTracker tracker = hostAccess.tracker;
-    if (tracker != null && (tracker.hasRunCleanup() || continuesCleanup)) {
+    if (tracker != null
+        && (tracker.hasRunCleanup()
+            || (continuation.compensations != null && isHandlerFinished()))) {
       report = null;
       new CompensationFilter(this, summarizeChanges()).reportLostChanges();
       unhandledFailure = CleanupFilter.mergeReport(getReport().toFailure(), unhandledFailure);
@@ -357,9 +360,15 @@ final class Step implements StepTrace.Observer {
 
   /** Sets an entry to {@code value}, or deletes it if that is null. Undoes an array as a whole. */
   void restoreValue(Location location, @Nullable Object value) {
+    if (restoredLocations.isEmpty()) {
+      restoredLocations = new HashSet<>();
+    }
+    restoredLocations.add(location);
     String key = location.key();
     if (key == null) {
       transaction.undoChange(location.node());
+    } else if (location.node() instanceof ArrayNode array) {
+      array.set(transaction, Integer.parseInt(key), value);
     } else if (location.node() instanceof SortedMapNode map) {
       map.put(transaction, key, value);
     } else if (value == null) {
@@ -762,11 +771,14 @@ final class Step implements StepTrace.Observer {
     boolean hasWithheldChange = false;
     if (hostAccess.compensationFilter != null && hostAccess.tracker != null) {
       hostAccess.compensationFilter.finishStep(hostAccess.tracker);
-      hasWithheldChange = hostAccess.compensationFilter.compensations.hasReportedWithheldChange;
     }
     if (recorder instanceof CleanupFilter filter) {
       filter.finishStep();
-      hasWithheldChange |= filter.hasWithheldChange();
+      hasWithheldChange = filter.hasWithheldChange();
+    }
+    if (hostAccess.compensationFilter != null && hostAccess.tracker != null) {
+      hostAccess.compensationFilter.completeReport(hostAccess.tracker, restoredLocations);
+      hasWithheldChange |= hostAccess.compensationFilter.compensations.hasReportedWithheldChange;
     }
     if (result != null && hasWithheldChange) {
       // The result could describe a change that was not saved.

@@ -48,7 +48,7 @@ final class WithheldChanges {
    */
   static @Nullable String encodeWrite(Location location, String properties) {
     List<String> keys = KeyPaths.findKeys(location.node());
-    if (keys == null) {
+    if (keys == null || (location.node() instanceof ArrayNode && location.key() != null)) {
       return null;
     } else if (location.key() != null) {
       keys.addLast(location.key());

@@ -15,13 +15,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Sums the state changes of some intervals of a step. It does not affect the step's delta. */
 public final class WriteRecorder implements WriteListener {
-  /** An entry of an object or map or, if {@code key} is null, a whole array or byte array. */
+  /** An entry or an element or, if {@code key} is null, a whole array or byte array. */
   public record Location(Node node, @Nullable String key) {
     /** Returns an array's length, or an entry's value, which is null if the entry is absent. */
     public @Nullable Object readValue() {
       return switch (node) {
         case ObjectNode object when key != null -> object.get(key);
         case SortedMapNode map when key != null -> map.get(key);
+        case ArrayNode array when key != null -> {
+          int index = Integer.parseInt(key);
+          yield index < array.size() ? array.get(index) : null;
+        }
         case ArrayNode array -> array.size();
         default -> null;
       };
@@ -72,6 +76,13 @@ public final class WriteRecorder implements WriteListener {
     saveStartValue(location);
     if (key == null && value != null) {
       getWrite(location).elements.add(value);
+    }
+  }
+
+  @Override
+  public void onNumberWrite(ArrayNode array, int index) {
+    if (nextListener != null) {
+      nextListener.onNumberWrite(array, index);
     }
   }
 

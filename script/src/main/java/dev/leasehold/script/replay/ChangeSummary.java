@@ -19,6 +19,7 @@ public record ChangeSummary(
     List<Amount> amounts,
     List<Message> messages,
     List<Target> cleanupTargets,
+    List<Conflict> conflicts,
     int ordinaryWriteCount,
     int otherChangeCount,
     boolean isTruncated) {
@@ -77,6 +78,13 @@ public record ChangeSummary(
       double recovery,
       List<Double> values,
       boolean isNet) {}
+
+  /**
+   * A target that was written both inside and outside cleanups, and not only by amounts.
+   *
+   * @param valueHash of its final value; null if that is unknown
+   */
+  public record Conflict(Target target, int ordinaryWriteCount, @Nullable Integer valueHash) {}
 
   /** An effect that makes other code run. Long texts are truncated. */
   public record Message(Origin origin, String target, String arguments) {

@@ -86,6 +86,9 @@ public final class ArrayNode extends Node {
 
   /** Replaces an element; a null {@code value} makes a hole. */
   public void set(Transaction transaction, int index, @Nullable Object value) {
+    if (transaction.listener != null && value instanceof Number && get(index) instanceof Number) {
+      transaction.listener.onNumberWrite(this, index);
+    }
     transaction.reportWrite(this, null, value);
     int holeDifference = (value == null ? 1 : 0) - (get(index) == null ? 1 : 0);
     if (!isSaved()) {

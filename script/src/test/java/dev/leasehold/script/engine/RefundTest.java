@@ -22,7 +22,7 @@ class RefundTest {
   private static final LoadedRelease INTERPRETED =
       TestObject.compile(new GraalEngine(null, false), SOURCE);
   private static final List<String> ACCOUNTS =
-      List.of("balance", "property", "addedKey", "assignment");
+      List.of("balance", "property", "addedKey", "assignment", "element");
 
   private final LoadedRelease release;
   private final ReloadMode mode;
@@ -109,6 +109,19 @@ class RefundTest {
           .asString()
           .contains("which were " + expectedReport);
     }
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({"copiedElement", "mappedArray", "appendedEntry", "defaultValue", "newRecord", "text"})
+  void reportsRefundThatIsNoPlainAmount(String account) {
+    for (String name : List.of("payInSameTurn", "refundInNextTurn", "payAfterSleep")) {
+      assertThat(runCase(name, account).listAmbiguousCleanups())
+          .as(name)
+          .last()
+          .asString()
+          .contains("saved: ", "state.");
+    }
+    assertThat(runCase("refundInCatchOfSameStatement", account).unhandledFailures).isEmpty();
   }
 
   /** Only the final value of a key that the failed turn has added is known. */

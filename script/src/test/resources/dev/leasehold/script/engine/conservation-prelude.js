@@ -2,17 +2,23 @@
 /* eslint-disable no-unused-vars */
 const INITIAL_BALANCE = 1_000_000;
 
-const createState = () => ({ gold: 0, purse: { coins: 0 }, flags: {} });
+const createState = () => ({ gold: 0, purse: { coins: 0 }, stacks: [0], flags: {} });
 
 /** Excludes what was sent to the bank. @param {any} ctx */
 const sumGold = (ctx) =>
-  ctx.balances.get("gold") - INITIAL_BALANCE + ctx.state.gold + ctx.state.purse.coins + (ctx.state.credit ?? 0);
+  ctx.balances.get("gold") -
+  INITIAL_BALANCE +
+  ctx.state.gold +
+  ctx.state.stacks[0] +
+  ctx.state.purse.coins +
+  (ctx.state.credit ?? 0);
 
 /** @param {any} ctx */
 function createHelpers(ctx) {
   const accounts = {
     balance: (amount) => ctx.balances[amount < 0 ? "burn" : "mint"]("gold", Math.abs(amount)),
     property: (amount) => (ctx.state.gold += amount),
+    element: (amount) => (ctx.state.stacks[0] += amount),
     addedKey: (amount) => (ctx.state.credit = (ctx.state.credit ?? 0) + amount),
     assignment: (amount) => (ctx.state.purse = { coins: ctx.state.purse.coins + amount }),
     message: (amount) => ctx.send("bank/1", "add", { amount }),

@@ -112,6 +112,7 @@ async function runAttempt(method, savedState, unwindings, skippedTries) {
       skippedTries.set(turn, new Map(skippedTries.get(turn)).set(suspendedTryId, suspendedTryError));
       return null;
     }
+    [suspended, suspendedTryId] = [undefined, 0];
     if (hasThrown || isInvalid) {
       if (turn === 0 || planned?.isCancellation) return { result: "failed", state: savedState };
       unwindings.set(turn, hasThrown ? observed : { catchIds: [], exitId: 0, isCancellation: true });

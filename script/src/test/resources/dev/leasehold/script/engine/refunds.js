@@ -8,6 +8,13 @@ const failLater = (ctx) => wait(ctx).then(() => refuse("no"));
 const ACCOUNTS = {
   balance: (ctx, amount) => ctx.balances[amount < 0 ? "burn" : "mint"]("gold", Math.abs(amount)),
   property: (ctx, amount) => (ctx.state.purse.gold += amount),
+  element: (ctx, amount) => (ctx.state.stacks[0] += amount),
+  copiedElement: (ctx, amount) => (ctx.state.entries[0] = { amount: ctx.state.entries[0].amount + amount }),
+  mappedArray: (ctx, amount) => (ctx.state.stacks = ctx.state.stacks.map((stack) => stack + amount)),
+  appendedEntry: (ctx, amount) => ctx.state.entries.push({ amount }),
+  defaultValue: (ctx, amount) => (ctx.state.bonus = (ctx.state.bonus ?? 100) + amount),
+  newRecord: (ctx, amount) => (ctx.state.loan = { amount: (ctx.state.loan?.amount ?? 0) + amount }),
+  text: (ctx, amount) => (ctx.state.text = String(Number(ctx.state.text) + amount)),
   addedKey: (ctx, amount) => (ctx.state.credit = (ctx.state.credit ?? 0) + amount),
   assignment: (ctx, amount) => (ctx.state = { ...ctx.state, purse: { gold: ctx.state.purse.gold + amount } }),
 };
@@ -339,11 +346,20 @@ const CASES = {
 export default defineObject({
   init(ctx) {
     ctx.balances.mint("gold", 100);
-    return { purse: { gold: 0 }, level: 1, queue: ["other"] };
+    return { purse: { gold: 0 }, stacks: [0], entries: [{ amount: 0 }], text: "0", level: 1, queue: ["other"] };
   },
   methods: {
     runCase: (ctx, { name, account }) => CASES[name](ctx, (amount) => void ACCOUNTS[account](ctx, amount)),
-    getTotal: (ctx) => ctx.balances.get("gold") + ctx.state.purse.gold + (ctx.state.credit ?? 0),
+    getTotal: ({ balances, state }) =>
+      balances.get("gold") +
+      state.purse.gold +
+      (state.credit ?? 0) +
+      state.stacks[0] +
+      state.entries.reduce((sum, { amount }) => sum + amount, 0) +
+      (state.bonus ?? 100) -
+      100 +
+      (state.loan?.amount ?? 0) +
+      Number(state.text),
     async resetLevel(ctx) {
       try {
         await sleep(ctx);
