@@ -18,8 +18,8 @@ callee, and would run twice.
 
 ## Cost
 
-A handler that only awaited a query needs `--force` too. `Failure` has one more field. Letters that earlier versions stored lack
-it, and stay retryable.
+A handler that only awaited a query needs `--force` too. `Failure` has one more field. Letters that earlier versions stored lack it. The first fix left those retryable, and a model testing
+upgrades minted twice with one. New letters are now marked, and all others need `--force`; `StoredFormatClusterTest` shows that.
 
 ## Test
 

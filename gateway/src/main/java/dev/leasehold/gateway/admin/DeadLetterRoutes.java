@@ -104,11 +104,16 @@ final class DeadLetterRoutes {
     ObjectRequest retry = new ObjectRequest.RetryDeadLetter(content);
     ObjectReply.Failure previousFailure = content.failure();
     for (int attempt = 1; ; attempt++) {
-      if (previousFailure.isAfterSuspension() && !isForced) {
+      if ((previousFailure.isAfterSuspension() || !content.recordsSuspension()) && !isForced) {
         throw new ApiException(
             ErrorCode.REFUSED,
-            "%s of %s had saved turns before it failed, and a retry would repeat their changes and calls. Discard the dead letter, or add --force if repeating them is harmless"
-                .formatted(content.method(), letter.objectId()),
+            "%s of %s %s saved turns before it failed, and a retry would repeat their changes and calls. Discard the dead letter, or add --force if repeating them is harmless"
+                .formatted(
+                    content.method(),
+                    letter.objectId(),
+                    content.recordsSuspension()
+                        ? "had"
+                        : "ran in an earlier version of Leasehold and may have"),
             "turns_saved",
             null);
       }

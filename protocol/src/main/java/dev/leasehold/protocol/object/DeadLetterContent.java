@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param arguments UTF-8 JSON
  * @param isHook whether {@code method} names a hook, whose argument is the leg
  * @param source what began the failed handler's chain; null before format version 3
+ * @param recordsSuspension whether {@link ObjectReply.Failure#isAfterSuspension} is known; false
+ *     before format version 4
  */
 public record DeadLetterContent(
     @Nullable String sender,
@@ -22,6 +24,7 @@ public record DeadLetterContent(
     long timeMillis,
     ObjectReply.Failure failure,
     @Added boolean isHook,
-    @Added @Nullable ChainRoot source) {
+    @Added @Nullable ChainRoot source,
+    @Added boolean recordsSuspension) {
   public static final Codec<DeadLetterContent> CODEC = Codec.of(DeadLetterContent.class);
 }

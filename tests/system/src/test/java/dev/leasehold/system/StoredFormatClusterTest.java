@@ -419,7 +419,9 @@ final class StoredFormatClusterTest {
     }
     for (String id :
         runCommand(cluster, "dead-letters", "list").requireJson().findValuesAsText("id")) {
-      runCommand(cluster, "dead-letters", "retry", id).requireSuccess();
+      assertThat(runCommand(cluster, "dead-letters", "retry", id).requireFailure())
+          .contains("turns_saved", "earlier version");
+      runCommand(cluster, "dead-letters", "retry", id, "--force").requireSuccess();
     }
     for (String phase : phases) {
       assertThat(readCount(client, "account/" + phase + "-letters"))

@@ -405,7 +405,8 @@ final class HandlerRunner {
             clock.getWallTimeMillis(),
             failure,
             isHook,
-            turn.resolveRoot()));
+            turn.resolveRoot(),
+            /* recordsSuspension= */ true));
   }
 
   private ObjectReply createReadReply(byte[] result, @Nullable SubscriptionCheck check) {
