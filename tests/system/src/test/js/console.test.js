@@ -60,6 +60,10 @@ test("shows the cluster and an object, and keeps markup as text", async (context
   await waitForText("#call-result", "76561198012345677, an integer that a JavaScript number cannot hold");
   await callMethod("add", '{"ids": ["76561198012345677", 81234567890123456, 81234567890123460, 0.12345678901234567]}');
   await waitForText("#call-result", '"result"');
+  // The second click of a double click would clear the result and call again.
+  await page.getByLabel("Arguments").fill("invalid");
+  await page.getByRole("button", { name: "Call", exact: true }).dispatchEvent("click", { detail: 2 });
+  assert.match(await page.textContent("#call-result"), /"result"/);
   await callMethod("fail");
   await waitForText("#call-result", /script_error.*<img/s);
   await checkPage("object");
@@ -89,6 +93,18 @@ test("shows the cluster and an object, and keeps markup as text", async (context
   await waitForText("#trace-logs", MARKUP);
   await checkPage("trace");
   assert.deepEqual(problems, []);
+});
+
+test("shows no node as down while the control group does not answer", async (context) => {
+  const browser = await launchBrowser();
+  context.after(() => browser.close());
+  const page = await browser.newPage();
+  const response = await fetch(`${urls[0]}/v1/admin/status`, { headers: { authorization: `Bearer ${token}` } });
+  const status = await response.json();
+  const json = { ...status, error: "no answer", nodes: status.nodes.map((node) => ({ ...node, up: false })) };
+  await page.route("**/v1/admin/status", (route) => route.fulfill({ json }));
+  await page.goto(`${urls[0]}/console#token=${token}`);
+  assert.match(await page.locator("#nodes tr", { hasText: "worker-1" }).textContent(), /unknown/);
 });
 
 /** Creates counter/console-0, calls a few other counters repeatedly, and returns a function that stops. */

@@ -77,7 +77,8 @@ test("several players share a world across a worker kill", async (context) => {
   await ann.waitForText("#status", "100 gold");
   await checkPhoneLayout(bob);
   await bob.runCommand("buy amulet", "You buy the amulet at auction for 80 gold");
-  await bob.page.getByRole("button", { name: "go east" }).click();
+  await bob.page.getByRole("button", { name: "go east" }).dblclick();
+  assert.equal(await bob.page.locator("#log .echo", { hasText: "> go" }).count(), 1);
   await bob.waitForText("#room-name", "The Smithy");
   await bob.runCommand("buy shield", "That costs 40 gold");
   await bob.runCommand("buy dagger", "You buy the dagger for 15 gold");

@@ -32,6 +32,7 @@ class ScriptTestingTest {
             List.of(
                 world.resolve("test/player.test.js"),
                 HOME.resolve("tests/system/src/test/js/test-world.test.js")));
+    testFiles.add(Path.of("src/test/js/example-game.test.js").toAbsolutePath());
     testFiles.addAll(writeFilesOfPage("script-tests.md", world));
     testFiles.addAll(writeFilesOfPage("recipes.md", world.resolve("recipes")));
 
