@@ -142,7 +142,13 @@ const COMMANDS = {
       await session.callPlayer("attack", { target: orc.id });
     },
   },
-  inventory: { usage: "", run: async ({ status }) => describeStatus(status) },
+  inventory: {
+    usage: "",
+    async run(session) {
+      await session.refreshState();
+      return describeStatus(session.status);
+    },
+  },
   take: {
     usage: "ITEM",
     async run(session, [name]) {
@@ -257,5 +263,9 @@ export async function runCommand(session, line) {
   if (!Object.hasOwn(COMMANDS, name)) throw new Error(`Unknown command "${verb}". Try: help`);
   const command = COMMANDS[name];
   const keywords = words.map((word) => word.toLowerCase()).filter((word) => !STOP_WORDS.has(word));
+  // Ignoring a word would read "1 000" as 1.
+  if (command.usage.endsWith("GOLD") && keywords.length > command.usage.split(" ").length) {
+    throw new Error(`That has too many words. Try: ${name} ${command.usage}`);
+  }
   return command.run(session, command.keepsAllWords ? words : keywords);
 }

@@ -74,7 +74,8 @@ function drawExits(session) {
   const buttons = session.room.exits.map((direction) => {
     const button = document.createElement("button");
     button.textContent = `go ${direction}`;
-    button.addEventListener("click", () => submitCommand(session, `go ${direction}`));
+    // `detail` counts the clicks of a double click.
+    button.addEventListener("click", ({ detail }) => detail <= 1 && submitCommand(session, `go ${direction}`));
     return button;
   });
   getElement("exits").replaceChildren(...buttons);

@@ -133,9 +133,12 @@ export default defineObject({
         const { bid, bidder, buyout } = listing;
         if (amount <= bid) refuse("bid_too_low", { bid });
         if (amount >= buyout) refuse("bid_above_buyout", { buyout });
-        const refunds = createRefunds(ctx.id, item, listing, caller);
         return {
-          transfers: [createPayment(amount, caller, ctx.id), ...refunds],
+          // Transfers are not netted, so the highest bidder pays only the difference.
+          transfers:
+            bidder === caller
+              ? [createPayment(amount - bid, caller, ctx.id)]
+              : [createPayment(amount, caller, ctx.id), ...createRefunds(ctx.id, item, listing, caller)],
           commit() {
             listing.bid = amount;
             listing.bidder = caller;

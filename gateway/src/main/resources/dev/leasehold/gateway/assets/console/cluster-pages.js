@@ -119,7 +119,7 @@ function createQuantileSeries(histogram) {
 function renderStatus(page, { nodes, shards, activeRelease, ticksPaused, disabledMethods, error }) {
   page.setError("control group", error);
   renderDescriptionList(page.findElement("#summary"), {
-    "Nodes up": `${nodes.filter((node) => node.up).length} of ${nodes.length}`,
+    "Nodes up": error ? "unknown" : `${nodes.filter((node) => node.up).length} of ${nodes.length}`,
     "Stored objects": shards.every((shard) => "objectCount" in shard)
       ? shards.reduce((sum, shard) => sum + shard.objectCount, 0)
       : undefined,
@@ -131,7 +131,7 @@ function renderStatus(page, { nodes, shards, activeRelease, ticksPaused, disable
   renderTable(page.findElement("#nodes"), nodes, {
     Name: (node) => node.name,
     Role: (node) => node.role,
-    Status: describeNodeStatus,
+    Status: (node) => (error ? createWarning("unknown") : describeNodeStatus(node)),
     Objects: (node) => (node.role === "worker" ? node.activeObjectCount : undefined),
     "CPU cores": (node) => node.cpuCores,
     "Heap MiB": (node) => node.heapBytes && Math.round(node.heapBytes / 2 ** 20),

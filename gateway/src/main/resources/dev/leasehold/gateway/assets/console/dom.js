@@ -92,6 +92,10 @@ export function renderDescriptionList(list, values) {
  * @param {(fields: Record<string, string>) => void} listener
  */
 export function addSubmitListener(form, listener) {
+  // `detail` counts the clicks of a double click, which submits once.
+  form.addEventListener("click", (event) => {
+    if (event.detail > 1 && event.target instanceof HTMLButtonElement) event.preventDefault();
+  });
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     const fields = [...new FormData(/** @type {HTMLFormElement} */ (form))];
