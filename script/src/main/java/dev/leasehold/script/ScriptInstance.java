@@ -109,9 +109,8 @@ public interface ScriptInstance {
    * {@link #needsReplay}.
    *
    * @param releases returns a loaded release by its number
-   * @param maxReadBytes if positive, the replay records what its steps read, for {@link
-   *     #hasHandlerSnapshot}. If that is more, the handlers with the most get a deferred
-   *     cancellation
+   * @param maxReadBytes if positive, the replay records up to this much of what its steps read. See
+   *     {@link #hasHandlerSnapshot} and {@link #hasExcessReaders}
    */
   void continueReplay(IntFunction<LoadedRelease> releases, long maxReadBytes);
 
@@ -120,6 +119,12 @@ public interface ScriptInstance {
    * block it. That holds from the end of a recording replay until the next delta.
    */
   boolean hasHandlerSnapshot();
+
+  /** Returns whether a handler remains whose reads took a recording replay over its limit. */
+  boolean hasExcessReaders();
+
+  /** Gives each handler of {@link #hasExcessReaders} a deferred cancellation. */
+  void cancelExcessReaders(long maxReadBytes);
 
   /** Returns the length of the suspended handlers in the latest complete snapshot. */
   int getStoredHandlerSnapshotBytes();

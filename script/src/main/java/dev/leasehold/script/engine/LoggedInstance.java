@@ -73,6 +73,9 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
 
   private int storedHandlerSnapshotBytes;
 
+  /** See {@link #hasExcessReaders}. */
+  private List<Long> excessReaderIds = List.of();
+
   private @Nullable PendingSnapshot snapshot;
 
   /** See {@link SavedLog#unfinishedSnapshotHandlerId}. */
@@ -196,7 +199,7 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
       tree = replayedTree;
       discardSavedLog();
       if (snapshotBuilder != null) {
-        takeHandlerSnapshot(snapshotBuilder, maxReadBytes);
+        takeHandlerSnapshot(snapshotBuilder);
       }
       if (snapshot != null) {
         // It began on the tree that the replayed one replaces.
@@ -205,12 +208,25 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     }
   }
 
-  private void takeHandlerSnapshot(HandlerSnapshotBuilder builder, long maxReadBytes) {
-    List<Handler> excessHandlers = builder.listExcessHandlers();
-    if (excessHandlers.isEmpty()) {
+  private void takeHandlerSnapshot(HandlerSnapshotBuilder builder) {
+    excessReaderIds = builder.listExcessHandlers().stream().map(handler -> handler.id).toList();
+    if (excessReaderIds.isEmpty()) {
       handlerSnapshot = builder.build().encode();
     }
-    for (Handler handler : excessHandlers) {
+  }
+
+  @Override
+  public boolean hasExcessReaders() {
+    return excessReaderIds.stream().anyMatch(handlerId -> findHandler(handlerId) != null);
+  }
+
+  @Override
+  public void cancelExcessReaders(long maxReadBytes) {
+    for (long handlerId : excessReaderIds) {
+      Handler handler = findHandler(handlerId);
+      if (handler == null) {
+        continue;
+      }
       Failure failure =
           Failure.createScriptError(
               "The handler %s exceeded its limit: the suspended handlers of %s have read more than %d KiB of state. Continue long jobs with ctx.setTimer"

@@ -84,6 +84,9 @@ class HandlerSnapshotTest {
     replayWithRecording(object, 1000);
 
     assertThat(object.instance.hasHandlerSnapshot()).isFalse();
+    assertThat(object.instance.hasExcessReaders()).isTrue();
+    assertThat(object.instance.findDeferredHandler()).isZero();
+    object.instance.cancelExcessReaders(1000);
     assertThat(object.instance.findDeferredHandler()).isEqualTo(2);
     assertThat(object.saveStep(object.instance.runDeferredStep(2, object.host)).failure().message())
         .contains("have read more than");

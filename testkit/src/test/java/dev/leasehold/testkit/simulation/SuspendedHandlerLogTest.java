@@ -50,6 +50,13 @@ class SuspendedHandlerLogTest {
             await ctx.sleep(6000);
             return [firstCount, ctx.state.count];
           },
+          async readPadding(ctx) {
+            for (let index = 0; index < 100; index++) {
+              ctx.state.length = ctx.state.padding.length + index;
+              await ctx.sleep(1);
+            }
+            await ctx.sleep(600000);
+          },
           async refuseWithFinally(ctx) {
             try {
               await ctx.sleep(1);
@@ -75,8 +82,11 @@ class SuspendedHandlerLogTest {
   private static final ExecutorLimits LIMITS =
       new ExecutorLimits(30_000, 1_000_000, 5_000, 20_000, MAX_RETAINED_BYTES);
 
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(1, WORLD, new SimulatedCluster.Options(3, 1, 1, 500_000, LIMITS));
+  private SimulatedCluster cluster = createCluster(LIMITS);
+
+  private static SimulatedCluster createCluster(ExecutorLimits limits) {
+    return new SimulatedCluster(1, WORLD, new SimulatedCluster.Options(3, 1, 1, 500_000, limits));
+  }
 
   @AfterAll
   static void closeWorld() {
@@ -130,6 +140,35 @@ class SuspendedHandlerLogTest {
     reloadObject();
 
     assertThat(awaitResult(waiting)).isEqualTo("[1,51]");
+  }
+
+  @Test
+  void logStaysFarBelowSmallHeap() throws IOException {
+    cluster = createCluster(ExecutorLimits.DEFAULT);
+    var waiting = startWaiting(0);
+
+    overwriteState(50);
+
+    // The simulated heap has 128 MiB.
+    assertThat(getLogBytes()).isLessThan(3 << 20);
+    assertThat(awaitResult(waiting)).isEqualTo("[1,51]");
+  }
+
+  @Test
+  void handlerWithExcessReadsEndsOnlyAtTheLimitOfTheLog() {
+    cluster = createCluster(ExecutorLimits.DEFAULT);
+    overwriteState(1);
+    var reader = cluster.submitCall("orc/1", "readPadding", "{}");
+    cluster.runFor(Duration.ofSeconds(1));
+    var waiting = startWaiting(0);
+
+    overwriteState(50);
+    assertThat(reader).isNotDone();
+    overwriteState(50);
+
+    assertThat(((ObjectReply.Failure) cluster.waitFor(reader)).message())
+        .contains("have read more than 8192 KiB");
+    assertThat(awaitResult(waiting)).isEqualTo("[2,102]");
   }
 
   private int getStepCount() {

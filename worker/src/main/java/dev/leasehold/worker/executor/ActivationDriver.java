@@ -51,6 +51,15 @@ final class ActivationDriver implements Scheduler.Tasks {
   private final TurnRunner turns;
   private final LocalDelivery localDelivery;
 
+  /**
+   * The excess log at which handlers are saved in a snapshot. A load takes several times as much
+   * heap.
+   */
+  private final long handlerSnapshotThresholdBytes;
+
+  /** Limits the reads in such a snapshot, and the excess log of handlers that have read more. */
+  private final long maxReadBytes;
+
   /** The objects besides the visited one that have run in its turn groups. */
   private final ArrayDeque<Activation> joinedActivations = new ArrayDeque<>();
 
@@ -74,6 +83,9 @@ final class ActivationDriver implements Scheduler.Tasks {
     this.memory = memory;
     this.crashLoops = crashLoops;
     this.logLimit = logLimit;
+    maxReadBytes =
+        Math.min(context.limits().maxRetainedLogBytes(), memory.getWorkerHeapBytes() / 16);
+    handlerSnapshotThresholdBytes = Math.min(maxReadBytes, memory.getWorkerHeapBytes() / 64);
     chainBudget = new ChainBudget(context.limits().maxChainMessageCount());
     handlers = new HandlerRunner(context, clock, turn, releases, chainBudget, memory);
     turns =
@@ -183,10 +195,7 @@ final class ActivationDriver implements Scheduler.Tasks {
     if (!script.needsReplay()) {
       return true;
     }
-    long maxReadBytes =
-        activation.getLog().isHandlerSnapshotRequested()
-            ? context.limits().maxRetainedLogBytes()
-            : 0;
+    long recordedBytes = activation.getLog().isHandlerSnapshotRequested() ? maxReadBytes : 0;
     for (int entryCount = 0; script.needsReplay(); entryCount++) {
       if (entryCount == MAX_REPLAYED_ENTRIES_PER_VISIT
           || (entryCount > 0 && scheduler.isSliceOver())) {
@@ -194,7 +203,7 @@ final class ActivationDriver implements Scheduler.Tasks {
         scheduler.wakeAfter(activation, 0);
         return false;
       }
-      script.continueReplay(releases::getScripts, maxReadBytes);
+      script.continueReplay(releases::getScripts, recordedBytes);
       clock.refresh();
     }
     return checkLease(activation);
@@ -213,11 +222,18 @@ final class ActivationDriver implements Scheduler.Tasks {
       scheduler.wakeAfter(activation, SNAPSHOT_CHUNK_INTERVAL_MILLIS);
       return false;
     }
-    if (log.needsHandlerSnapshot(context.limits().maxRetainedLogBytes())
-        && activation.getScript().findDeferredHandler() == 0) {
+    ScriptInstance script = activation.getScript();
+    if (!log.needsHandlerSnapshot(handlerSnapshotThresholdBytes)
+        || script.findDeferredHandler() != 0) {
+      return true;
+    }
+    if (!script.hasExcessReaders()) {
       log.requestHandlerSnapshot();
       deactivateObject(activation);
       return false;
+    }
+    if (log.needsHandlerSnapshot(maxReadBytes)) {
+      script.cancelExcessReaders(maxReadBytes);
     }
     return true;
   }

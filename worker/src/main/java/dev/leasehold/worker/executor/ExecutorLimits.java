@@ -8,9 +8,9 @@ package dev.leasehold.worker.executor;
  * @param maxQueueDelayMillis a client's call that waited longer is rejected; see {@link
  *     AdmissionControl}
  * @param maxPopulationGrowth see {@link CreationRateLimit}
- * @param maxRetainedLogBytes an object whose suspended handlers retain more log is reloaded, to
- *     save them in a snapshot. It also limits the state that they have read, and the data of all
- *     but the oldest; see {@link RetainedLogLimit}
+ * @param maxRetainedLogBytes limits the data of an object's suspended handlers; see {@link
+ *     RetainedLogLimit}. It also bounds the log that they retain and the state that they have read,
+ *     whose limits {@link ActivationDriver} lowers for a small heap
  * @param reloadsAtEveryAwait gives up an object whenever a handler suspends, and replays the
  *     handler in another context. It finds scripts that a failover would break, but costs an
  *     activation per await, so only {@code createTestWorld} sets it (journal/script-tests.md)

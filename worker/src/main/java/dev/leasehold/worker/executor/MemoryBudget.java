@@ -61,6 +61,10 @@ final class MemoryBudget {
             .formatted(activation.objectId, heapBytes >> 10, percent, worker.getHeapBytes() >> 20);
   }
 
+  long getWorkerHeapBytes() {
+    return worker.getHeapBytes();
+  }
+
   boolean acceptsObjects() {
     publishIfDue();
     return workerBytes <= NO_GRANTS_PERCENT * percentBytes;
