@@ -12,7 +12,7 @@ same happened between workers with different `leasehold.script.compiler` setting
 | Accept differences in strings | A message may be in a call's arguments, of which the log has only a hash. It would also hide real divergence |
 | **Repeat the replay in the other modes in which the handler can have run** | Chosen. The comparison stays exact |
 
-A step with a checksum names its mode, so it gets no further attempt. A handler whose saved steps depend on two different modes still fails.
+A step with a checksum names its mode, so it gets no further attempt. The handler continues in the mode that matched, so its later steps agree.
 
 **Cost.** A divergence repeats the object's replay up to twice, and loads the release once in each further mode.
 

@@ -10,4 +10,6 @@ as one with an open `finally`.
 
 **Cost.** An aborted turn of such a handler reloads its object. Past 1 MiB, the letter only counts the further errors.
 
+**Open.** A handler that is cancelled while its object is quarantined reports none: only a replay finds them, and no script may run then.
+
 **Test.** `UnhandledRejectionsTest`.

@@ -70,6 +70,25 @@ class ErrorTextReplayTest {
         TestObject.compile(SOURCE.replace(expression, "typeof URL")));
   }
 
+  @Test
+  void continuesInTheModeThatItsStepsDependOn() {
+    String source =
+        SOURCE
+            .replace("try {", "for (let index = 0; index < 2; index++) try {")
+            .replace("error.stack;", "error.stack; await ctx.sleep(1);");
+    try (ScriptEngine compiling = new GraalEngine(null, true);
+        ScriptEngine interpreting = new GraalEngine(null, false)) {
+      LoadedRelease original = TestObject.compile(compiling, source);
+      TestObject object = new TestObject(original, ReloadMode.FROM_DELTAS);
+      object.start("buy");
+      object.host.releases.put(
+          original.getRelease().number(), TestObject.compile(interpreting, source));
+      object.completeOperation(0);
+
+      assertThat(object.completeOperation(0).failure()).isNull();
+    }
+  }
+
   private static void assertFinishes(LoadedRelease original, LoadedRelease replaying) {
     TestObject object = new TestObject(original, ReloadMode.FROM_DELTAS);
     object.start("buy");

@@ -8,6 +8,7 @@ import dev.leasehold.script.LoadedRelease;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A handler reports each of its unhandled rejections, however it ends. */
 class UnhandledRejectionsTest {
@@ -59,6 +60,20 @@ class UnhandledRejectionsTest {
 
     object.saveStep(
         object.instance.unwindHandler(1, Failure.createScriptError("Cancelled"), object.host));
+
+    assertAllAreReported();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A handler that is cancelled in quarantine runs no script, so its earlier unhandled rejections get no dead letter",
+      withExceptions = AssertionError.class)
+  void reportsRejectionsOfHandlerCancelledInQuarantine() {
+    object.start("beforeReply");
+    object.completeOperation(0);
+
+    object.saveStep(object.instance.cancelHandler(1, Failure.createScriptError("Cancelled")));
 
     assertAllAreReported();
   }
