@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotWriter {
   private static final int MAX_INITIAL_CAPACITY = 64 << 10;
 
+  /** One string, or the keys of one object, can exceed what a record may have. */
+  private static final int MAX_CHUNK_EXCESS_BYTES = 1 << 20;
+
   private final StateTree tree;
 
   /** Nodes from this ID on are not in the snapshot. Their IDs are used again after a rollback. */
@@ -27,6 +30,9 @@ public final class SnapshotWriter {
   private final Long2ObjectMap<Node> originalNodes = new Long2ObjectOpenHashMap<>(0);
   private final Long2ObjectMap<OriginalMap> originalMaps = new Long2ObjectOpenHashMap<>(0);
   private final ArrayDeque<Cursor> cursors = new ArrayDeque<>();
+
+  /** The part of the encoder's output that earlier chunks have. */
+  private int writtenBytes;
 
   /** A null value in {@code changedEntries} marks a key that did not exist. */
   private record OriginalMap(int size, NavigableMap<String, @Nullable Object> changedEntries) {}
@@ -54,20 +60,25 @@ public final class SnapshotWriter {
   }
 
   /**
-   * Appends about {@code maxBytes} to {@code output}; a string, or the keys of one object, are not
-   * split.
+   * Appends about {@code maxBytes} to {@code output}. A reader concatenates the chunks.
    *
    * @return whether the snapshot is complete
    */
   public boolean writeChunk(ByteWriter output, int maxBytes) {
-    while (!cursors.isEmpty() && encoder.output.size() < maxBytes) {
+    while (writtenBytes == 0 && !cursors.isEmpty() && encoder.output.size() < maxBytes) {
       Cursor cursor = cursors.getLast();
       if (!writeNextEntry(cursor, maxBytes - encoder.output.size())) {
         cursors.removeLast();
       }
     }
     cursors.forEach(cursor -> cursor.iterator = null);
-    output.writeRaw(encoder.output.getBuffer(), 0, encoder.output.size());
+    int length = (int) Math.min(encoder.output.size() - writtenBytes, (long) maxBytes + MAX_CHUNK_EXCESS_BYTES);
+    output.writeRaw(encoder.output.getBuffer(), writtenBytes, length);
+    writtenBytes += length;
+    if (writtenBytes < encoder.output.size()) {
+      return false;
+    }
+    writtenBytes = 0;
     encoder.output.truncate(0);
     if (cursors.isEmpty()) {
       tree.snapshot = null;

@@ -1,5 +1,6 @@
 package dev.leasehold.testkit.simulation;
 
+import dev.leasehold.protocol.shard.ObjectImage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.object.log.ObjectLog;
@@ -31,6 +32,8 @@ class OutputBudgetTest extends ScriptedClusterTestBase {
             download(ctx) { ctx.state.count++; return "x".repeat(1 << 20); },
             broadcast(ctx, ids) { ctx.send(ids, "receive", "x".repeat(1 << 20)); },
             receive(ctx) { ctx.state.count++; },
+            addKey(ctx) { ctx.state[String(ctx.state.count++).padEnd(1 << 20)] = 1; },
+            setText(ctx) { ctx.state.text = String(ctx.state.count++ % 10).repeat(1 << 20); },
             addTiles(ctx) { ctx.state.regions.push(String.fromCharCode(1).repeat(6 << 20)); },
             addRegion(ctx) { ctx.state.regions.push(String(ctx.state.count++).padEnd(1 << 20)); },
           },
@@ -129,6 +132,22 @@ class OutputBudgetTest extends ScriptedClusterTestBase {
     assertThat(description)
         .contains("'version':1", "stateOmittedReason")
         .doesNotContain("'state':");
+  }
+
+  @Test
+  void snapshotSplitsTheKeysOfOneObjectOverSeveralRecords() {
+    IntStream.range(0, 6).forEach(_ -> callMethod("box/1", "addKey", "{}"));
+    IntStream.range(0, 16).forEach(_ -> callMethod("box/1", "setText", "{}"));
+    cluster.runFor(Duration.ofSeconds(2));
+
+    var page = (ShardResponse.ImagePage) cluster.sendRequest(0, new ShardRequest.ReadObjects(List.of("box/1")));
+    while (!page.isComplete()) {
+      page = page.appendSegments(readPage(page.createContinuation()));
+    }
+    ObjectImage image = page.objects().getFirst();
+    assertThat(image.countLogBytes()).as("compacted log").isLessThan(20 << 20);
+    assertThat(image.log().stream().map(segment -> segment.length)).as("segment sizes").allMatch(length -> length < 4 << 20);
+    assertThat(ObjectLog.load("box/1", image.log()).getScript().getStateJson().length >> 20).isEqualTo(7);
   }
 
   private ShardResponse.ImagePage readPage(ShardRequest request) {
