@@ -9,19 +9,13 @@ import dev.leasehold.transport.Link;
  */
 public final class SendWindow {
   private static final long POLL_INTERVAL_NANOS = 1_000_000;
-  private static final long MAX_WINDOW_BYTES = 8 << 20;
-
-  /** Peers that have stopped reading must leave some of the budget to the others. */
-  private static final int BUDGET_DIVISOR = 16;
-
-  /** A reply or event takes memory also while it waits, so its window is larger. */
-  private static final int RESULT_BUDGET_DIVISOR = 3;
+  
 
   private final OutputBudget budget;
   private final Link link;
   private final EventLoop loop;
   private final Runnable retryTask;
-  private final long maxBytes;
+  
 
   /** Reserved, and not passed to the link yet. */
   private long reservedBytes;
@@ -39,15 +33,15 @@ public final class SendWindow {
     this.link = link;
     this.loop = loop;
     this.retryTask = retryTask;
-    maxBytes = Math.min(MAX_WINDOW_BYTES, budget.getMaxBytes() / BUDGET_DIVISOR);
+    
   }
 
   /** Returns whether the sender may encode {@code byteCount} more bytes. */
   public boolean tryReserveBytes(long byteCount) {
-    return tryReserveBytes(byteCount, maxBytes);
+    return tryReserveBytes(byteCount, /* isResult= */ false);
   }
 
-  private boolean tryReserveBytes(long byteCount, long windowBytes) {
+  private boolean tryReserveBytes(long byteCount, boolean isResult) {
     if (computeMissingBytes(byteCount) > 0) {
       releaseSentBytes();
     }
@@ -55,7 +49,7 @@ public final class SendWindow {
     if (missingBytes > 0) {
       schedulePoll();
       // The surplus spares the next small messages the budget's lock.
-      if (!tryAcquireBytes(missingBytes + OutputBudget.GUARANTEED_BYTES, windowBytes)) {
+      if (!tryAcquireBytes(missingBytes + OutputBudget.GUARANTEED_BYTES, isResult)) {
         isBlocked = true;
         return false;
       }
@@ -66,7 +60,7 @@ public final class SendWindow {
 
   /** As {@link #tryReserveBytes(long)}, for a reply, an event or another counted item. */
   public boolean tryReserveResultBytes(long byteCount) {
-    return tryReserveBytes(byteCount, budget.getMaxBytes() / RESULT_BUDGET_DIVISOR);
+    return tryReserveBytes(byteCount, /* isResult= */ true);
   }
 
   /** Records that all reserved bytes were passed to the link. */
@@ -79,12 +73,8 @@ public final class SendWindow {
     return reservedBytes + unsentBytes + byteCount - acquiredBytes - OutputBudget.GUARANTEED_BYTES;
   }
 
-  private boolean tryAcquireBytes(long byteCount, long windowBytes) {
-    if (reservedBytes + unsentBytes >= windowBytes) {
-      budget.cancelWait(this);
-      return false;
-    }
-    boolean isAcquired = budget.tryAcquireBytes(this, byteCount);
+  private boolean tryAcquireBytes(long byteCount, boolean isResult) {
+ boolean isAcquired = budget.tryAcquireBytes(this, reservedBytes + unsentBytes, byteCount, isResult);
     acquiredBytes += isAcquired ? byteCount : 0;
     return isAcquired;
   }

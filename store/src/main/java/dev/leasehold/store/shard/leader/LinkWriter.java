@@ -132,9 +132,10 @@ final class LinkWriter implements FrameSource {
 
   /** Events cannot be refused, so they close the connection, and the gateway resubscribes. */
   private void checkEventLimit() {
-    if (link.getUnsentBytes() + waitingEventBytes > ClientLink.MAX_UNSENT_BYTES
-        || (waitingEventBytes > OutputBudget.GUARANTEED_BYTES
-            && budget.getFreeQueueBytes() < -budget.getMaxBytes())) {
+    long freeBytes = budget.getFreeQueueBytes();
+    // Gateways that have stopped reading must leave room for the replies to the others.
+    long allowedBytes = freeBytes < -budget.getMaxBytes() ? OutputBudget.GUARANTEED_BYTES : Math.max(2 * MAX_MESSAGE_BYTES, freeBytes / 4);
+    if (link.getUnsentBytes() + waitingEventBytes > ClientLink.MAX_UNSENT_BYTES || (freeBytes < budget.getMaxBytes() / 2 && waitingEventBytes > allowedBytes)) {
       closeConnection();
     }
   }

@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.leader;
 
+import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -164,7 +165,7 @@ class LinkWriterTest {
     IntStream.range(0, 20).forEach(id -> sendResponse(id, 4 << 20));
     queue.flush();
     writeFrame();
-    sendResponse(20, 100);
+    sendResponse(20, 4 << 20);
     assertThat(budget.getFreeQueueBytes()).isBetween(0L, budget.getMaxBytes() - (4 << 20));
     queue.close();
     sendResponse(21, 100);
@@ -186,6 +187,32 @@ class LinkWriterTest {
     queue.flush();
     assertThat(isClosed).isTrue();
     assertThat(sent).hasSize(1);
+  }
+
+  @Test
+  void stalledSubscribersLeaveRoomForOtherLinks() {
+    List<ClientLink> stalledLinks = Stream.generate(() -> new ClientLink(new Link() {
+      @Override
+      public void send(Message message) {}
+
+      @Override
+      public long getUnsentBytes() {
+        return 32 << 20;
+      }
+    }, queue)).limit(8).toList();
+    var event = new GatewayMessage.Event("box/1", 1, new byte[200_000]);
+    for (int id = 0; id < 100; id++) {
+      stalledLinks.forEach(stalled -> stalled.sendEvent(event, 1));
+      queue.flush();
+      sendResponse(id, 100_000);
+      queue.flush();
+      writeFrame();
+      assertThat(sent).as("messages for response %d", id).hasSize(1);
+      assertThat(((Results) sent.remove()).responses().getFirst().verdict()).isEqualTo(GatewayMessage.Verdict.REPLY);
+      for (int count = inlineLoop.timers.size(); count > 0; count--) {
+        inlineLoop.timers.removeFirst().run();
+      }
+    }
   }
 
   private void sendResponse(long requestId, int byteCount) {
