@@ -17,7 +17,11 @@ while the lag lasts. Clients get `overloaded` with the group's name.
 | Hold the appends in the feed's mailbox | The backlog would stop every chain of the shard, and the error could not name the group |
 | Stop only the object that published | Each other object would still add an entry, so the size has no bound |
 
+A model testing the first version found two faults. A consumer whose batch calls a publishing method could never catch up, so services may
+call while the lagging group has a recent claim. And sessions end by timers, which were stopped with their type; they now ignore that delay.
+
 **Cost.** Availability: an abandoned group now stops the methods, ticks and timers that lead to its feed, until it is deleted. The stopped
 roots are in the executor's memory, so after a failover or a release each publishes briefly again. Session hooks are not stopped.
+Nor are services while a consumer keeps claiming without progress, so their entries then have no bound.
 
 **Test.** `QueuesTest.stopsPublishersInsteadOfDroppingEntriesWhileDiskSpaceIsLow`. The limit of 16 GiB uses the same code, and was not run.

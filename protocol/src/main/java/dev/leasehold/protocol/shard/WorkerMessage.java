@@ -172,12 +172,13 @@ public sealed interface WorkerMessage extends Message {
    * leader: pass that on to the executors of all shards.
    *
    * @param refusalMessage the error text for clients, or null for that of an overload
+   * @param allowsServices whether calls with service and admin tokens still run
    */
   @Tag(25)
-  record Throttle(List<ChainRoot> roots, int delayMillis, @Added @Nullable String refusalMessage)
+  record Throttle(List<ChainRoot> roots, int delayMillis, @Added @Nullable String refusalMessage, @Added boolean allowsServices)
       implements WorkerMessage {
     public Throttle withRoots(List<ChainRoot> newRoots) {
-      return new Throttle(newRoots, delayMillis, refusalMessage);
+      return new Throttle(newRoots, delayMillis, refusalMessage, allowsServices);
     }
   }
 

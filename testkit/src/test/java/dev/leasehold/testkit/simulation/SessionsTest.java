@@ -67,6 +67,20 @@ class SessionsTest extends SessionTestBase {
   }
 
   @Test
+  void endsSessionWhileTheTimersOfItsTypeAreStopped() {
+    attach("worker-0", "box/ann", "phone").close();
+    cluster.runFor(Duration.ofSeconds(1));
+    // A negative amount of free space makes the shard stop all ticks and timers.
+    cluster.freeDiskBytes = -4;
+    for (int count = 0; count < 14; count++) {
+      // The query keeps the object active.
+      getHooks("box/ann");
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(getHooks("box/ann")).isEqualTo("'+0-0'");
+  }
+
+  @Test
   void disconnectsOnceThoseWhoDoNotResumeAfterGatewayKill() {
     for (int index = 0; index < 20; index++) {
       attach("worker-0", "box/" + index, "key");

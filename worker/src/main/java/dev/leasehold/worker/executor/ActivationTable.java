@@ -173,7 +173,7 @@ final class ActivationTable {
     for (ChainRoot root : throttle.roots()) {
       Activation activation = activations.get(root.objectId());
       if (root.methodHash() != ChainRoot.SCHEDULE || root.isTypeRoot()) {
-        admission.throttleRoot(root, timeNanos, throttle.refusalMessage());
+        admission.throttleRoot(root, timeNanos, throttle);
       } else if (activation != null) {
         activation.delayTick(timeNanos);
       }

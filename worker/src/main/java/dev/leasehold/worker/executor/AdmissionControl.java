@@ -1,5 +1,6 @@
 package dev.leasehold.worker.executor;
 
+import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
@@ -38,7 +39,7 @@ final class AdmissionControl {
   private int queuedInputCount;
 
   /** Stops a method or type until {@code endNanos}. */
-  private record RootThrottle(long endNanos, @Nullable String refusalMessage) {}
+  private record RootThrottle(long endNanos, @Nullable String refusalMessage, boolean allowsServices) {}
 
   AdmissionControl(ExecutorContext context, TurnClock clock) {
     this.clock = clock;
@@ -75,10 +76,10 @@ final class AdmissionControl {
     return true;
   }
 
-  void throttleRoot(ChainRoot root, long endNanos, @Nullable String refusalMessage) {
+  void throttleRoot(ChainRoot root, long endNanos, WorkerMessage.Throttle throttle) {
     throttledRoots.merge(
         root,
-        new RootThrottle(endNanos, refusalMessage),
+        new RootThrottle(endNanos, throttle.refusalMessage(), throttle.allowsServices()),
         (previous, next) -> previous.endNanos() - endNanos > 0 ? previous : next);
   }
 
@@ -104,7 +105,7 @@ final class AdmissionControl {
     }
     ChainRoot root = new ChainRoot(activation.objectId, ChainRoot.hashMethod(invoke.method()));
     RootThrottle throttle = findThrottle(root.toTypeRoot());
-    return throttle != null ? throttle : findThrottle(root);
+    return throttle != null && (invoke.isFromPlayer() || !throttle.allowsServices()) ? throttle : findThrottle(root);
   }
 
   private @Nullable RootThrottle findThrottle(ChainRoot root) {

@@ -76,8 +76,8 @@ final class QueueBridge {
   void acceptAppendResult(byte @Nullable [] result) {
     if (result != null && result[0] == '[') {
       Activation feed = turn.getActivation();
-      feed.registration.queueLimits.stopPublishers(
-          feed, turn.resolveRoot(), StringArrays.parseJson(result).getFirst());
+      List<String> fields = StringArrays.parseJson(result);
+ feed.registration.queueLimits.stopPublishers(feed, turn.resolveRoot(), fields.getFirst(), /* hasConsumer= */ fields.size() > 1);
     }
   }
 

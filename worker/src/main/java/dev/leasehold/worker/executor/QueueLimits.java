@@ -69,9 +69,10 @@ final class QueueLimits {
 
   /**
    * Stops the method or schedule of {@code root} on all objects of its type, together with the
-   * earlier publishers of {@code feed}. Chains that have begun still publish.
+   * earlier publishers of {@code feed}. Chains that have begun still publish. So do services if the
+   * lagging group {@code hasConsumer}, whose batch may have to wait for such a call.
    */
-  void stopPublishers(Activation feed, ChainRoot root, String cause) {
+  void stopPublishers(Activation feed, ChainRoot root, String cause, boolean hasConsumer) {
     StoppedPublishers stopped =
         stoppedPublishers.computeIfAbsent(feed.objectId, _ -> new StoppedPublishers());
     long elapsedNanos = clock.getNanoTime() - stopped.renewalNanos;
@@ -88,7 +89,7 @@ final class QueueLimits {
       String message =
           cause + ". Its publishers are stopped until that group catches up or is deleted";
       feed.registration.requestThrottle(
-          new WorkerMessage.Throttle(List.copyOf(stopped.roots), STOP_MILLIS, message));
+          new WorkerMessage.Throttle(List.copyOf(stopped.roots), STOP_MILLIS, message, /* allowsServices= */ hasConsumer));
       if (isNew) {
         LOGGER.warn("{}; they include {}", message, root.objectId());
       }

@@ -676,7 +676,11 @@ final class TurnRunner {
     }
     return applyPause(
         timer.dueTimeMillis() - clock.getWallTimeMillis(),
-        activation.getTickNotBeforeNanos() - clock.getNanoTime());
+        isSessionTimer(timer) ? 0 : activation.getTickNotBeforeNanos() - clock.getNanoTime());
+  }
+
+  private static boolean isSessionTimer(ObjectTimer timer) {
+    return timer.name().startsWith(RuntimeTypes.SESSION_TIMER_PREFIX);
   }
 
   /** Returns the earliest timer, apart from due ones that a waiting migration holds back. */
@@ -684,6 +688,13 @@ final class TurnRunner {
     Schedule schedule = activation.getSchedule();
     MigrationWait wait = activation.getMigrationWait();
     long nowMillis = clock.getWallTimeMillis();
+    if (activation.getTickNotBeforeNanos() - clock.getNanoTime() > 0) {
+      // A session must end although the object's ticks and other timers are delayed.
+      ObjectTimer timer = schedule.findEarliestTimer(next -> next.dueTimeMillis() > nowMillis || (isSessionTimer(next) && (wait == null || !wait.holdsMethod(next.method()))));
+      if (timer != null && timer.dueTimeMillis() <= nowMillis) {
+        return timer;
+      }
+    }
     return wait == null
         ? schedule.getEarliestTimer()
         : schedule.findEarliestTimer(

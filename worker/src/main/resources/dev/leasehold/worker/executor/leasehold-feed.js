@@ -129,7 +129,7 @@ export default defineObject({
       if (typeof entry === "string") append(ctx, entry, true);
       const lag = describeExcessLag(ctx, isDiskSpaceLow);
       if (lag !== null) ctx.setTimer("checkLag", LAG_CHECK_INTERVAL_MS, "append", {});
-      return lag === null ? null : [lag];
+      return lag;
     },
     /** Returns whether the group existed. */
     deleteGroup(ctx, { group }) {

@@ -245,6 +245,7 @@ export function deleteExcessSegments(ctx) {
 
 /**
  * Names a group whose unacknowledged entries keep the queue above its limit. Returns null if there is none.
+ * A second element follows the text if that group has a running consumer.
  *
  * @param {Context<State>} ctx
  * @param {boolean} isDiskSpaceLow
@@ -255,7 +256,10 @@ export function describeExcessLag({ id, state }, isDiskSpaceLow) {
   const lagging = state.groups.range().find(([, group]) => findSegmentIndex(state, findOpenOffset(group)) <= 0);
   if (!lagging) return null;
   const condition = isDiskSpaceLow ? ", and a store node's disk is nearly full" : "";
-  return `Group ${JSON.stringify(lagging[0])} of ${id} has not acknowledged over ${maxLength / 2 ** 20} MiB${condition}`;
+  const text = `Group ${JSON.stringify(lagging[0])} of ${id} has not acknowledged over ${maxLength / 2 ** 20} MiB${condition}`;
+  // A batch that has failed is claimed again shortly after its claim has expired.
+  const hasConsumer = lagging[1].claims.range().some(([, { expiryMs }]) => expiryMs > Date.now() - CLAIM_TIMEOUT_MS);
+  return hasConsumer ? [text, "hasConsumer"] : [text];
 }
 
 /**
