@@ -21,9 +21,9 @@ one, a reused chunk ID could throw on every replica, and a control group behind 
 | Ask the receiver for its position on each new link | New sends would wait for an unreachable shard, or have to be renumbered in storage |
 | Skip in every term | Every message ID between shards would take 9 bytes, and correctness would rest on the clock alone |
 
-**Cost.** Two new commands and three added fields. After a recovery, the ID of a message between shards takes up to 8 more bytes.
+**Cost.** Two new commands and four added fields. After a recovery, the ID of a message between shards takes up to 8 more bytes.
 
-**Open.** Only nodes on which `node recover` ran know of the loss. If such a node is killed after a new replica has copied it, but before
-its first entry is committed, that replica can lead without the skip.
+The first version left a race: only the nodes on which `node recover` ran knew of the loss, so if one was killed before its first commit, a
+replica that had copied it could lead without the skip. Status messages now carry the flag, and peers keep it until its node has recovered.
 
-**Tests.** `AcceptedDataLossTest`, and `ControlGroupTest.continuesFromTheSettingsOfAShardAfterLosingEntries`.
+**Tests.** `RecoveringPeerTest`, `AcceptedDataLossTest`, and `ControlGroupTest.continuesFromTheSettingsOfAShardAfterLosingEntries`.

@@ -7,13 +7,14 @@ new events, with no gap. Feed consumers were not told of reused offsets either.
 
 **Cause.** A restore raises the offset of all event numbers, which is also the restore ID. A recovery did not.
 
-**Fix.** A control leader that runs with an accepted loss proposes `RecordDataLoss`. It first waits until every shard has its settings, and
-so does every other change, because a shard may have [newer ones](recover-drops-new-sends.md) whose version would be reused.
+**Fix.** A control leader that runs with an accepted loss commits `RecordDataLoss`, which raises the offset, before it gives any node the
+settings. Each shard raises its own restore ID with its first entry. Neither changes the settings version, because a shard may have
+[newer settings](recover-drops-new-sends.md). Operators' changes wait until every shard has reported its version.
+
+The first version raised the offset only after those reports. A shard that recovered before the others then still reused numbers.
 
 **Cost.** After a recovery each subscriber gets a gap, and each feed group a restore, even if its shard lost nothing. Deployments and token
 key changes wait until all shards have leaders.
 
-**Open.** A shard serves before the slowest one has recovered. Until then event numbers can repeat, and entries that a feed takes are
-counted as from before the loss.
-
-**Test.** `ControlGroupTest.skipsEventNumbersAfterAnAcceptedDataLoss`.
+**Tests.** `AcceptedDataLossTest.shardRaisesItsRestoreIdWithoutTheControlGroup`, `ControlGroupTest.skipsEventNumbersWhileAShardHasNoLeader` and
+`ControlGroupTest.skipsEventNumbersAfterAnAcceptedDataLoss`.

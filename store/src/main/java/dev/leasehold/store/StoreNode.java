@@ -160,7 +160,7 @@ public final class StoreNode implements AutoCloseable {
               factory.getHeapBytes() / config.shardCount(),
               () -> coordinator.getGroupDisk(groupId).isLow(),
               () -> coordinator.getGroupDisk(groupId).freeBytes(),
-              directory::isDataLossAccepted,
+              this::isDataLossAccepted,
               outputBudget);
       hosts.add(
           new GroupHost(
@@ -259,6 +259,10 @@ public final class StoreNode implements AutoCloseable {
    */
   public void raiseFormatVersion(int version) throws IOException {
     directory.raiseFormatVersion(version);
+  }
+
+  boolean isDataLossAccepted() {
+    return coordinator.isDataLossAccepted();
   }
 
   public List<ReplicaStatus> listReplicas() {

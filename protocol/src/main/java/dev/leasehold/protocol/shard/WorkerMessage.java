@@ -175,7 +175,11 @@ public sealed interface WorkerMessage extends Message {
    * @param allowsServices whether calls with service and admin tokens still run
    */
   @Tag(25)
-  record Throttle(List<ChainRoot> roots, int delayMillis, @Added @Nullable String refusalMessage, @Added boolean allowsServices)
+  record Throttle(
+      List<ChainRoot> roots,
+      int delayMillis,
+      @Added @Nullable String refusalMessage,
+      @Added boolean allowsServices)
       implements WorkerMessage {
     public Throttle withRoots(List<ChainRoot> newRoots) {
       return new Throttle(newRoots, delayMillis, refusalMessage, allowsServices);

@@ -96,6 +96,19 @@ public record WorldSettings(
         getTickClock().restartSchedules());
   }
 
+  /** Returns these settings, in the same version, with another {@code eventNumberOffset}. */
+  public WorldSettings withEventNumberOffset(long offset) {
+    return new WorldSettings(
+        version,
+        activeRelease,
+        ticksPaused,
+        disabledMethods,
+        offset,
+        activatedFormatVersion,
+        importId,
+        changedTickClock);
+  }
+
   /** Returns the format version that every node supports. Nothing later may be sent or stored. */
   public int getFormatVersion() {
     return Math.max(FormatVersions.BASE_VERSION, activatedFormatVersion);

@@ -72,7 +72,10 @@ public final class SnapshotWriter {
       }
     }
     cursors.forEach(cursor -> cursor.iterator = null);
-    int length = (int) Math.min(encoder.output.size() - writtenBytes, (long) maxBytes + MAX_CHUNK_EXCESS_BYTES);
+    int length =
+        (int)
+            Math.min(
+                encoder.output.size() - writtenBytes, (long) maxBytes + MAX_CHUNK_EXCESS_BYTES);
     output.writeRaw(encoder.output.getBuffer(), writtenBytes, length);
     writtenBytes += length;
     if (writtenBytes < encoder.output.size()) {

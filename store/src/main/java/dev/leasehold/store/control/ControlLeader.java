@@ -18,8 +18,10 @@ import dev.leasehold.transport.Link;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -58,6 +60,11 @@ final class ControlLeader implements Leader {
   /** A shard may have newer settings, whose version and release number a change would reuse. */
   private boolean mayLackSettings;
 
+  /** No gateway may get the event number offset from before a data loss. */
+  private boolean isRecordingLoss;
+
+  private final List<Runnable> deferredRequests = new ArrayList<>();
+
   ControlLeader(
       ControlStateMachine machine, ReplicatedLog log, ClusterRouter router, int shardCount) {
     this.machine = machine;
@@ -82,10 +89,15 @@ final class ControlLeader implements Leader {
     publisher.publishSettings(state.getConfiguration().settings());
     if (isDataLossAccepted) {
       mayLackSettings = true;
-      publisher.runWhenCommitted(
-          () -> {
-            mayLackSettings = false;
-            proposeOwnChange(new ControlChange.RecordDataLoss(loop.getTimeMillis()));
+      publisher.runWhenCommitted(() -> mayLackSettings = false);
+      isRecordingLoss = true;
+      proposeChange(
+          new ControlRequest.Change(
+              random.nextLong(), new ControlChange.RecordDataLoss(loop.getTimeMillis())),
+          _ -> {
+            isRecordingLoss = false;
+            deferredRequests.forEach(Runnable::run);
+            deferredRequests.clear();
           });
     }
     if (state.getConfiguration().tokenKeys().isEmpty()) {
@@ -140,13 +152,13 @@ final class ControlLeader implements Leader {
       case ControlChange.ActivateRelease _,
           ControlChange.ActivateFormat _,
           ControlChange.AdoptSettings _,
-          ControlChange.RecordDataLoss _,
           ControlChange.RecordImport _,
           ControlChange.SetTicksPaused _,
           ControlChange.SetMethodDisabled _ ->
           publisher.runWhenCommitted(() -> responder.accept(result));
       case ControlChange.AddRelease _,
           ControlChange.AddTokenKey _,
+          ControlChange.RecordDataLoss _,
           ControlChange.RemoveTokenKey _ ->
           responder.accept(result);
       case ControlChange.UpdateNodes update -> {
@@ -159,6 +171,8 @@ final class ControlLeader implements Leader {
   private void handleRequest(
       ClientSession session, ControlRequest request, Consumer<ControlResponse> responder) {
     switch (request) {
+      case ControlRequest.Poll _, ControlRequest.GetConfiguration _ when isRecordingLoss ->
+          deferredRequests.add(() -> handleRequest(session, request, responder));
       case ControlRequest.Poll poll -> session.acceptPoll(poll.knownVersion(), responder);
       case ControlRequest.Heartbeat heartbeat -> {
         monitor.recordHeartbeat(heartbeat, session);

@@ -221,12 +221,12 @@ final class ControlState {
         configuration.tokenKeys());
   }
 
+  /** Keeps the settings version, because a shard may have used the next one. */
   ControlResponse recordDataLoss(long timeMillis) {
     WorldSettings settings = configuration.settings();
-    return replaceRuntimeSettings(
-        settings.createRestoreId(timeMillis),
-        settings.activatedFormatVersion(),
-        settings.importId());
+    return replaceConfiguration(
+        settings.withEventNumberOffset(settings.createRestoreId(timeMillis)),
+        configuration.tokenKeys());
   }
 
   ControlResponse recordImport(long timeMillis, long eventNumberOffset) {
@@ -240,7 +240,9 @@ final class ControlState {
   /** Keeps the active release, which the caller must have activated. */
   ControlResponse adoptSettings(WorldSettings adopted) {
     int activeRelease = configuration.settings().activeRelease();
-    replaceConfiguration(adopted, configuration.tokenKeys());
+    replaceConfiguration(
+        adopted.withEventNumberOffset(configuration.settings().eventNumberOffset()),
+        configuration.tokenKeys());
     return replaceSettings(activeRelease, adopted.ticksPaused(), adopted.disabledMethods());
   }
 

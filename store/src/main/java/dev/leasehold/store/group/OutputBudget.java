@@ -14,8 +14,8 @@ public final class OutputBudget {
   public static final int GUARANTEED_BYTES = 64 << 10;
 
   private static final int HEAP_DIVISOR = 8;
- private static final int WINDOW_DIVISOR = 16;
- private static final long MAX_WINDOW_BYTES = 8 << 20;
+  private static final int WINDOW_DIVISOR = 16;
+  private static final long MAX_WINDOW_BYTES = 8 << 20;
   private static final long MIN_LIMIT_BYTES = 8 << 20;
 
   private final long maxBytes;
@@ -54,13 +54,17 @@ public final class OutputBudget {
 
   /**
    * Grants any {@code byteCount} below the limit, so that every message can be sent. The upper half
-   * of the budget is granted in order of arrival. It goes only to windows whose {@code pendingBytes}
-   * are a small part of what is free, so that peers that have stopped reading cannot take all.
+   * of the budget is granted in order of arrival. It goes only to windows whose {@code
+   * pendingBytes} are a small part of what is free, so that peers that have stopped reading cannot
+   * take all.
    *
-   * @param isResult whether the output takes memory also while it waits. That may fill the lower half
+   * @param isResult whether the output takes memory also while it waits. That may fill the lower
+   *     half
    */
-  synchronized boolean tryAcquireBytes(SendWindow window, long pendingBytes, long byteCount, boolean isResult) {
-    long windowBytes = Math.clamp((maxBytes - encodedBytes) / WINDOW_DIVISOR, GUARANTEED_BYTES, MAX_WINDOW_BYTES);
+  synchronized boolean tryAcquireBytes(
+      SendWindow window, long pendingBytes, long byteCount, boolean isResult) {
+    long windowBytes =
+        Math.clamp((maxBytes - encodedBytes) / WINDOW_DIVISOR, GUARANTEED_BYTES, MAX_WINDOW_BYTES);
     if (pendingBytes >= windowBytes && !(isResult && encodedBytes < maxBytes / 2)) {
       cancelWait(window);
       return false;

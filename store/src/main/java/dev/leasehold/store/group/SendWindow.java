@@ -9,13 +9,11 @@ import dev.leasehold.transport.Link;
  */
 public final class SendWindow {
   private static final long POLL_INTERVAL_NANOS = 1_000_000;
-  
 
   private final OutputBudget budget;
   private final Link link;
   private final EventLoop loop;
   private final Runnable retryTask;
-  
 
   /** Reserved, and not passed to the link yet. */
   private long reservedBytes;
@@ -33,7 +31,6 @@ public final class SendWindow {
     this.link = link;
     this.loop = loop;
     this.retryTask = retryTask;
-    
   }
 
   /** Returns whether the sender may encode {@code byteCount} more bytes. */
@@ -74,7 +71,8 @@ public final class SendWindow {
   }
 
   private boolean tryAcquireBytes(long byteCount, boolean isResult) {
- boolean isAcquired = budget.tryAcquireBytes(this, reservedBytes + unsentBytes, byteCount, isResult);
+    boolean isAcquired =
+        budget.tryAcquireBytes(this, reservedBytes + unsentBytes, byteCount, isResult);
     acquiredBytes += isAcquired ? byteCount : 0;
     return isAcquired;
   }

@@ -193,7 +193,7 @@ public final class DataDirectory implements AutoCloseable {
     return lostNames;
   }
 
-  public boolean isDataLossAccepted() {
+  boolean isDataLossAccepted() {
     return isDataLossAccepted;
   }
 

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,6 +47,10 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private final Consumer<Throwable> fatalErrorHandler;
   private final PeerTransport transport;
   private final DiskSpace diskSpace;
+
+  /** The peers whose latest status, however old, reported an accepted data loss. */
+  private final Set<String> recoveringPeerNames = ConcurrentHashMap.newKeySet();
+
   private final Map<Integer, DiskStatus> groupDisks = new ConcurrentHashMap<>();
   private final ReplicaContext context;
   private final Membership membership;
@@ -90,6 +95,11 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     reconciler =
         new ReplicaReconciler(
             config.name(), transport, new ReplicaPlacement(config.listGroupIds(), placedMembers));
+  }
+
+  /** Returns whether this node, or one that it may have copied, has lost entries. Thread-safe. */
+  public boolean isDataLossAccepted() {
+    return directory.isDataLossAccepted() || !recoveringPeerNames.isEmpty();
   }
 
   public DiskSpace getDiskSpace() {
@@ -181,13 +191,19 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         reachability,
         membership.listMembers(),
         listReplicas(),
-        getLocalDisk());
+        getLocalDisk(),
+        directory.isDataLossAccepted());
   }
 
   @Override
   public boolean acceptStatus(NodeStatus status) {
     if (!admission.admitPeer(status, isReady) || directory.getLostNames().contains(status.name())) {
       return false;
+    }
+    if (status.isDataLossAccepted()) {
+      recoveringPeerNames.add(status.name());
+    } else {
+      recoveringPeerNames.remove(status.name());
     }
     membership.setAddress(status.name(), status.address());
     membership.mergeMembers(status.members());

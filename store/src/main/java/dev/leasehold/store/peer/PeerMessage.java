@@ -22,6 +22,7 @@ public sealed interface PeerMessage {
    * @param hasJoined whether the sender's data directory belongs to an existing cluster
    * @param canBootstrap whether the operator allowed the sender to create the cluster
    * @param acceptsLeadership false while the sender is draining or its disk is slow
+   * @param isDataLossAccepted true from {@code node recover} until the sender has recovered
    */
   @Tag(0)
   record NodeStatus(
@@ -36,7 +37,8 @@ public sealed interface PeerMessage {
       Reachability reachability,
       List<StoreMember> members,
       List<ReplicaStatus> replicas,
-      @Added @Nullable DiskStatus disk)
+      @Added @Nullable DiskStatus disk,
+      @Added boolean isDataLossAccepted)
       implements PeerMessage {
     /** Creates a status that says nothing about the disk. */
     public NodeStatus(
@@ -63,7 +65,8 @@ public sealed interface PeerMessage {
           reachability,
           members,
           replicas,
-          null);
+          null,
+          false);
     }
 
     public @Nullable ReplicaStatus findReplica(int groupId) {

@@ -3,12 +3,14 @@ package dev.leasehold.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -52,6 +54,16 @@ class AcceptedDataLossTest extends ScriptedClusterTestBase {
     cluster.storeNames.forEach(cluster::startNode);
     postTokens(6);
     assertThat(callMethod(RECEIVER, "listReceived", "{}")).isEqualTo(expectedTokens);
+  }
+
+  @Test
+  void shardRaisesItsRestoreIdWithoutTheControlGroup() {
+    cluster.isDataLossAccepted = true;
+    cluster.storeNames.forEach(cluster::killNode);
+    cluster.storeNames.forEach(cluster::startNode);
+    cluster.runFor(Duration.ofSeconds(2));
+    var status = (ShardResponse.Status) cluster.sendRequest(0, new ShardRequest.GetStatus());
+    assertThat(status.settings().getRestoreId()).isPositive();
   }
 
   private void recoverShard(int shardId, List<ShardResponse.StorageEntry> survivor) {

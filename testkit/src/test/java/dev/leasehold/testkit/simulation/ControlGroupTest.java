@@ -142,6 +142,18 @@ class ControlGroupTest {
   }
 
   @Test
+  void skipsEventNumbersWhileAShardHasNoLeader() {
+    awaitResult(client.applyChange(new ControlChange.SetMethodDisabled("orc.run", true)));
+    groups.get(0).restrictLeaders(_ -> false);
+    isDataLossAccepted = true;
+    STORES.forEach(this::killProcess);
+    STORES.forEach(this::startStore);
+    scheduler.runFor(5 * Scheduler.SECOND);
+    assertThat(awaitResult(client.fetchConfiguration()).settings().eventNumberOffset())
+        .isPositive();
+  }
+
+  @Test
   void refusesLowerStateVersionEvenAfterTypeWasRemoved() {
     awaitResult(client.applyChange(createAddition("orc", 2)));
     awaitResult(client.applyChange(new ControlChange.ActivateRelease(1)));

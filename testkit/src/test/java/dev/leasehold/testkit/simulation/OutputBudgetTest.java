@@ -1,6 +1,5 @@
 package dev.leasehold.testkit.simulation;
 
-import dev.leasehold.protocol.shard.ObjectImage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.object.log.ObjectLog;
@@ -9,6 +8,7 @@ import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.worker.executor.ExecutorLimits;
@@ -140,14 +140,19 @@ class OutputBudgetTest extends ScriptedClusterTestBase {
     IntStream.range(0, 16).forEach(_ -> callMethod("box/1", "setText", "{}"));
     cluster.runFor(Duration.ofSeconds(2));
 
-    var page = (ShardResponse.ImagePage) cluster.sendRequest(0, new ShardRequest.ReadObjects(List.of("box/1")));
+    var page =
+        (ShardResponse.ImagePage)
+            cluster.sendRequest(0, new ShardRequest.ReadObjects(List.of("box/1")));
     while (!page.isComplete()) {
       page = page.appendSegments(readPage(page.createContinuation()));
     }
     ObjectImage image = page.objects().getFirst();
     assertThat(image.countLogBytes()).as("compacted log").isLessThan(20 << 20);
-    assertThat(image.log().stream().map(segment -> segment.length)).as("segment sizes").allMatch(length -> length < 4 << 20);
-    assertThat(ObjectLog.load("box/1", image.log()).getScript().getStateJson().length >> 20).isEqualTo(7);
+    assertThat(image.log().stream().map(segment -> segment.length))
+        .as("segment sizes")
+        .allMatch(length -> length < 4 << 20);
+    assertThat(ObjectLog.load("box/1", image.log()).getScript().getStateJson().length >> 20)
+        .isEqualTo(7);
   }
 
   private ShardResponse.ImagePage readPage(ShardRequest request) {

@@ -190,7 +190,7 @@ class QueuesTest extends ScriptedClusterTestBase {
     assertThat(claimEntries(FEED, "slow")).hasSize(1);
     cluster.isDiskSpaceLow = true;
     cluster.runFor(Duration.ofSeconds(13));
- int count = 1;
+    int count = 1;
     while (count < 401
         && callMethod("box/1", "post", "{'first':%d,'count':50,'length':2000}".formatted(count))
             .equals("null")) {
@@ -210,7 +210,9 @@ class QueuesTest extends ScriptedClusterTestBase {
 
     assertThat(claimEntries(FEED, "slow")).hasSize(1);
     cluster.runFor(Duration.ofSeconds(1));
-    assertThat(callMethod("box/1", "post", "{'first':%d}".formatted(count++))).as("a call of the running consumer").isEqualTo("null");
+    assertThat(callMethod("box/1", "post", "{'first':%d}".formatted(count++)))
+        .as("a call of the running consumer")
+        .isEqualTo("null");
     cluster.runFor(Duration.ofSeconds(6));
     assertThat(consumeFeed("{'group':'slow'}"))
         .isEqualTo(IntStream.range(0, count).mapToObj(String::valueOf).toList());

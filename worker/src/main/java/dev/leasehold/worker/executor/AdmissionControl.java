@@ -1,10 +1,10 @@
 package dev.leasehold.worker.executor;
 
-import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.ChainRoot;
+import dev.leasehold.protocol.shard.WorkerMessage;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -39,7 +39,8 @@ final class AdmissionControl {
   private int queuedInputCount;
 
   /** Stops a method or type until {@code endNanos}. */
-  private record RootThrottle(long endNanos, @Nullable String refusalMessage, boolean allowsServices) {}
+  private record RootThrottle(
+      long endNanos, @Nullable String refusalMessage, boolean allowsServices) {}
 
   AdmissionControl(ExecutorContext context, TurnClock clock) {
     this.clock = clock;
@@ -105,7 +106,9 @@ final class AdmissionControl {
     }
     ChainRoot root = new ChainRoot(activation.objectId, ChainRoot.hashMethod(invoke.method()));
     RootThrottle throttle = findThrottle(root.toTypeRoot());
-    return throttle != null && (invoke.isFromPlayer() || !throttle.allowsServices()) ? throttle : findThrottle(root);
+    return throttle != null && (invoke.isFromPlayer() || !throttle.allowsServices())
+        ? throttle
+        : findThrottle(root);
   }
 
   private @Nullable RootThrottle findThrottle(ChainRoot root) {

@@ -77,7 +77,8 @@ final class QueueBridge {
     if (result != null && result[0] == '[') {
       Activation feed = turn.getActivation();
       List<String> fields = StringArrays.parseJson(result);
- feed.registration.queueLimits.stopPublishers(feed, turn.resolveRoot(), fields.getFirst(), /* hasConsumer= */ fields.size() > 1);
+      feed.registration.queueLimits.stopPublishers(
+          feed, turn.resolveRoot(), fields.getFirst(), /* hasConsumer= */ fields.size() > 1);
     }
   }
 

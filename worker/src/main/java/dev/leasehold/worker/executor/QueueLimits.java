@@ -89,7 +89,8 @@ final class QueueLimits {
       String message =
           cause + ". Its publishers are stopped until that group catches up or is deleted";
       feed.registration.requestThrottle(
-          new WorkerMessage.Throttle(List.copyOf(stopped.roots), STOP_MILLIS, message, /* allowsServices= */ hasConsumer));
+          new WorkerMessage.Throttle(
+              List.copyOf(stopped.roots), STOP_MILLIS, message, /* allowsServices= */ hasConsumer));
       if (isNew) {
         LOGGER.warn("{}; they include {}", message, root.objectId());
       }

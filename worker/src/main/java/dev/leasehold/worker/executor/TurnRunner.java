@@ -690,7 +690,12 @@ final class TurnRunner {
     long nowMillis = clock.getWallTimeMillis();
     if (activation.getTickNotBeforeNanos() - clock.getNanoTime() > 0) {
       // A session must end although the object's ticks and other timers are delayed.
-      ObjectTimer timer = schedule.findEarliestTimer(next -> next.dueTimeMillis() > nowMillis || (isSessionTimer(next) && (wait == null || !wait.holdsMethod(next.method()))));
+      ObjectTimer timer =
+          schedule.findEarliestTimer(
+              next ->
+                  next.dueTimeMillis() > nowMillis
+                      || (isSessionTimer(next)
+                          && (wait == null || !wait.holdsMethod(next.method()))));
       if (timer != null && timer.dueTimeMillis() <= nowMillis) {
         return timer;
       }

@@ -134,8 +134,12 @@ final class LinkWriter implements FrameSource {
   private void checkEventLimit() {
     long freeBytes = budget.getFreeQueueBytes();
     // Gateways that have stopped reading must leave room for the replies to the others.
-    long allowedBytes = freeBytes < -budget.getMaxBytes() ? OutputBudget.GUARANTEED_BYTES : Math.max(2 * MAX_MESSAGE_BYTES, freeBytes / 4);
-    if (link.getUnsentBytes() + waitingEventBytes > ClientLink.MAX_UNSENT_BYTES || (freeBytes < budget.getMaxBytes() / 2 && waitingEventBytes > allowedBytes)) {
+    long allowedBytes =
+        freeBytes < -budget.getMaxBytes()
+            ? OutputBudget.GUARANTEED_BYTES
+            : Math.max(2 * MAX_MESSAGE_BYTES, freeBytes / 4);
+    if (link.getUnsentBytes() + waitingEventBytes > ClientLink.MAX_UNSENT_BYTES
+        || (freeBytes < budget.getMaxBytes() / 2 && waitingEventBytes > allowedBytes)) {
       closeConnection();
     }
   }

@@ -59,7 +59,8 @@ public sealed interface Command {
 
   /**
    * Moves the sequence numbers of all outboxes above those of any lost entries. Other shards may
-   * have received those numbers, and would discard new messages with them as duplicates.
+   * have received those numbers, and would discard new messages with them as duplicates. Also
+   * raises the restore ID, so that feeds report the offsets that they reuse.
    */
   @Tag(61)
   record SkipSequences(long timeMillis) implements Command {}

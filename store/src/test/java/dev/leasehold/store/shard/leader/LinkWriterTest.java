@@ -1,6 +1,5 @@
 package dev.leasehold.store.shard.leader;
 
-import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +20,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A {@link ClientLink} with its {@link OutboundQueue} and {@link LinkWriter}. */
@@ -191,15 +191,22 @@ class LinkWriterTest {
 
   @Test
   void stalledSubscribersLeaveRoomForOtherLinks() {
-    List<ClientLink> stalledLinks = Stream.generate(() -> new ClientLink(new Link() {
-      @Override
-      public void send(Message message) {}
+    List<ClientLink> stalledLinks =
+        Stream.generate(
+                () ->
+                    new ClientLink(
+                        new Link() {
+                          @Override
+                          public void send(Message message) {}
 
-      @Override
-      public long getUnsentBytes() {
-        return 32 << 20;
-      }
-    }, queue)).limit(8).toList();
+                          @Override
+                          public long getUnsentBytes() {
+                            return 32 << 20;
+                          }
+                        },
+                        queue))
+            .limit(8)
+            .toList();
     var event = new GatewayMessage.Event("box/1", 1, new byte[200_000]);
     for (int id = 0; id < 100; id++) {
       stalledLinks.forEach(stalled -> stalled.sendEvent(event, 1));
@@ -208,7 +215,8 @@ class LinkWriterTest {
       queue.flush();
       writeFrame();
       assertThat(sent).as("messages for response %d", id).hasSize(1);
-      assertThat(((Results) sent.remove()).responses().getFirst().verdict()).isEqualTo(GatewayMessage.Verdict.REPLY);
+      assertThat(((Results) sent.remove()).responses().getFirst().verdict())
+          .isEqualTo(GatewayMessage.Verdict.REPLY);
       for (int count = inlineLoop.timers.size(); count > 0; count--) {
         inlineLoop.timers.removeFirst().run();
       }
