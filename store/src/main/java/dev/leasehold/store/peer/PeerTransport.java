@@ -44,6 +44,10 @@ public final class PeerTransport {
   private final Handler handler;
   private final Map<Route, PeerConnection> outboundConnections = new ConcurrentHashMap<>();
   private final Map<String, ReceivedStatus> statuses = new ConcurrentHashMap<>();
+
+  /** Kept while a peer is down, so that its clock still outvotes a wrong one. */
+  private final Map<String, ClockReading> clockReadings = new ConcurrentHashMap<>();
+
   private final AtomicLong lastRequestId = new AtomicLong();
 
   /** The local node. */
@@ -58,6 +62,8 @@ public final class PeerTransport {
     /** Handles a request. {@code responder} is callable from any thread. */
     void handleRequest(int groupId, Message request, Consumer<Message> responder);
   }
+
+  private record ClockReading(long timeMillis, long receiveNanos) {}
 
   private record ReceivedStatus(NodeStatus status, long receiveNanos, PeerConnection source) {}
 
@@ -108,6 +114,18 @@ public final class PeerTransport {
     return received == null || loop.getNanoTime() - received.receiveNanos() > STATUS_LIFETIME_NANOS
         ? null
         : received.status();
+  }
+
+  /**
+   * Returns the peer's wall-clock time as extrapolated from its last status, or 0 if it has sent
+   * none. Thread-safe.
+   */
+  public long estimateTimeMillis(String peerName) {
+    ClockReading reading = clockReadings.get(peerName);
+    return reading == null
+        ? 0
+        : reading.timeMillis()
+            + TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - reading.receiveNanos());
   }
 
   /** Returns the statuses of all running peers. Thread-safe. */
@@ -262,6 +280,7 @@ public final class PeerTransport {
       }
       acceptedName = status.name();
       if (expectedName == null) {
+        clockReadings.put(status.name(), new ClockReading(status.timeMillis(), loop.getNanoTime()));
         statuses.put(status.name(), new ReceivedStatus(status, loop.getNanoTime(), this));
         requireNonNull(connection).send(STATUS_ACKNOWLEDGEMENT);
       }

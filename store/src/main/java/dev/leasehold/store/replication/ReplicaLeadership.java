@@ -204,12 +204,10 @@ public final class ReplicaLeadership {
     long[] times = new long[voters.size()];
     for (int index = 0; index < times.length; index++) {
       String name = voters.get(index).getIp();
-      PeerMessage.NodeStatus status = context.transport().findStatus(name);
-      if (name.equals(context.nodeName())) {
-        times[index] = host.getLoop().getTimeMillis();
-      } else if (status != null) {
-        times[index] = status.timeMillis();
-      }
+      times[index] =
+          name.equals(context.nodeName())
+              ? host.getLoop().getTimeMillis()
+              : context.transport().estimateTimeMillis(name);
     }
     return StoreTime.computeMedian(times);
   }

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
+import dev.leasehold.transport.machine.Polling;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import java.io.IOException;
@@ -70,6 +71,37 @@ class PeerTransportTest implements PeerTransport.Handler {
       assertThat(entry).isNotDone();
       linkResumption.complete(null);
       assertThat(entry.get()).isTrue();
+    }
+  }
+
+  @Test
+  void extrapolatesClockOfDisconnectedPeer() throws Exception {
+    NettyNetwork network = new NettyNetwork();
+    String address;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = "127.0.0.1:" + socket.getLocalPort();
+    }
+    try (NettyEventLoop loop = new NettyEventLoop("receiver")) {
+      PeerTransport receiver = new PeerTransport(loop, network, this);
+      network.listenForServices(
+          address, loop, _ -> new NettyNetwork.Service(loop, receiver::createInboundListener));
+      assertThat(receiver.estimateTimeMillis("a")).isZero();
+      long startNanos = System.nanoTime();
+      try (NettyEventLoop senderLoop = new NettyEventLoop("sender")) {
+        PeerTransport sender = new PeerTransport(senderLoop, network, this);
+        Polling.awaitCondition(
+            "a status arrives",
+            () -> {
+              senderLoop.execute(() -> sender.maintainConnections(Map.of("a", address)));
+              return receiver.isConnected("a");
+            });
+      }
+      Polling.awaitCondition("the connection closes", () -> !receiver.isConnected("a"));
+      Thread.sleep(50);
+
+      // The sender's clock read 0.
+      assertThat(receiver.estimateTimeMillis("a"))
+          .isBetween(50L, (System.nanoTime() - startNanos) / 1_000_000);
     }
   }
 

@@ -1,32 +1,30 @@
 package dev.leasehold.testkit.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.time.Duration;
-import java.util.SplittableRandom;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.leasehold.protocol.CallIds;
 import dev.leasehold.protocol.shard.CallKey;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.time.Duration;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.io.IOException;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CorrectedClockTest extends ScriptedClusterTestBase {
   CorrectedClockTest() {
-    super("""
+    super(
+        """
         import { defineObject } from "leasehold";
         export default defineObject({ methods: { echo: (ctx, args) => args } });
         """);
   }
 
   @Test
-  @ExpectedToFail(value = "Once most store clocks were far ahead, new UUIDv7 call IDs count as expired", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Once most store clocks were far ahead, new UUIDv7 call IDs count as expired",
+      withExceptions = AssertionError.class)
   void acceptsNewCallIdAfterClocksWereADayAhead() {
-    cluster.storeNames.forEach(name -> cluster.getProcess(name).setClockOffsetMillis(Duration.ofDays(1).toMillis()));
+    cluster.storeNames.forEach(
+        name -> cluster.getProcess(name).setClockOffsetMillis(Duration.ofDays(1).toMillis()));
     callWithIdOf(VirtualClock.START_TIME_MILLIS + Duration.ofDays(1).toMillis());
     cluster.runFor(Duration.ofSeconds(30));
     cluster.storeNames.forEach(name -> cluster.getProcess(name).setClockOffsetMillis(0));
