@@ -10,7 +10,9 @@ Found by a model testing scripts.
 is open, only a refusal is undone. The count is per handler, because a promise can be awaited anywhere. If a `catch` is set up only later and the handler returns a result, a dead
 letter reports the undoing.
 
-**Cost.** A `catch` in an unrelated branch also prevents the undoing; the changes then stay, as in Node.js. `FailedTurnTest`'s `catchAfterAwaitingFinally` relied on the old
-behavior with a `catch` that ends with `refuse()`, which the manual counts as able to recover. It now ends with `throw`, and has the same assertions.
+**Cost.** A `catch` in an unrelated branch also prevents the undoing; the changes then stay, as in Node.js.
+
+The first version counted a `catch` that ends with `refuse()` as able to recover, and changed `catchAfterAwaitingFinally` to match. A model testing the fix showed that refused calls then kept
+a mint. A final `refuse()` now counts as a final `throw`, and that test has its earlier program again. A callback, or a block that only sometimes throws, still keeps the changes.
 
 **Tests.** `RefundTest`: `catchAroundFinally`, `catchCallbackAfterFinally`, `settleAfterFinally`, `catchAroundFinallyOfSameTurn` and `endCatchBeforeFinally`.

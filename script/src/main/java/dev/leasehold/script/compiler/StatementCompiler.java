@@ -3,6 +3,7 @@ package dev.leasehold.script.compiler;
 import com.oracle.js.parser.ir.Block;
 import com.oracle.js.parser.ir.BlockStatement;
 import com.oracle.js.parser.ir.BreakNode;
+import com.oracle.js.parser.ir.CallNode;
 import com.oracle.js.parser.ir.CaseNode;
 import com.oracle.js.parser.ir.CatchNode;
 import com.oracle.js.parser.ir.ContinueNode;
@@ -362,7 +363,9 @@ final class StatementCompiler {
         emitter.addField(Object.class, _ -> lastArgument));
   }
 
-  /** Returns whether {@code block} ends with {@code throw} and has no other jump. */
+  /**
+   * Returns whether {@code block} ends with {@code throw} or {@code refuse} and has no other jump.
+   */
   private static boolean alwaysThrows(Block block) {
     AtomicBoolean hasJump = new AtomicBoolean();
     block.accept(
@@ -375,7 +378,13 @@ final class StatementCompiler {
             return !(node instanceof FunctionNode);
           }
         });
-    return block.getLastStatement() instanceof ThrowNode && !hasJump.get();
+    Statement last = block.getLastStatement();
+    boolean isRefusal =
+        last instanceof ExpressionStatement statement
+            && statement.getExpression() instanceof CallNode call
+            && call.getFunction() instanceof IdentNode callee
+            && callee.getName().equals("refuse");
+    return (last instanceof ThrowNode || isRefusal) && !hasJump.get();
   }
 
   private void compileTryCatch(TryNode node) {

@@ -39,7 +39,7 @@ final class CleanupReport {
   enum Outcome {
     WITHHELD("withheld"),
     /** Withheld together with the change that it reverses. It is not reported by default. */
-    MATCHED(""),
+    MATCHED("withheld with the undone changes that they reverse"),
     SAVED("saved"),
     UNDONE("undone");
 
@@ -52,6 +52,8 @@ final class CleanupReport {
 
   private final Step step;
   private final StateTree tree;
+  private boolean includesMatchedChanges;
+  private boolean hasInventedResponse;
   private final Map<Outcome, List<Supplier<String>>> findings = new EnumMap<>(Outcome.class);
 
   /** Each gives a change for {@link WithheldChanges}, or null if a retry cannot apply it. */
@@ -67,7 +69,7 @@ final class CleanupReport {
   }
 
   boolean hasFinding(Outcome outcome) {
-    return findings.containsKey(outcome);
+    return findings.containsKey(outcome) || (outcome == Outcome.WITHHELD && includesMatchedChanges);
   }
 
   void addFinding(Outcome outcome, String text) {
@@ -119,10 +121,14 @@ final class CleanupReport {
     addWrite(outcome, location, " += " + Numbers.boxNumber(increment));
     addChange(
         outcome,
-        () ->
-            Double.isFinite(increment)
-                ? WithheldChanges.encodeWrite(location, ",\"add\":" + Numbers.boxNumber(increment))
-                : null);
+        () -> {
+          // The script may have assigned the number, so the sum is right only for this value.
+          String previous = encodeProperty("previous", location.readValue());
+          return previous == null || !Double.isFinite(increment)
+              ? null
+              : WithheldChanges.encodeWrite(
+                  location, ",\"add\":" + Numbers.boxNumber(increment) + previous);
+        });
   }
 
   /** {@code elements} are the values that were written to the array of {@code location}. */
@@ -251,12 +257,12 @@ final class CleanupReport {
   }
 
   void includeMatchedChanges() {
-    findings
-        .getOrDefault(Outcome.MATCHED, List.of())
-        .forEach(text -> addLazyFinding(Outcome.WITHHELD, text));
-    changes
-        .getOrDefault(Outcome.MATCHED, List.of())
-        .forEach(encoder -> addChange(Outcome.WITHHELD, encoder));
+    includesMatchedChanges = hasFinding(Outcome.MATCHED);
+  }
+
+  /** Follows the withholding of an operation whose response the cleanup awaits. */
+  void recordInventedResponse() {
+    hasInventedResponse = true;
   }
 
   /** Returns null if there is nothing to report. */
@@ -264,7 +270,7 @@ final class CleanupReport {
     StringJoiner message = new StringJoiner(". ");
     findings.forEach(
         (outcome, texts) -> {
-          if (outcome != Outcome.MATCHED) {
+          if (outcome != Outcome.MATCHED || includesMatchedChanges) {
             message.add(
                 "Check these changes, which were "
                     + outcome.text
@@ -285,7 +291,17 @@ final class CleanupReport {
   private byte @Nullable [] encodeWithheldChanges() {
     List<String> texts = new ArrayList<>();
     long length = 0;
-    for (Supplier<@Nullable String> encoder : changes.getOrDefault(Outcome.WITHHELD, List.of())) {
+    List<Supplier<@Nullable String>> encoders =
+        new ArrayList<>(changes.getOrDefault(Outcome.WITHHELD, List.of()));
+    // The reversal of an undone change can only be due for another one that was saved.
+    if (includesMatchedChanges && step.hasHandlerSavedChange()) {
+      encoders.addAll(changes.getOrDefault(Outcome.MATCHED, List.of()));
+    }
+    // The other changes may depend on the response, or on the call's success.
+    if (hasInventedResponse && encoders.size() > 1) {
+      return null;
+    }
+    for (Supplier<@Nullable String> encoder : encoders) {
       String text = encoder.get();
       length += text == null ? 0 : text.getBytes(UTF_8).length;
       if (text == null || length > Failures.MAX_DETAILS_BYTES || texts.size() == MAX_CHANGE_COUNT) {

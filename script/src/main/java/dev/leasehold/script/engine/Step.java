@@ -343,6 +343,10 @@ final class Step implements StepTrace.Observer {
     // A cancellation has already rejected the operation.
     if (hostAccess.describeEffect(effectIndex).beginsOperation()
         && continuation.findOperation(operationIndex) != null) {
+      Continuation.Operation operation = requireNonNull(continuation.findOperation(operationIndex));
+      if (!operation.isSleep && Promises.isHandled(operation.promise)) {
+        getReport().recordInventedResponse();
+      }
       if (++withheldOperationCount > CleanupFilter.MAX_SKIPPED_OPERATIONS) {
         throw new InvalidValueException(
             "The cleanups of a failed turn began over "
@@ -492,7 +496,13 @@ final class Step implements StepTrace.Observer {
             && !(input instanceof StepInput.Cancel));
   }
 
+  /** Returns whether this prepared step or an earlier one has changed the state or a balance. */
+  boolean hasHandlerSavedChange() {
+    return continuation.hasSavedChange || changes.length > 0 || hostAccess.hasBalanceChange();
+  }
+
   void commit() {
+    continuation.hasSavedChange = undone ? continuation.hasSavedChange : hasHandlerSavedChange();
     transaction.commit();
     if (hostAccess.compensationFilter != null && !undone) {
       continuation.compensations = hostAccess.compensationFilter.compensations;

@@ -120,16 +120,13 @@ final class WithheldChanges {
       }
       listElements(change.get("push")).forEach(element -> step.appendElement(array, element));
       return;
+    } else if (!Arrays.equals(toJson(current), toJson(change.get("previous")))) {
+      throw createConflict(step, path);
     } else if (change.get("add") instanceof Number increment) {
-      if (!(current == null || current instanceof Constant || current instanceof Number)) {
-        throw createConflict(step, path);
-      }
       value =
           Numbers.boxNumber(
               (current instanceof Number number ? number.doubleValue() : 0)
                   + increment.doubleValue());
-    } else if (!Arrays.equals(toJson(current), toJson(change.get("previous")))) {
-      throw createConflict(step, path);
     }
     if (keys.size() == 1) {
       step.setState(requireNonNull(value));

@@ -9,12 +9,14 @@ import com.oracle.truffle.js.nodes.JavaScriptNode;
 import com.oracle.truffle.js.nodes.control.AbstractAwaitNode;
 import com.oracle.truffle.js.nodes.control.BreakNode;
 import com.oracle.truffle.js.nodes.control.ContinueNode;
+import com.oracle.truffle.js.nodes.control.DiscardResultNode;
 import com.oracle.truffle.js.nodes.control.ResumableNode;
 import com.oracle.truffle.js.nodes.control.ReturnNode;
 import com.oracle.truffle.js.nodes.control.SequenceNode;
 import com.oracle.truffle.js.nodes.control.ThrowNode;
 import com.oracle.truffle.js.nodes.control.YieldException;
 import com.oracle.truffle.js.nodes.function.BlockScopeNode;
+import com.oracle.truffle.js.nodes.function.JSFunctionCallNode;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,10 @@ final class CleanupNodes {
       case SequenceNode block ->
           endsWithThrow(block.getStatements()[block.getStatements().length - 1]);
       case BlockScopeNode scope -> endsWithThrow(scope.getBlock());
+      case DiscardResultNode statement -> endsWithThrow(statement.getOperand());
+      case JSFunctionCallNode call ->
+          call.hasSourceSection()
+              && call.getSourceSection().getCharacters().toString().startsWith("refuse(");
       default -> node instanceof ThrowNode;
     };
   }

@@ -1,5 +1,6 @@
 package dev.leasehold.script.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.object.ObjectReply.Failure;
@@ -154,6 +155,48 @@ class RefundTest {
       withExceptions = AssertionError.class)
   void reportsUndoneRefundOutsideCleanup() {
     assertThat(runCase("refundOutsideCleanup", "balance").listAmbiguousCleanups()).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The refund of an undone payment in a text or new record is saved, and only reported",
+      withExceptions = AssertionError.class)
+  void withholdsRefundThatIsNoPlainAmount() {
+    assertThat(runCase("payInSameTurn", "text").call("getTotal")).isEqualTo("100");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A refused for await body keeps its changes if the generator's try began in that turn and its finally awaits",
+      withExceptions = AssertionError.class)
+  void undoesRefusedBodyOfAsyncLoop() {
+    assertThat(runCase("refuseInAsyncLoop", "balance").call("getTotal")).isEqualTo("100");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Changes before an ordinary error stay if a finally awaits while a catch that later fails could have recovered",
+      withExceptions = AssertionError.class)
+  void undoesErrorThatCallbackTurnsIntoRefusal() {
+    assertThat(runCase("refuseInCallback", "balance").call("getTotal")).isEqualTo("100");
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({"payAndWinPrize, false", "payTwiceAndWinPrize, true", "refundResponse, false"})
+  void offersRetryOnlyIfChangesMayBeDueAsListed(String name, boolean isRetryable) {
+    assertThat(runCase(name, "balance").unhandledFailures.getFirst().details() != null)
+        .isEqualTo(isRetryable);
+  }
+
+  @Test
+  void appliesNoWithheldNumberIfItHasChanged() {
+    TestObject object = runCase("refundUnderStateFlag", "property");
+    object.run(HandlerKind.METHOD, "runCase", formatArguments("addOne", "property"));
+    String changes = new String(object.unhandledFailures.getLast().details(), UTF_8);
+    assertThat(object.run(HandlerKind.WITHHELD_CHANGES, "changes", changes).failure().reason())
+        .isEqualTo("state_changed");
   }
 
   @Test

@@ -158,7 +158,7 @@ export default defineObject({
         }
       } catch (error) {
         record(ctx, error instanceof SoldOutError);
-        throw refuse("no");
+        refuse("no");
       }
     },
     async mintUnderLock(ctx) {

@@ -64,6 +64,15 @@ async function claimAndRefuse(ctx, add) {
   refuse("no");
 }
 
+async function* readAmounts(ctx) {
+  await wait(ctx);
+  try {
+    yield 30;
+  } finally {
+    await wait(ctx);
+  }
+}
+
 const CASES = {
   async payInSameTurn(ctx, add) {
     try {
@@ -286,6 +295,21 @@ const CASES = {
       const response = wait(ctx);
       return Promise.all([1, 2, 3].map(() => response.then(() => refuse("no", add(100)))));
     }),
+  refuseInCallback: (ctx, add) => lootAndThrow(ctx, add).catch(() => refuse("no")),
+  async refuseInAsyncLoop(ctx, add) {
+    for await (const amount of readAmounts(ctx)) refuse("no", add(amount));
+  },
+  payTwiceAndWinPrize: (ctx, add) => CASES.payAndWinPrize(ctx, add, add(-30)),
+  async refundResponse(ctx, add) {
+    try {
+      await wait(ctx);
+      ctx.state.isDone = true;
+      refuse("no");
+    } finally {
+      if (!ctx.state.isDone) add((await ctx.call("escrow/1", "release")) ?? 1);
+    }
+  },
+  addOne: (ctx, add) => add(1),
   async refundOutsideCleanup(ctx, add) {
     add(-30);
     await wait(ctx);
