@@ -7,8 +7,8 @@ failed for another player too. Two such calls were enough for one shared object.
 
 **Cause.** Overruns had budgets only per object and per function, which all callers share.
 
-**Fix.** A chain carries the player that began it, and each player has a budget per function of 2 overruns and 1 a minute. Of a player's
-consecutive overruns, only the first counts against the object. Those beyond the player's budget, which handlers that were already suspended
+**Fix.** A chain carries the player that began it, and each player has a budget per function of [half the shared ones](bad-object-blocks-player.md).
+Overruns beyond the player's budget, which handlers that were already suspended
 can cause, count only against the player.
 
 **Not fixed.** Timers, ticks and exchange hooks begin chains of their own. A timer could store its player, but the others overrun because of

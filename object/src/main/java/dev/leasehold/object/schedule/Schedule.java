@@ -147,6 +147,11 @@ public final class Schedule {
     hasUnwrittenTicks = true;
   }
 
+  /** Returns 0 while no tick is planned. */
+  public int getIntervalMillis() {
+    return intervalMillis;
+  }
+
   public long getNextTickMillis() {
     return nextTickMillis;
   }

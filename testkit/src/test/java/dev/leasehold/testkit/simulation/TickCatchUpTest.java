@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An object with a 1 s interval runs one tick for each second in which ticks were not paused. */
 class TickCatchUpTest extends ScriptedClusterTestBase {
@@ -125,6 +127,20 @@ class TickCatchUpTest extends ScriptedClusterTestBase {
 
     // An object notices the added function within 5 s.
     assertThat(getTickCount()).isBetween(27, 33);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "tickIntervalMs: 3_600_000, tick() {},"})
+  void releaseWithoutDueTicksCausesNoBacklogAfterFailover(String members) {
+    callMethod("box/a", "configure", "{}");
+    deployScript(SCRIPT.replaceAll("(?s)tickIntervalMs.*?(methods)", members + "$1"));
+    runForSeconds(20);
+    cluster.killNode("worker-0");
+    deployScript(SCRIPT);
+    cluster.startNode("worker-0");
+    runForSeconds(30);
+
+    assertThat(getTickCount()).isBetween(27, 30);
   }
 
   private void pauseTicks(int durationSeconds) {

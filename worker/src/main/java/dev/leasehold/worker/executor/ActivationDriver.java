@@ -278,6 +278,7 @@ final class ActivationDriver implements Scheduler.Tasks {
     }
     // Neither a migration nor the unloading of a release waits for these.
     UnloggedQueries.abandonQueries(activation);
+    boolean wasTicking = activation.isTicking();
     boolean isFirstBinding = activation.getType() == null;
     TypeBinding type = releases.findType(selectedNumber, activation.objectId);
     activation.bindType(activeNumber, type);
@@ -295,10 +296,34 @@ final class ActivationDriver implements Scheduler.Tasks {
     } else if (type != null) {
       convertState(activation, type, reversingNumber, isFirstBinding);
     }
+    // An import has written the header already, and planned no tick.
+    if (activation.isTicking()
+        && !(wasTicking && activation.isFreshImport())
+        && !activation.isLogUnusable()) {
+      saveTickInterval(activation);
+    }
     if (isFirstBinding && activation.isTicking() && activation.getRecovery() != null) {
       context.metrics().lastRecoveryMillis.lazySet(clock.getWallTimeMillis());
     }
     return true;
+  }
+
+  /**
+   * Logs that the bound release has added or removed ticks, or changed their interval. The shard
+   * finds a new owner only for a ticking header, and that owner would catch up on an outdated plan.
+   */
+  private void saveTickInterval(Activation activation) {
+    TypeBinding type = activation.getType();
+    int intervalMillis = type == null ? 0 : type.manifest.tickIntervalMillis();
+    if (intervalMillis == activation.getSchedule().getIntervalMillis()) {
+      return;
+    }
+    if (intervalMillis == 0) {
+      activation.getSchedule().cancelPlannedTick();
+    } else {
+      activation.planNextTick(clock.getWallTimeMillis());
+    }
+    turn.writeRecord(activation, 0);
   }
 
   /** Returns the release whose reverse migrations {@code activation} needs, or 0. */
@@ -313,13 +338,7 @@ final class ActivationDriver implements Scheduler.Tasks {
       Activation activation, TypeBinding type, int reversingNumber, boolean isFirstBinding) {
     if (!activation.exists()
         || activation.getScript().getStateVersion() == type.manifest.stateVersion()) {
-      boolean wasTicking = activation.isTicking();
       activation.adoptRelease();
-      if (!wasTicking && activation.isTicking()) {
-        // The shard finds a new owner only for an object whose header says that it ticks.
-        activation.planNextTick(clock.getWallTimeMillis());
-        turn.writeRecord(activation, 0);
-      }
     } else if (!activation.canMigrate()) {
       // A hold would add to the delay of a failover, and is futile while a handler sleeps.
       boolean skipsHold = isFirstBinding || activation.getLog().findEarliestSleep() != null;

@@ -4,6 +4,7 @@ import dev.leasehold.protocol.TokenBucket;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.HandlerKind;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +16,8 @@ import org.jspecify.annotations.Nullable;
  * runs only while both have one. The object's bucket is smaller and refills more slowly, so one
  * object cannot empty the function's.
  *
- * <p>In a chain that a player began, the player has a bucket like an object's. One player can empty
- * neither of the others: the function's pays only while the player's has a token, and the object's
- * only while the player's is full.
+ * <p>In a chain that a player began, the player has a bucket for each object and one for all, with
+ * half of those capacities. One player thus empties no shared bucket, nor one object a player's.
  */
 final class OverrunBudget {
   private static final long SECOND_NANOS = 1_000_000_000L;
@@ -28,6 +28,7 @@ final class OverrunBudget {
   private static final int TICK_CAPACITY = 3;
 
   private static final int CALL_CAPACITY = 10;
+  private static final int PLAYER_CAPACITY = CALL_CAPACITY / 2;
 
   /** With the CPU limit of 1 s, overruns take a quarter of the executor's time. */
   private static final long FUNCTION_NANOS_PER_TOKEN = 4 * SECOND_NANOS;
@@ -37,8 +38,14 @@ final class OverrunBudget {
 
   private final String functionName;
   private final int functionCapacity;
-  private final Map<String, TokenBucket> objectBuckets = new HashMap<>();
-  private final Map<String, TokenBucket> playerBuckets = new HashMap<>();
+  private final Buckets<String> objectBuckets =
+      new Buckets<>(OBJECT_CAPACITY, OBJECT_NANOS_PER_TOKEN);
+  private final Buckets<String> playerBuckets =
+      new Buckets<>(PLAYER_CAPACITY, OBJECT_NANOS_PER_TOKEN / PLAYER_CAPACITY);
+
+  /** By player and object ID. */
+  private final Buckets<List<String>> pairBuckets =
+      new Buckets<>(OBJECT_CAPACITY / 2, OBJECT_NANOS_PER_TOKEN);
 
   /** Null until the first overrun. */
   private @Nullable TokenBucket functionBucket;
@@ -52,25 +59,15 @@ final class OverrunBudget {
     if (functionBucket == null) {
       functionBucket = new TokenBucket(functionCapacity, FUNCTION_NANOS_PER_TOKEN, nowNanos);
     }
-    TokenBucket playerBucket = player == null ? null : playerBuckets.get(player);
-    if (playerBucket == null || playerBucket.getWaitNanos(nowNanos) == 0) {
-      functionBucket.consumeTokens(tokenCount, nowNanos);
-    }
-    if (playerBucket == null || playerBucket.getRefillNanos(nowNanos) == 0) {
-      chargeBucket(objectBuckets, objectId, tokenCount, nowNanos);
-    }
     if (player != null) {
-      chargeBucket(playerBuckets, player, tokenCount, nowNanos);
+      if (!pairBuckets.chargeTokens(List.of(player, objectId), tokenCount, nowNanos)
+          || !playerBuckets.chargeTokens(player, tokenCount, nowNanos)) {
+        // A handler that was already suspended has overrun beyond the player's budget.
+        return;
+      }
     }
-  }
-
-  private static void chargeBucket(
-      Map<String, TokenBucket> buckets, String key, int tokenCount, long nowNanos) {
-    buckets.values().removeIf(bucket -> bucket.getRefillNanos(nowNanos) == 0);
-    buckets
-        .computeIfAbsent(
-            key, _ -> new TokenBucket(OBJECT_CAPACITY, OBJECT_NANOS_PER_TOKEN, nowNanos))
-        .consumeTokens(tokenCount, nowNanos);
+    functionBucket.consumeTokens(tokenCount, nowNanos);
+    objectBuckets.chargeTokens(objectId, tokenCount, nowNanos);
   }
 
   /** Returns for how long the function may not run on the object; 0 if it may. */
@@ -79,25 +76,54 @@ final class OverrunBudget {
       return 0;
     }
     return Math.max(
-        functionBucket.getWaitNanos(nowNanos),
-        getBucketWaitNanos(objectBuckets, objectId, nowNanos));
-  }
-
-  private static long getBucketWaitNanos(
-      Map<String, TokenBucket> buckets, @Nullable String key, long nowNanos) {
-    TokenBucket bucket = key == null ? null : buckets.get(key);
-    return bucket == null ? 0 : bucket.getWaitNanos(nowNanos);
+        functionBucket.getWaitNanos(nowNanos), objectBuckets.getWaitNanos(objectId, nowNanos));
   }
 
   /** Returns why the function may not run on the object for {@code player}, or null. */
   @Nullable Failure checkBudget(String objectId, @Nullable String player, long nowNanos) {
-    long waitNanos =
-        Math.max(
-            getWaitNanos(objectId, nowNanos), getBucketWaitNanos(playerBuckets, player, nowNanos));
+    long sharedWaitNanos = getWaitNanos(objectId, nowNanos);
+    long playerWaitNanos =
+        player == null || functionBucket == null
+            ? 0
+            : Math.max(
+                playerBuckets.getWaitNanos(player, nowNanos),
+                pairBuckets.getWaitNanos(List.of(player, objectId), nowNanos));
+    long waitNanos = Math.max(sharedWaitNanos, playerWaitNanos);
     return waitNanos == 0
         ? null
         : Failure.createScriptError(
-            "%s repeatedly passed its CPU or allocation limit, so it is not run on %s for %d s, or until a new release is deployed"
-                .formatted(functionName, objectId, Math.ceilDiv(waitNanos, SECOND_NANOS)));
+            "%s repeatedly passed its CPU or allocation limit, so it is not run on %s%s for %d s, or until a new release is deployed"
+                .formatted(
+                    functionName,
+                    objectId,
+                    playerWaitNanos > sharedWaitNanos ? " in requests of " + player : "",
+                    Math.ceilDiv(waitNanos, SECOND_NANOS)));
+  }
+
+  /** Buckets of one size by key. Full ones are removed. */
+  private static final class Buckets<K> {
+    private final Map<K, TokenBucket> byKey = new HashMap<>();
+    private final int capacity;
+    private final long nanosPerToken;
+
+    Buckets(int capacity, long nanosPerToken) {
+      this.capacity = capacity;
+      this.nanosPerToken = nanosPerToken;
+    }
+
+    /** Returns whether the bucket had a token. */
+    boolean chargeTokens(K key, int tokenCount, long nowNanos) {
+      boolean hadToken = getWaitNanos(key, nowNanos) == 0;
+      byKey.values().removeIf(bucket -> bucket.getRefillNanos(nowNanos) == 0);
+      byKey
+          .computeIfAbsent(key, _ -> new TokenBucket(capacity, nanosPerToken, nowNanos))
+          .consumeTokens(tokenCount, nowNanos);
+      return hadToken;
+    }
+
+    long getWaitNanos(K key, long nowNanos) {
+      TokenBucket bucket = byKey.get(key);
+      return bucket == null ? 0 : bucket.getWaitNanos(nowNanos);
+    }
   }
 }

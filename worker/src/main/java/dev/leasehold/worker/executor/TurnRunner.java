@@ -640,7 +640,6 @@ final class TurnRunner {
   private long getTickDelayMillis(Activation activation) {
     TypeBinding type = activation.getType();
     if (type == null || !type.hasTick()) {
-      activation.getSchedule().cancelPlannedTick();
       return TimerWheel.NEVER;
     }
     MigrationWait wait = activation.getMigrationWait();

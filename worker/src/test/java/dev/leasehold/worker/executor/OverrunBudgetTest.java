@@ -33,7 +33,20 @@ class OverrunBudgetTest {
       budget.chargeOverrun("orc/" + index % 5, "player/eve", 1, 0);
     }
     assertThat(budget.checkBudget("orc/0", "player/ann", 0)).isNull();
-    assertThat(budget.checkBudget("orc/9", "player/eve", 600 * SECOND)).isNotNull();
+    assertThat(budget.checkBudget("orc/0", "player/eve", 599 * SECOND)).isNotNull();
+  }
+
+  @Test
+  void defectiveObjectsDoNotAffectAPlayersCallsToOthers() {
+    OverrunBudget budget = new OverrunBudget("orc.hit", HandlerKind.METHOD);
+    for (long nowNanos = 0; nowNanos < 400 * SECOND; nowNanos += SECOND) {
+      for (int index = 0; index < 4; index++) {
+        if (budget.checkBudget("orc/" + index, "player/ann", nowNanos) == null) {
+          budget.chargeOverrun("orc/" + index, "player/ann", 1, nowNanos);
+        }
+      }
+      assertThat(budget.checkBudget("orc/good", "player/ann", nowNanos)).isNull();
+    }
   }
 
   @Test
