@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
   private static final SimulatedWorld WORLD = Simulation.createWorld();
@@ -34,6 +35,14 @@ class SimulationTest {
     assertThat(Simulation.runSeed(seed, WORLD).failure())
         .as("leasehold simulate --seed %d", seed)
         .isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A seed in which every craft is refused fails the coverage check",
+      withExceptions = AssertionError.class)
+  void completesACraftInEverySeed() {
+    keepsEveryPromise(9_060_153);
   }
 
   @Test
