@@ -19,4 +19,4 @@ One more message type between objects. Such an item must be replaced by a script
 
 ## Test
 
-`RepairClusterTest.importReportsHolderThatIsDestroyedAfterTheCheck`.
+`RepairClusterTest.importReportsHolderThatIsDestroyedAfterTheCheck`. `importLeavesNoItemWithoutItsHolder` is expected to fail.

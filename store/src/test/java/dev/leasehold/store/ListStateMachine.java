@@ -26,6 +26,9 @@ final class ListStateMachine implements StateMachine {
   private final Runnable applyListener;
   private int capturedCount;
 
+  /** The log of the latest period of leadership. */
+  volatile ReplicatedLog leaderLog;
+
   ListStateMachine(StorageView view) {
     this(view, () -> {});
   }
@@ -77,6 +80,7 @@ final class ListStateMachine implements StateMachine {
 
   @Override
   public Leader startLeader(ReplicatedLog log) {
+    leaderLog = log;
     return new Leader() {
       @Override
       public LinkHandler acceptLink(Link link) {

@@ -43,6 +43,9 @@ final class StoreFixture implements AutoCloseable {
   /** By node name and group ID, as in {@code a/0}. */
   final Map<String, ShardContext> contexts = new ConcurrentHashMap<>();
 
+  /** With the same keys as {@link #contexts}. */
+  final Map<String, ListStateMachine> stateMachines = new ConcurrentHashMap<>();
+
   final ClusterRouter router;
   long checkpointLogBytes = 20_000;
 
@@ -105,7 +108,10 @@ final class StoreFixture implements AutoCloseable {
             fatalErrors::add,
             (context, view) -> {
               contexts.put(config.name() + "/" + context.shardId(), context);
-              return new ListStateMachine(view, () -> applyListener.accept(config.name()));
+              ListStateMachine stateMachine =
+                  new ListStateMachine(view, () -> applyListener.accept(config.name()));
+              stateMachines.put(config.name() + "/" + context.shardId(), stateMachine);
+              return stateMachine;
             }));
   }
 

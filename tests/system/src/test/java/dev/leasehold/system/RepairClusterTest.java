@@ -1,7 +1,9 @@
 package dev.leasehold.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.client.AdminClient;
@@ -388,6 +390,45 @@ final class RepairClusterTest {
 
     runCommand("audit").requireSuccess();
     runCommand("call", "account/ring", "destroyObject").requireSuccess();
+  }
+
+  @Test
+  @ExpectedToFail(value = "An imported item whose holder is destroyed during the import ends without a holder", withExceptions = AssertionError.class)
+  void importLeavesNoItemWithoutItsHolder() throws Exception {
+    client.call("account/crate", "getCallId", Map.of(), null);
+
+    // Either the import or the destruction may be refused.
+    Throwable importFailure =
+        catchThrowable(
+            () ->
+                importLine(
+                    "{'id':'account/gem','state':{},'holder':'account/crate'}",
+                    () -> runCommand("call", "account/crate", "destroyObject")));
+
+    CommandResult inspection = runCommand("inspect", "account/gem", "--json");
+    if (importFailure == null) {
+      assertThat(inspection.requireSuccess()).contains("account/crate");
+    } else {
+      inspection.requireFailure();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "If an import stalls for 6 s during its check, a call creates an object ahead of its line", withExceptions = AssertionError.class)
+  void stalledImportStillCreatesTheObjectOfItsLine() throws Exception {
+    try (ImportSession session = new ImportSession(client)) {
+      // This lock stalls the renewals. The call may time out, but must not create the object.
+      synchronized (session) {
+        runCommand("call", "account/stalled", "getCallId");
+      }
+      assertThatCode(
+              () ->
+                  session.importSources(
+                      createSources("{'id':'account/stalled','state':{'gold':5}}", () -> {}),
+                      _ -> {}))
+          .doesNotThrowAnyException();
+    }
+    assertThat(client.inspect("account/stalled").at("/state/gold").asInt()).isEqualTo(5);
   }
 
   private static CommandResult editState(String objectId, String... arguments) throws Exception {
