@@ -88,15 +88,16 @@ final class ScriptWatcher {
       return;
     }
     attemptedSources = sources;
-    if (sources.equals(activeSources)) {
-      output.println("The scripts match the running release again.");
-      return;
-    }
     long startNanos = System.nanoTime();
     try {
+      // Another command, such as "deploy --force", may have replaced activeSources.
+      if (sources.equals(activeSources) && sources.equals(deployer.fetchActiveSources())) {
+        output.println("The scripts match the running release again.");
+        return;
+      }
       Deployer.Deployment deployment =
           deployer.deploySources(
-              sources, "dev", new DeploymentOptions(DeploymentOptions.Checks.MIGRATIONS));
+              sources, "dev", new DeploymentOptions(DeploymentOptions.Checks.MIGRATIONS_AND_METHODS));
       activeSources = sources;
       output.println(
           "Release %d is active (%d ms)."

@@ -11,10 +11,9 @@ public record DeploymentOptions(Checks checks, @Nullable Integer canaryPercent, 
   /** Which stored objects are checked against the release. */
   public enum Checks {
     NONE,
-    /** Runs new migrations on a sample, and permits the removal of types and methods. */
-    MIGRATIONS,
-    /** Also refuses to remove a method that is in use, but permits the removal of types. */
+    /** Runs new migrations on a sample, and refuses to remove a method that is in use. */
     MIGRATIONS_AND_METHODS,
+    /** Also refuses to remove a type that has objects. */
     MIGRATIONS_AND_REMOVALS,
     /** Checks removals, and runs every pending migration of every object. */
     ALL

@@ -77,7 +77,6 @@ final class ReleaseCheck {
     }
     boolean checksAll = checks == DeploymentOptions.Checks.ALL;
     Set<String> problems = new LinkedHashSet<>();
-    if (checks != DeploymentOptions.Checks.MIGRATIONS) {
       // Handlers come first, because one that ends meanwhile can leave a timer.
       if (!removed.methods().isEmpty()) {
         findHandlerConflict(handlers.fetchWorldRows())
@@ -89,7 +88,6 @@ final class ReleaseCheck {
       running.listTypes().stream()
           .filter(type -> checksTypes || next.manifest().findType(type.name()) != null)
           .forEach(type -> checkRemovals(type).ifPresent(problems::add));
-    }
     for (TypeManifest type : next.manifest().types()) {
       checkEarlierReversal(type).ifPresent(problems::add);
       checkMigrations(type, checksAll).ifPresent(problems::add);

@@ -56,9 +56,26 @@ class DevClusterTest {
     }
 
     writeScript("ctx.state.count += 100");
-    try (DevProcess _ = startDev()) {
+    try (DevProcess dev = startDev()) {
       assertThat(callAdd()).isEqualTo(121);
+      verifyRefusalToRemoveMethodOfTimer(dev);
     }
+  }
+
+  private void verifyRefusalToRemoveMethodOfTimer(DevProcess dev) throws Exception {
+    writeScript("(ctx.setTimer('alarm', 3_600_000, 'add'), 0)");
+    dev.waitForOutput("Release 6 is active");
+    callAdd();
+    Path script = directory.resolve("my world/scripts/counter.js");
+    String source = Files.readString(script);
+
+    Files.writeString(script, source.replace("add", "increment"));
+    dev.waitForOutput("The previous release keeps running");
+    assertThat(dev.readOutput()).contains("pending timer of counter/1");
+
+    CommandResult.execute("deploy", directory.resolve("my world"), "--force", "--data-dir", getDataDirectory()).requireSuccess();
+    Files.writeString(script, source);
+    dev.waitForOutput("Release 8 is active");
   }
 
   /** Writes the file as some Windows editors do, with a byte order mark and CRLF. */
