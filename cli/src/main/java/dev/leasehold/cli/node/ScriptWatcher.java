@@ -97,7 +97,9 @@ final class ScriptWatcher {
       }
       Deployer.Deployment deployment =
           deployer.deploySources(
-              sources, "dev", new DeploymentOptions(DeploymentOptions.Checks.MIGRATIONS_AND_METHODS));
+              sources,
+              "dev",
+              new DeploymentOptions(DeploymentOptions.Checks.MIGRATIONS_AND_METHODS));
       activeSources = sources;
       output.println(
           "Release %d is active (%d ms)."

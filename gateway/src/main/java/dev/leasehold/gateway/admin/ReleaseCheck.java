@@ -77,17 +77,17 @@ final class ReleaseCheck {
     }
     boolean checksAll = checks == DeploymentOptions.Checks.ALL;
     Set<String> problems = new LinkedHashSet<>();
-      // Handlers come first, because one that ends meanwhile can leave a timer.
-      if (!removed.methods().isEmpty()) {
-        findHandlerConflict(handlers.fetchWorldRows())
-            .ifPresent(
-                conflict ->
-                    problems.add(conflict + ". Keep the method until such handlers have ended"));
-      }
-      boolean checksTypes = checks != DeploymentOptions.Checks.MIGRATIONS_AND_METHODS;
-      running.listTypes().stream()
-          .filter(type -> checksTypes || next.manifest().findType(type.name()) != null)
-          .forEach(type -> checkRemovals(type).ifPresent(problems::add));
+    // Handlers come first, because one that ends meanwhile can leave a timer.
+    if (!removed.methods().isEmpty()) {
+      findHandlerConflict(handlers.fetchWorldRows())
+          .ifPresent(
+              conflict ->
+                  problems.add(conflict + ". Keep the method until such handlers have ended"));
+    }
+    boolean checksTypes = checks != DeploymentOptions.Checks.MIGRATIONS_AND_METHODS;
+    running.listTypes().stream()
+        .filter(type -> checksTypes || next.manifest().findType(type.name()) != null)
+        .forEach(type -> checkRemovals(type).ifPresent(problems::add));
     for (TypeManifest type : next.manifest().types()) {
       checkEarlierReversal(type).ifPresent(problems::add);
       checkMigrations(type, checksAll).ifPresent(problems::add);

@@ -73,7 +73,9 @@ class DevClusterTest {
     dev.waitForOutput("The previous release keeps running");
     assertThat(dev.readOutput()).contains("pending timer of counter/1");
 
-    CommandResult.execute("deploy", directory.resolve("my world"), "--force", "--data-dir", getDataDirectory()).requireSuccess();
+    CommandResult.execute(
+            "deploy", directory.resolve("my world"), "--force", "--data-dir", getDataDirectory())
+        .requireSuccess();
     Files.writeString(script, source);
     dev.waitForOutput("Release 8 is active");
   }

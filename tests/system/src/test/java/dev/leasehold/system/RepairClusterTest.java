@@ -393,7 +393,9 @@ final class RepairClusterTest {
   }
 
   @Test
-  @ExpectedToFail(value = "An imported item whose holder is destroyed during the import ends without a holder", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "An imported item whose holder is destroyed during the import ends without a holder",
+      withExceptions = AssertionError.class)
   void importLeavesNoItemWithoutItsHolder() throws Exception {
     client.call("account/crate", "getCallId", Map.of(), null);
 
@@ -414,7 +416,10 @@ final class RepairClusterTest {
   }
 
   @Test
-  @ExpectedToFail(value = "If an import stalls for 6 s during its check, a call creates an object ahead of its line", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value =
+          "If an import stalls for 6 s during its check, a call creates an object ahead of its line",
+      withExceptions = AssertionError.class)
   void stalledImportStillCreatesTheObjectOfItsLine() throws Exception {
     try (ImportSession session = new ImportSession(client)) {
       // This lock stalls the renewals. The call may time out, but must not create the object.
