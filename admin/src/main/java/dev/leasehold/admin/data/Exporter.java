@@ -171,11 +171,7 @@ public final class Exporter {
     output.write(line);
     LineReader.addToDigest(linesDigest, line);
     ObjectHistory history =
-        new ObjectHistory(
-            log.getVersion(),
-            ledger.getMoveRecords(),
-            log.getVersion() - log.getContentVersion(),
-            (header.flags() & ObjectFlags.TICKING) == 0);
+ObjectHistory.of(log, ledger.getMoveRecords(), header.flags());
     // The settlement of an open exchange may have changed the inventory or balances.
     unspooledHistories.put(
         header.objectId(), ledger.hasAssetChanges() ? history.addChange() : history);

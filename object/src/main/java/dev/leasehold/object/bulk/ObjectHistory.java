@@ -1,5 +1,7 @@
 package dev.leasehold.object.bulk;
 
+import dev.leasehold.object.log.ObjectLog;
+import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.asset.MoveRecord;
 import dev.leasehold.protocol.codec.Added;
 import java.util.List;
@@ -10,7 +12,7 @@ import java.util.List;
  * @param version the version that clients and scripts see
  * @param moves oldest first
  * @param unchangedVersionCount how many earlier versions had the same state, inventory and balances
- * @param isDormant the object did not tick, also if its type has a tick
+ * @param isDormant the object did not tick, although it had not stopped its ticks
  */
 public record ObjectHistory(
     long version,
@@ -18,6 +20,11 @@ public record ObjectHistory(
     @Added long unchangedVersionCount,
     @Added boolean isDormant) {
   public static final ObjectHistory NONE = new ObjectHistory(1, List.of(), 0, false);
+
+  /** {@code flags} are the object's {@link ObjectFlags}. */
+  public static ObjectHistory of(ObjectLog log, List<MoveRecord> moves, int flags) {
+    return new ObjectHistory(log.getVersion(), moves, log.getVersion() - log.getContentVersion(), (flags & ObjectFlags.TICKING) == 0 && !log.getSchedule().isStopped());
+  }
 
   /** Returns the history after a change of the content that was made outside of a turn. */
   public ObjectHistory addChange() {

@@ -1,5 +1,6 @@
 package dev.leasehold.object.bulk;
 
+import dev.leasehold.object.log.ObjectLog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -86,6 +87,13 @@ final class ObjectLineTest {
   void ticksByDefaultUnlessTheExportedObjectWasDormant() {
     assertThat(isImportedAsTicking("", 1000, ObjectHistory.NONE)).isTrue();
     assertThat(isImportedAsTicking("", 1000, new ObjectHistory(1, List.of(), 0, true))).isFalse();
+  }
+
+  @Test
+  void ticksIfTheStopIsRemovedFromAnExportedLine() {
+    ObjectLog log = ObjectLog.createEmpty("orc/1");
+    log.getSchedule().setStopped(true);
+    assertThat(isImportedAsTicking("", 1000, ObjectHistory.of(log, List.of(), ObjectFlags.EXISTS).addChange())).isTrue();
   }
 
   private static boolean isImportedAsTicking(
