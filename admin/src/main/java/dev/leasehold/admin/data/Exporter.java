@@ -170,8 +170,7 @@ public final class Exporter {
     isFirstLine = false;
     output.write(line);
     LineReader.addToDigest(linesDigest, line);
-    ObjectHistory history =
-ObjectHistory.of(log, ledger.getMoveRecords(), header.flags());
+    ObjectHistory history = ObjectHistory.of(log, ledger.getMoveRecords(), header.flags());
     // The settlement of an open exchange may have changed the inventory or balances.
     unspooledHistories.put(
         header.objectId(), ledger.hasAssetChanges() ? history.addChange() : history);

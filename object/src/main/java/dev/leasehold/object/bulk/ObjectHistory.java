@@ -1,9 +1,9 @@
 package dev.leasehold.object.bulk;
 
 import dev.leasehold.object.log.ObjectLog;
-import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.asset.MoveRecord;
 import dev.leasehold.protocol.codec.Added;
+import dev.leasehold.protocol.shard.ObjectFlags;
 import java.util.List;
 
 /**
@@ -23,7 +23,11 @@ public record ObjectHistory(
 
   /** {@code flags} are the object's {@link ObjectFlags}. */
   public static ObjectHistory of(ObjectLog log, List<MoveRecord> moves, int flags) {
-    return new ObjectHistory(log.getVersion(), moves, log.getVersion() - log.getContentVersion(), (flags & ObjectFlags.TICKING) == 0 && !log.getSchedule().isStopped());
+    return new ObjectHistory(
+        log.getVersion(),
+        moves,
+        log.getVersion() - log.getContentVersion(),
+        (flags & ObjectFlags.TICKING) == 0 && !log.getSchedule().isStopped());
   }
 
   /** Returns the history after a change of the content that was made outside of a turn. */

@@ -1,10 +1,10 @@
 package dev.leasehold.object.bulk;
 
-import dev.leasehold.object.log.ObjectLog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.ObjectFlags;
@@ -93,7 +93,10 @@ final class ObjectLineTest {
   void ticksIfTheStopIsRemovedFromAnExportedLine() {
     ObjectLog log = ObjectLog.createEmpty("orc/1");
     log.getSchedule().setStopped(true);
-    assertThat(isImportedAsTicking("", 1000, ObjectHistory.of(log, List.of(), ObjectFlags.EXISTS).addChange())).isTrue();
+    assertThat(
+            isImportedAsTicking(
+                "", 1000, ObjectHistory.of(log, List.of(), ObjectFlags.EXISTS).addChange()))
+        .isTrue();
   }
 
   private static boolean isImportedAsTicking(
