@@ -14,5 +14,6 @@ letter reports the undoing.
 
 The first version counted a `catch` that ends with `refuse()` as able to recover, and changed `catchAfterAwaitingFinally` to match. A model testing the fix showed that refused calls then kept
 a mint. A final `refuse()` now counts as a final `throw`, and that test has its earlier program again. A callback, or a block that only sometimes throws, still keeps the changes.
+See also [other forms of a refusing `catch`](returned-refusal-kept-mint.md).
 
 **Tests.** `RefundTest`: `catchAroundFinally`, `catchCallbackAfterFinally`, `settleAfterFinally`, `catchAroundFinallyOfSameTurn` and `endCatchBeforeFinally`.

@@ -10,4 +10,7 @@ Found by a model reading the code.
 
 **Cost.** Cancelling such a handler leaves a dead letter, also if its `finally` only releases something.
 
-**Test.** `RefundTest.reportsRefundOfCancelledHandler`.
+**Still open.** The refund itself is saved. Withholding only amounts would lose each `activeCount -= 1`, and each refund of a call that then fails. A fix has to delay the `finally` until the
+response arrives, but a cancellation exists for handlers whose response never does.
+
+**Tests.** `RefundTest.reportsRefundOfCancelledHandler`, and the expected failure `withholdsRefundOfCancelledHandler`.

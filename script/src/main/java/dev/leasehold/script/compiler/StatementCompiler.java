@@ -364,7 +364,8 @@ final class StatementCompiler {
   }
 
   /**
-   * Returns whether {@code block} ends with {@code throw} or {@code refuse} and has no other jump.
+   * Returns whether each branch of {@code block} ends with {@code throw} or {@code refuse} and has
+   * no other jump.
    */
   private static boolean alwaysThrows(Block block) {
     AtomicBoolean hasJump = new AtomicBoolean();
@@ -372,19 +373,34 @@ final class StatementCompiler {
         new NodeVisitor<LexicalContext>(new LexicalContext()) {
           @Override
           protected boolean enterDefault(Node node) {
-            if (node instanceof ReturnNode || node instanceof JumpStatement) {
+            if ((node instanceof ReturnNode statement && !isRefusal(statement.getExpression()))
+                || node instanceof JumpStatement) {
               hasJump.set(true);
             }
             return !(node instanceof FunctionNode);
           }
         });
-    Statement last = block.getLastStatement();
-    boolean isRefusal =
-        last instanceof ExpressionStatement statement
-            && statement.getExpression() instanceof CallNode call
-            && call.getFunction() instanceof IdentNode callee
-            && callee.getName().equals("refuse");
-    return (last instanceof ThrowNode || isRefusal) && !hasJump.get();
+    return endsWithThrow(block) && !hasJump.get();
+  }
+
+  private static boolean endsWithThrow(Block block) {
+    return switch (block.getLastStatement()) {
+      case ThrowNode _ -> true;
+      case ExpressionStatement statement -> isRefusal(statement.getExpression());
+      case ReturnNode statement -> isRefusal(statement.getExpression());
+      case BlockStatement statement -> endsWithThrow(statement.getBlock());
+      case IfNode branch ->
+          branch.getFail() != null
+              && endsWithThrow(branch.getPass())
+              && endsWithThrow(branch.getFail());
+      case null, default -> false;
+    };
+  }
+
+  private static boolean isRefusal(@Nullable Node expression) {
+    return expression instanceof CallNode call
+        && call.getFunction() instanceof IdentNode callee
+        && callee.getName().equals("refuse");
   }
 
   private void compileTryCatch(TryNode node) {

@@ -3,6 +3,7 @@ package dev.leasehold.script.engine;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.script.graal.Values;
+import dev.leasehold.script.graal.WriteRecorder;
 import dev.leasehold.script.graal.WriteRecorder.Location;
 import dev.leasehold.script.replay.ChangeSummary;
 import dev.leasehold.script.replay.ChangeSummary.Amount;
@@ -37,9 +38,6 @@ final class ChangeTracker implements WriteListener {
 
   private static final int MAX_SUMMARY_LENGTH = 4 << 20;
   private static final int MAX_VALUE_COUNT = 16;
-
-  /** Further writes of elements count as opaque writes of their array, which is much cheaper. */
-  private static final int MAX_ELEMENT_WRITE_COUNT = 10_000;
 
   /** Keeps the cost of {@link #collectKeyChanges} in one step from being quadratic. */
   private static final int MAX_SCANNED_VIEW_COUNT = 2_000_000;
@@ -167,6 +165,24 @@ final class ChangeTracker implements WriteListener {
     return entries.values();
   }
 
+  /** Returns whether each tracked write of {@code array} has replaced a number with a number. */
+  boolean hasOnlyNumberWrites(Node array) {
+    return entries.size() < MAX_ENTRY_COUNT && !entries.containsKey(new Location(array, null));
+  }
+
+  /** Takes the keys that the step has already added or deleted as the initial state. */
+  void recordInitialKeys() {
+    Map<Location, @Nullable Object> changes = step.continuation.views.peekKeyChanges();
+    changedKeys = changes.keySet();
+    changes.forEach(
+        (location, value) -> {
+          Entry entry = findEntry(location, location);
+          if (entry != null) {
+            entry.value = value;
+          }
+        });
+  }
+
   void setOrigin(Origin newOrigin) {
     if (newOrigin != origin && !isStopped) {
       collectWrites();
@@ -231,7 +247,7 @@ final class ChangeTracker implements WriteListener {
 
   @Override
   public void onNumberWrite(ArrayNode array, int index) {
-    if (elementWriteCount < MAX_ELEMENT_WRITE_COUNT) {
+    if (elementWriteCount < WriteRecorder.MAX_ELEMENT_WRITE_COUNT) {
       elementWriteCount++;
       onWrite(array, Integer.toString(index), null);
       isElementWrite = true;

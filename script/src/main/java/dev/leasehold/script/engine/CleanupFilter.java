@@ -11,7 +11,9 @@ import dev.leasehold.script.replay.StepInput;
 import dev.leasehold.script.state.Numbers;
 import dev.leasehold.script.state.Transaction;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,12 +34,18 @@ final class CleanupFilter extends CleanupRecorder {
     /** Whether this step or an earlier one has exceeded it. */
     private boolean isExceeded;
 
-    private Allowance(List<Change> firstChanges) {
+    /** False for a first run without a summary, as in format 3, which lists only whole arrays. */
+    private final boolean hasElementChanges;
+
+    private Allowance(List<Change> firstChanges, boolean hasElementChanges) {
+      this.hasElementChanges = hasElementChanges;
       firstChanges.forEach(change -> getChanges(change.target()).add(change));
     }
 
     private Allowance(Allowance original) {
-      this(original.changes.values().stream().flatMap(List::stream).toList());
+      this(
+          original.changes.values().stream().flatMap(List::stream).toList(),
+          original.hasElementChanges);
       isExceeded = original.isExceeded;
     }
 
@@ -78,7 +86,7 @@ final class CleanupFilter extends CleanupRecorder {
       // An undone step must leave the allowance as replay will find it.
       allowance = new Allowance(allowance);
     } else if (firstRun != null && firstRun.changes() != null) {
-      allowance = new Allowance(firstRun.changes());
+      allowance = new Allowance(firstRun.changes(), StepInput.findSummary(step.input) != null);
     }
     CleanupFilter filter = new CleanupFilter(step, transaction, allowance);
     if (!(step.input instanceof StepInput.Rerun)) {
@@ -137,13 +145,38 @@ final class CleanupFilter extends CleanupRecorder {
     step.withholdEffect(effectIndex, operationIndex);
   }
 
-  private void filterWrites() {
-    state.writes.forEach(
+  /** Returns the writes, by element for each array whose elements have kept their indexes. */
+  private Map<Location, Write> splitArrayWrites(ChangeTracker tracker) {
+    Map<Location, Write> writes = new LinkedHashMap<>(state.writes);
+    state.elementWrites.forEach(
+        (array, elements) -> {
+          if (tracker.hasOnlyNumberWrites(array) && !isPermutation(elements.values())) {
+            writes.remove(new Location(array, null));
+            writes.putAll(elements);
+          }
+        });
+    return writes;
+  }
+
+  /** Withholding a part of a sort or a swap would lose an element. */
+  private boolean isPermutation(Collection<Write> writes) {
+    return writes.size() > 1
+        && writes.stream()
+            .map(write -> hashValue(write.originalValue))
+            .sorted()
+            .toList()
+            .equals(writes.stream().map(write -> hashValue(write.value)).sorted().toList());
+  }
+
+  private void filterWrites(Allowance limits) {
+    ChangeTracker tracker = step.hostAccess.tracker;
+    Map<Location, Write> writes =
+        limits.hasElementChanges && tracker != null ? splitArrayWrites(tracker) : state.writes;
+    writes.forEach(
         (location, write) -> {
-          if (allowance != null
-              && location.node().isSaved()
+          if (location.node().isSaved()
               && (location.key() == null || !Objects.equals(write.originalValue, write.value))) {
-            filterWrite(location, write, allowance);
+            filterWrite(location, write, limits);
           }
         });
   }
@@ -195,7 +228,7 @@ final class CleanupFilter extends CleanupRecorder {
     if (allowance == null) {
       reportUncomparedChanges();
     } else {
-      filterWrites();
+      filterWrites(allowance);
       allowance.isExceeded |= step.getReport().hasFinding(Outcome.WITHHELD);
       if (hasOtherLocals || allowance.isExceeded) {
         step.listNewOperations().forEach(operation -> operation.allowance = allowance);

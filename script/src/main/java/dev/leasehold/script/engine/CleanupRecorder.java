@@ -77,7 +77,9 @@ class CleanupRecorder {
       return List.of();
     }
     List<Change> changes = new ArrayList<>();
-    state.writes.forEach(
+    Map<Location, WriteRecorder.Write> writes = new LinkedHashMap<>(state.writes);
+    state.elementWrites.values().forEach(writes::putAll);
+    writes.forEach(
         (location, write) -> {
           int target = hashLocation(location.node().getId(), location.key());
           changes.add(new Change(target, hashValue(write.value), write.increment));

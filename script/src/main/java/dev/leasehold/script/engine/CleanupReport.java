@@ -8,6 +8,7 @@ import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.StepResult;
 import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.graal.WriteRecorder.Location;
+import dev.leasehold.script.replay.ChangeSummary;
 import dev.leasehold.script.replay.ChangeSummary.Target;
 import dev.leasehold.script.state.ArrayNode;
 import dev.leasehold.script.state.InvalidValueException;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +62,11 @@ final class CleanupReport {
   private final Map<Outcome, List<Supplier<@Nullable String>>> changes =
       new EnumMap<>(Outcome.class);
 
+  /** The signed amounts of the withheld changes. */
+  private final List<Double> withheldAmounts = new ArrayList<>();
+
+  private final Set<Double> withheldMessageNumbers = new HashSet<>();
+
   /** Null until it is needed, because it takes time linear in the size of the state. */
   private @Nullable Map<Long, Node> nodesById;
 
@@ -91,7 +98,14 @@ final class CleanupReport {
     changes.computeIfAbsent(outcome, _ -> new ArrayList<>()).add(encoder);
   }
 
+  private void recordAmount(Outcome outcome, double amount) {
+    if (outcome == Outcome.WITHHELD || outcome == Outcome.MATCHED) {
+      withheldAmounts.add(amount);
+    }
+  }
+
   void addBalanceChange(Outcome outcome, String currency, long difference) {
+    recordAmount(outcome, (double) difference);
     addFinding(
         outcome,
         CleanupRecorder.nameBalanceChange(currency, difference) + " " + Math.abs(difference));
@@ -118,6 +132,7 @@ final class CleanupReport {
   }
 
   void addIncrement(Outcome outcome, Location location, double increment) {
+    recordAmount(outcome, increment);
     addWrite(outcome, location, " += " + Numbers.boxNumber(increment));
     addChange(
         outcome,
@@ -133,6 +148,7 @@ final class CleanupReport {
 
   /** {@code elements} are the values that were written to the array of {@code location}. */
   void addArrayChange(Outcome outcome, Location location, double growth, List<Object> elements) {
+    recordAmount(outcome, growth);
     addWrite(
         outcome,
         location,
@@ -207,6 +223,10 @@ final class CleanupReport {
     EffectDescription effect = step.hostAccess.describeEffect(effectIndex);
     addFinding(outcome, effect.target() + " " + effect.arguments());
     addChange(outcome, effect::encodeChange);
+    ChangeSummary.Message message = effect.toMessage(ChangeSummary.Origin.CLEANUP);
+    if (message != null && outcome == Outcome.WITHHELD) {
+      withheldMessageNumbers.addAll(CompensationFilter.listNumbers(message));
+    }
   }
 
   private static String formatPath(@Nullable Node node, @Nullable String key) {
@@ -291,11 +311,12 @@ final class CleanupReport {
   private byte @Nullable [] encodeWithheldChanges() {
     List<String> texts = new ArrayList<>();
     long length = 0;
-    List<Supplier<@Nullable String>> encoders =
-        new ArrayList<>(changes.getOrDefault(Outcome.WITHHELD, List.of()));
-    // The reversal of an undone change can only be due for another one that was saved.
-    if (includesMatchedChanges && step.hasHandlerSavedChange()) {
-      encoders.addAll(changes.getOrDefault(Outcome.MATCHED, List.of()));
+    List<Supplier<@Nullable String>> encoders = changes.getOrDefault(Outcome.WITHHELD, List.of());
+    // A withheld change of any target may compensate for a payment that was never saved.
+    CompensationFilter filter = step.hostAccess.compensationFilter;
+    if (filter == null
+        || filter.compensations.mayReverseUndoneChange(withheldAmounts, withheldMessageNumbers)) {
+      return null;
     }
     // The other changes may depend on the response, or on the call's success.
     if (hasInventedResponse && encoders.size() > 1) {

@@ -271,7 +271,7 @@ final class CompensationFilter {
   }
 
   /** Returns the absolute values of the numbers in the arguments, except 0. */
-  private static Set<Double> listNumbers(Message message) {
+  static Set<Double> listNumbers(Message message) {
     return JSON_NUMBER
         .matcher(message.arguments())
         .results()
@@ -330,9 +330,12 @@ final class CompensationFilter {
           && entry.ordinaryWriteCount >= conflict.ordinaryWriteCount()) {
         compensations.conflicts.remove(entry.target);
       } else if (conflict != null
+          && entry.location != null
+          && restoredLocations.contains(entry.location)) {
+        compensations.mayHaveUndonePayment = true;
+      } else if (conflict != null
           && runsCleanups
           && entry.location != null
-          && !restoredLocations.contains(entry.location)
           && (conflict.valueHash() == null
               || !conflict.valueHash().equals(tracker.hashValue(entry)))) {
         // The cleanup's result depends on the undone write, which it may have meant to reverse.
@@ -409,6 +412,18 @@ final class CompensationFilter {
         first.otherChangeCount() <= tracker.countOtherChanges()
             && compensations.listAccounts().stream()
                 .allMatch(account -> compensations.getUnmatchedAmount(account) <= TOLERANCE);
+    compensations.mayHaveUndonePayment |=
+        first.isTruncated() || !listUndoneMessageNumbers().isEmpty();
+    for (Account account : compensations.listAccounts()) {
+      if (account.undone > TOLERANCE && account.isIncrease && !account.isNet) {
+        compensations.undoneIncreases.add(account.undone);
+        if (!account.target.isBalance()) {
+          compensations.undoneStateIncreases.add(account.undone);
+        }
+      } else if (account.undone > TOLERANCE) {
+        compensations.mayHaveUndonePayment = true;
+      }
+    }
     if (step.continuation.compensations == null) {
       compensations.startSequence = step.startSequence;
     }

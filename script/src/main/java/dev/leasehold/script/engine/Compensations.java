@@ -122,6 +122,18 @@ final class Compensations {
 
   boolean hasReportedWithheldChange;
 
+  /**
+   * Whether undone code decreased or sent an amount, or wrote a value that a withheld write depends
+   * on.
+   */
+  boolean mayHaveUndonePayment;
+
+  /** The sums by which undone code increased its targets. */
+  final Set<Double> undoneIncreases = new HashSet<>();
+
+  /** Those of {@link #undoneIncreases} that are in the state, where a number can be a debt. */
+  final Set<Double> undoneStateIncreases = new HashSet<>();
+
   /** The message of an undone error that was not a refusal, or null. */
   @Nullable String undoneError;
 
@@ -139,6 +151,9 @@ final class Compensations {
     copy.isFirstRunComplete = isFirstRunComplete;
     copy.hasReportedSavedChange = hasReportedSavedChange;
     copy.hasReportedWithheldChange = hasReportedWithheldChange;
+    copy.mayHaveUndonePayment = mayHaveUndonePayment;
+    copy.undoneIncreases.addAll(undoneIncreases);
+    copy.undoneStateIncreases.addAll(undoneStateIncreases);
     copy.undoneError = undoneError;
     return copy;
   }
@@ -190,6 +205,18 @@ final class Compensations {
     cleanupTargets.addAll(summary.cleanupTargets());
     summary.conflicts().forEach(conflict -> conflicts.put(conflict.target(), conflict));
     hasReportedSavedChange = false;
+  }
+
+  /**
+   * Returns whether changes by the signed {@code amounts}, of any targets, or messages with {@code
+   * messageNumbers} may compensate for an undone change.
+   */
+  boolean mayReverseUndoneChange(Collection<Double> amounts, Set<Double> messageNumbers) {
+    return mayHaveUndonePayment
+        || (!undoneIncreases.isEmpty()
+            && amounts.stream()
+                .anyMatch(amount -> amount < 0 || undoneStateIncreases.contains(amount)))
+        || messageNumbers.stream().anyMatch(undoneIncreases::contains);
   }
 
   Collection<Account> listAccounts() {

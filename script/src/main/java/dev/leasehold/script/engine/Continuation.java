@@ -27,9 +27,6 @@ final class Continuation {
   /** Whether an operation other than a sleep has succeeded. No failed step can undo that. */
   boolean hasSuccessfulCall;
 
-  /** See {@link Step#hasHandlerSavedChange}. */
-  boolean hasSavedChange;
-
   /**
    * What the script's function returned, usually a promise. Null once that has become the reply.
    */

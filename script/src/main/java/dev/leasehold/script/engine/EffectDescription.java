@@ -58,16 +58,18 @@ record EffectDescription(
     return values.getFirst() instanceof Long;
   }
 
-  /** Returns the effect for {@link WithheldChanges}, or null if only its handler could have it. */
+  /**
+   * Returns the effect for {@link WithheldChanges}, or null if only its handler could have it, or
+   * if it could overwrite a newer timer or tick setting.
+   */
   @Nullable String encodeChange() {
     return switch (method) {
-      case "send", "publish", "setTimer", "cancelTimer" -> encodeCall(method, values.toArray());
+      case "send", "publish" -> encodeCall(method, values.toArray());
       // No code is left to take the response.
       case "call" -> encodeCall("send", getValue(2), getValue(3), getValue(4));
       case "sleep" -> encodeCall(method, 0);
       case "create" ->
           encodeCall(method, getValue(2), getValue(3), encodeOption("holder", values.get(4)));
-      case "setTicking" -> encodeCall((Boolean) getValue(0) ? "startTicks" : "stopTicks");
       case "callService" -> {
         ServiceCall call = (ServiceCall) getValue(2);
         yield encodeCall(

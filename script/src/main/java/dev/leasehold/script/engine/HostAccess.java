@@ -145,10 +145,6 @@ final class HostAccess {
     return balanceChanges == null ? 0 : balanceChanges.getOrDefault(currency, 0L);
   }
 
-  boolean hasBalanceChange() {
-    return balanceChanges != null;
-  }
-
   void changeBalance(String currency, long requestedDifference) {
     long allowed =
         recorder == null

@@ -267,7 +267,9 @@ final class Step implements StepTrace.Observer {
     if (hostAccess.tracker != null || (hostAccess.compensationFilter == null && !canRerun())) {
       return;
     }
+    ChangeTracker tracker = new ChangeTracker(this);
     if (isFirstStep()) {
+      tracker.recordInitialKeys();
       untrackedArrays = new HashSet<>();
       transaction.forEachWrittenKey(
           (node, key) -> {
@@ -276,7 +278,7 @@ final class Step implements StepTrace.Observer {
             }
           });
     }
-    hostAccess.tracker = new ChangeTracker(this);
+    hostAccess.tracker = tracker;
     transaction.listener = hostAccess.tracker;
     onRunningCleanup(release.realm.cleanups.getRunningCleanup());
   }
@@ -496,13 +498,7 @@ final class Step implements StepTrace.Observer {
             && !(input instanceof StepInput.Cancel));
   }
 
-  /** Returns whether this prepared step or an earlier one has changed the state or a balance. */
-  boolean hasHandlerSavedChange() {
-    return continuation.hasSavedChange || changes.length > 0 || hostAccess.hasBalanceChange();
-  }
-
   void commit() {
-    continuation.hasSavedChange = undone ? continuation.hasSavedChange : hasHandlerSavedChange();
     transaction.commit();
     if (hostAccess.compensationFilter != null && !undone) {
       continuation.compensations = hostAccess.compensationFilter.compensations;

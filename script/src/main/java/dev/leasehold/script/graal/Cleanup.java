@@ -86,7 +86,10 @@ public final class Cleanup {
   /** The step in which it may have ended, if an earlier one entered it. */
   long exitStep;
 
-  /** Whether it is a block that ends with {@code throw} or {@code refuse} and has no other jump. */
+  /**
+   * Whether it is a block whose branches all end with {@code throw} or {@code refuse}, with no
+   * other jump.
+   */
   boolean alwaysThrows;
 
   /** Whether its entry began a segment, which its exit must end. */

@@ -10,6 +10,7 @@ import com.oracle.truffle.js.nodes.control.AbstractAwaitNode;
 import com.oracle.truffle.js.nodes.control.BreakNode;
 import com.oracle.truffle.js.nodes.control.ContinueNode;
 import com.oracle.truffle.js.nodes.control.DiscardResultNode;
+import com.oracle.truffle.js.nodes.control.IfNode;
 import com.oracle.truffle.js.nodes.control.ResumableNode;
 import com.oracle.truffle.js.nodes.control.ReturnNode;
 import com.oracle.truffle.js.nodes.control.SequenceNode;
@@ -18,6 +19,7 @@ import com.oracle.truffle.js.nodes.control.YieldException;
 import com.oracle.truffle.js.nodes.function.BlockScopeNode;
 import com.oracle.truffle.js.nodes.function.JSFunctionCallNode;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReferenceEquality") // Script values have identity.
 final class CleanupNodes {
+  private static final Pattern REFUSAL = Pattern.compile("(return\\s+)?refuse\\s*\\(");
+
   private final CleanupTracker tracker;
 
   /** Passed from a {@link ProtectedBlock} to the {@link CleanupBlock} that runs next. */
@@ -46,7 +50,9 @@ final class CleanupNodes {
   /** See {@link Cleanup#alwaysThrows}. */
   static boolean alwaysThrows(JavaScriptNode block) {
     return endsWithThrow(block)
-        && Stream.of(ReturnNode.class, BreakNode.class, ContinueNode.class)
+        && NodeUtil.findAllNodeInstances(block, ReturnNode.class).stream()
+            .allMatch(CleanupNodes::isRefusal)
+        && Stream.of(BreakNode.class, ContinueNode.class)
             .allMatch(type -> NodeUtil.findAllNodeInstances(block, type).isEmpty());
   }
 
@@ -56,11 +62,19 @@ final class CleanupNodes {
           endsWithThrow(block.getStatements()[block.getStatements().length - 1]);
       case BlockScopeNode scope -> endsWithThrow(scope.getBlock());
       case DiscardResultNode statement -> endsWithThrow(statement.getOperand());
-      case JSFunctionCallNode call ->
-          call.hasSourceSection()
-              && call.getSourceSection().getCharacters().toString().startsWith("refuse(");
+      case IfNode branch ->
+          branch.getThenPart() != null
+              && branch.getElsePart() != null
+              && endsWithThrow(branch.getThenPart())
+              && endsWithThrow(branch.getElsePart());
+      case JSFunctionCallNode _, ReturnNode _ -> isRefusal(node);
       default -> node instanceof ThrowNode;
     };
+  }
+
+  private static boolean isRefusal(JavaScriptNode node) {
+    return node.hasSourceSection()
+        && REFUSAL.matcher(node.getSourceSection().getCharacters()).lookingAt();
   }
 
   void discardNextCleanup() {

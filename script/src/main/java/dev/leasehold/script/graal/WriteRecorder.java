@@ -44,7 +44,15 @@ public final class WriteRecorder implements WriteListener {
     public final List<Object> elements = new ArrayList<>(0);
   }
 
+  /** Further writes of elements count as opaque writes of their array, which is much cheaper. */
+  public static final int MAX_ELEMENT_WRITE_COUNT = 10_000;
+
   public final Map<Location, Write> writes = new LinkedHashMap<>();
+
+  /** The replaced numbers of each array. {@link #writes} includes them as writes of the array. */
+  public final Map<Node, Map<Location, Write>> elementWrites = new LinkedHashMap<>();
+
+  private int elementWriteCount;
   private final ViewTable views;
   private final Transaction transaction;
 
@@ -83,6 +91,10 @@ public final class WriteRecorder implements WriteListener {
   public void onNumberWrite(ArrayNode array, int index) {
     if (nextListener != null) {
       nextListener.onNumberWrite(array, index);
+    }
+    if (elementWriteCount < MAX_ELEMENT_WRITE_COUNT) {
+      elementWriteCount++;
+      saveStartValue(new Location(array, Integer.toString(index)));
     }
   }
 
@@ -126,11 +138,15 @@ public final class WriteRecorder implements WriteListener {
   }
 
   private Write getWrite(Location location) {
-    Write write = writes.get(location);
+    Map<Location, Write> writesByLocation =
+        location.node() instanceof ArrayNode && location.key() != null
+            ? elementWrites.computeIfAbsent(location.node(), _ -> new LinkedHashMap<>())
+            : writes;
+    Write write = writesByLocation.get(location);
     if (write == null) {
       write = new Write();
       write.originalValue = startValues.get(location);
-      writes.put(location, write);
+      writesByLocation.put(location, write);
     }
     return write;
   }

@@ -66,6 +66,10 @@ class RefundTest {
     "settleAfterFinally, 150",
     "catchAroundFinallyOfSameTurn, 150",
     "endCatchBeforeFinally, 100",
+    "returnRefusalFromCatch, 100",
+    "refuseOrRethrow, 100",
+    "returnRefusalOrRethrow, 100",
+    "refuseOrRecover, 150",
     "failBranchesInOneTurn, 100",
     "timeOutAfterLosingRace, 101",
     "settleBranchesAfterFailure, 200"
@@ -184,10 +188,64 @@ class RefundTest {
   }
 
   @ParameterizedTest(name = "{0}")
-  @CsvSource({"payAndWinPrize, false", "payTwiceAndWinPrize, true", "refundResponse, false"})
+  @CsvSource({
+    "payAndWinPrize, false",
+    "payTwiceAndWinPrize, false",
+    "refundResponse, false",
+    "refundByMessage, false",
+    "refundUndonePaymentUnderFlag, false",
+    "revokeUndonePrizeUnderFlag, false",
+    "refundUndoneDebtUnderFlag, false",
+    "cancelTimerUnderFlag, false",
+    "refundUnderStateFlag, true"
+  })
   void offersRetryOnlyIfChangesMayBeDueAsListed(String name, boolean isRetryable) {
     assertThat(runCase(name, "balance").unhandledFailures.getFirst().details() != null)
         .isEqualTo(isRetryable);
+  }
+
+  @Test
+  void offersNoRetryOfReversalInLaterTurnOrInText() {
+    assertThat(runCase("refundAfterResponse", "balance").unhandledFailures.getLast().details())
+        .isNull();
+    assertThat(runCase("payAfterCall", "text").unhandledFailures.getLast().details()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A retry refunds an undone payment in a text if an undone flag caused the refund",
+      withExceptions = AssertionError.class)
+  void offersNoRetryOfUndonePaymentInTextUnderFlag() {
+    assertThat(
+            runCase("refundUndonePaymentUnderFlag", "text").unhandledFailures.getLast().details())
+        .isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A refused for await body undoes the changes of a custom iterator's return(), with no dead letter",
+      withExceptions = AssertionError.class)
+  void savesOrReportsRefundInIteratorReturn() {
+    TestObject object = runCase("refundInIteratorReturn", "balance");
+    assertThat(object.call("getTotal").equals("100") || !object.unhandledFailures.isEmpty())
+        .isTrue();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({"refundAfterUndonePrize, 100", "payAfterUntrackedChange, 120"})
+  void savesOnlyRefundOfSavedPayment(String name, String expectedTotal) {
+    for (String account : List.of("balance", "property", "addedKey", "element")) {
+      assertThat(runCase(name, account).call("getTotal")).as(account).isEqualTo(expectedTotal);
+    }
+  }
+
+  @Test
+  void reportsWithheldAmountOfElement() {
+    assertThat(runCase("refundUndonePaymentUnderFlag", "element").listAmbiguousCleanups())
+        .singleElement()
+        .asString()
+        .contains("withheld: state.stacks[\"0\"] += 30");
   }
 
   @Test
@@ -199,8 +257,7 @@ class RefundTest {
         .isEqualTo("state_changed");
   }
 
-  @Test
-  void reportsRefundOfCancelledHandler() {
+  private TestObject cancelDelivery() {
     TestObject object = new TestObject(release, mode);
     long handlerId =
         object
@@ -209,7 +266,24 @@ class RefundTest {
     object.saveStep(
         object.instance.unwindHandler(
             handlerId, Failure.createScriptError("cancelled"), object.host));
-    assertThat(object.listAmbiguousCleanups()).singleElement().asString().contains("mint gold 30");
+    return object;
+  }
+
+  @Test
+  void reportsRefundOfCancelledHandler() {
+    assertThat(cancelDelivery().listAmbiguousCleanups())
+        .singleElement()
+        .asString()
+        .contains("mint gold 30");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "The finally of a cancelled handler refunds a call that still takes effect; it is only reported",
+      withExceptions = AssertionError.class)
+  void withholdsRefundOfCancelledHandler() {
+    assertThat(cancelDelivery().call("getTotal")).isEqualTo("70");
   }
 
   @ParameterizedTest(name = "{0}")

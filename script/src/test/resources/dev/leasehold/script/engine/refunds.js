@@ -309,6 +309,76 @@ const CASES = {
       if (!ctx.state.isDone) add((await ctx.call("escrow/1", "release")) ?? 1);
     }
   },
+  async payAfterUntrackedChange(ctx, add) {
+    add(20);
+    await CASES.refundInNextTurn(ctx, add);
+  },
+  async refundAfterUndonePrize(ctx, add) {
+    add(-30);
+    await runWithCatch(
+      () => claimAndRefuse(ctx, add),
+      () => add(30),
+    );
+  },
+  async refundUndonePaymentUnderFlag(ctx, add) {
+    let isDone = false;
+    try {
+      await wait(ctx);
+      add(-30);
+      isDone = true;
+      refuse("no");
+    } finally {
+      if (!isDone) add(30);
+    }
+  },
+  cancelTimerUnderFlag: (ctx) =>
+    CASES.refundUndonePaymentUnderFlag(ctx, (amount) =>
+      amount > 0 ? ctx.cancelTimer("expiry") : (ctx.state.isDone = true),
+    ),
+  async refundInIteratorReturn(ctx, add) {
+    const iterator = {
+      next: () => wait(ctx).then(() => ({ done: false, value: 1 })),
+      return: async () => (add(30), { done: true }),
+    };
+    add(-30);
+    for await (const amount of { [Symbol.asyncIterator]: () => iterator }) refuse("no", add(amount));
+  },
+  revokeUndonePrizeUnderFlag: (ctx, add) => CASES.refundUndonePaymentUnderFlag(ctx, (amount) => add(-amount)),
+  refundUndoneDebtUnderFlag: (ctx, add) =>
+    CASES.refundUndonePaymentUnderFlag(ctx, (amount) => (amount > 0 ? add(amount) : (ctx.state.level -= amount))),
+  async returnRefusalFromCatch(ctx, add) {
+    try {
+      await lootAndThrow(ctx, add);
+    } catch {
+      return refuse("no");
+    }
+  },
+  async refuseOrRethrow(ctx, add) {
+    try {
+      await lootAndThrow(ctx, add);
+    } catch (error) {
+      if (error instanceof TypeError) refuse("no");
+      else throw error;
+    }
+  },
+  async returnRefusalOrRethrow(ctx, add) {
+    try {
+      await lootAndThrow(ctx, add);
+    } catch (error) {
+      if (error instanceof TypeError) {
+        const reason = "no";
+        return refuse(reason);
+      }
+      throw error;
+    }
+  },
+  async refuseOrRecover(ctx, add) {
+    try {
+      await lootAndThrow(ctx, add);
+    } catch (error) {
+      if (!(error instanceof TypeError)) return refuse("no");
+    }
+  },
   addOne: (ctx, add) => add(1),
   async refundOutsideCleanup(ctx, add) {
     add(-30);

@@ -563,7 +563,7 @@ final class TurnRunner {
               RequestFailures.createRefusal(
                   "not_retryable",
                   letter.method()
-                      + " has already run, so a retry would repeat its changes; discard the dead letter"));
+                      + " has already run, so a retry would repeat its changes; repair the object if a listed change is due, and discard the dead letter"));
       case ObjectRequest.RetryDeadLetter(DeadLetterContent letter) ->
           invokeForClient(
               input,
