@@ -86,6 +86,9 @@ public interface ScriptInstance {
    */
   long getRetainedLogBytes();
 
+  /** As {@link #getRetainedLogBytes}, with the oldest handler. */
+  long getHandlerLogBytes();
+
   /**
    * Lists the suspended handlers, oldest first. Their releases must be loaded before the first
    * step.

@@ -303,7 +303,7 @@ public final class ObjectLog {
   public boolean needsHandlerSnapshot(long maxExcessBytes) {
     return logBytes > maxExcessBytes
         && script.getHandlerCount() > 0
-        && logBytes - Math.max(script.getStoredHandlerSnapshotBytes(), script.getRetainedLogBytes())
+        && logBytes - Math.max(script.getStoredHandlerSnapshotBytes(), script.getHandlerLogBytes())
             > maxExcessBytes + (SUSPENDED_GROWTH_FACTOR + 1) * estimateSnapshotBytes();
   }
 

@@ -714,6 +714,11 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   }
 
   @Override
+  public long getHandlerLogBytes() {
+    return handlerLogBytes;
+  }
+
+  @Override
   public List<SuspendedHandler> listHandlers() {
     return getHandlerCount() == 0
         ? List.of()
