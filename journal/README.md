@@ -120,3 +120,125 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [Waking threads less often](wake-up-pacing.md)
 - [A workload without locality, and recovery measured from outside](wider-benchmark.md)
 - [Every feature at three sizes](width.md)
+
+## Bugs corrected in 0.4.0
+
+- [Added ticks stopped after a failover](added-tick-lost-in-failover.md)
+- [An async `canSubscribe` outlasted a revocation](async-can-subscribe-keeps-admission.md)
+- [A failed turn skipped an async generator's `finally`](async-generator-finally.md)
+- [One defective object blocked a player's calls to all others](bad-object-blocks-player.md)
+- [A blocked log stopped a worker that kept its objects](blocked-log.md)
+- [A broadcast and an election ended each leader in turn](broadcast-ends-all-stores.md)
+- [`leasehold call` changed non-ASCII call IDs](call-id-encoding.md)
+- [After `import --cancel`, a consumer deleted all its rows](cancelled-import-of-feed.md)
+- [Clients dropped the `reason` of errors](client-error-reasons.md)
+- [A wrong clock still counted while another store node was down](clock-of-stopped-node.md)
+- [Colliding JSON keys stopped Java consumers and commands](colliding-json-keys.md)
+- [A quarantined object kept deciding exchanges](commit-in-quarantine.md)
+- [A worker without its compression library neither started nor exited](compression-library-load.md)
+- [The console called twice on a double click, and showed running workers as down](console-double-click.md)
+- [After an import, `requires` refused unchanged items](content-version-in-exports.md)
+- [Pages that contradicted each other](contradictory-documentation.md)
+- [`ConvertTo<T>()` dropped keys that begin with `$`](csharp-metadata-keys.md)
+- [The C# client merged IDs with unpaired surrogates](csharp-unpaired-surrogates.md)
+- [A damaged manifest kept a replica down](damaged-manifest.md)
+- [Debug logging blocked every snapshot transfer](debug-log-blocks-snapshots.md)
+- [Only the first failed branch of `Promise.all` was undone](discarded-branch-errors.md)
+- [`object edit` kept a `stateVersion` that the type no longer had](edit-state-version.md)
+- [`object edit` dropped a suspended handler's changes](edit-under-suspended-handler.md)
+- [A thread leaked when an election met a failed write](election-thread-leak.md)
+- [A turn ran again for ever](endless-rerun.md)
+- [Export and import set a restored world's event numbers back](event-numbers-in-exports.md)
+- [A player got events of a release that had removed its access](events-after-access-removed.md)
+- [A readmitted player got the events since its revocation](events-between-revocation-and-readmission.md)
+- [Four wrong answers of the example game](example-game-commands.md)
+- [An export with open work had another order](export-order-with-open-work.md)
+- [`export` omitted messages and halves of handlers](export-tests-its-cut.md)
+- [One failed tick discarded all missed ticks](failed-tick-drops-backlog.md)
+- [A feed dropped unacknowledged entries](feed-drops-unacknowledged.md)
+- [A file that was not UTF-8 gave an error without a cause](files-not-in-utf-8.md)
+- [A timed-out first call of a method was not listed by `trace`](first-timeout-not-listed.md)
+- [Backlogs could fill the followers' disks](followers-disk-space.md)
+- [A commit that was ended by force left its object unusable](forced-commit-stuck.md)
+- [A worker with a slow clock answered no player](gateway-clock.md)
+- [An error that the handler caught still undid changes](handled-error-undone.md)
+- [Other handlers' traffic ended a waiting handler](handler-snapshots.md)
+- [One held timer stopped all timers of an object](held-timer-blocks-timers.md)
+- [HTTPS served a certificate that the node had refused](https-certificate-renewal.md)
+- [`import` accepted timers that cannot run](import-checks-timers.md)
+- [An imported item named a destroyed holder](import-into-destroyed-holder.md)
+- [`import` skipped a feed that the target had used](import-of-existing-queue.md)
+- [Removing `"ticking":false` from an export did not start the ticks](import-of-restarted-ticks.md)
+- [`import` skipped an object that never existed](import-of-undecided-creation.md)
+- [A stalled import dropped a line and exited with 0](import-phase-expiry.md)
+- [A deployment during an import skipped migrations](import-pins-its-release.md)
+- [`inspect` of a large state failed its executor](inspect-fails-executor.md)
+- [A Java service's `Error` was delivered again and again](java-service-error.md)
+- [A key added before a `try` hid part of an undone payment](key-added-before-try.md)
+- [Reading a large object log ended the shard's leader](large-log-ends-store-node.md)
+- [A checkpoint had all outboxes in one value](large-outbox-in-metadata.md)
+- [A late `onRestore` deleted feed entries](late-restore-handler.md)
+- [A later error cancelled a saved `ctx.create`](later-error-aborts-saved-create.md)
+- [The reply of a call that ran for over 10 minutes could not be fetched](long-call-loses-reply.md)
+- [`import` refused the export of a large object](long-export-lines.md)
+- [An outage of over 60 s lost its ticks](long-outage-drops-ticks.md)
+- [Messages to a new item were lost after a reload](message-after-create.md)
+- [A type with only `onDisconnect` lost it silently](on-disconnect-only-no-dead-letter.md)
+- [One slow clock set the world's time](one-slow-store-clock.md)
+- [Paused ticks ran after a failover, and a pause dropped late ticks](paused-ticks-catch-up.md)
+- [An endless plan used up no overrun budget](plan-overrun-no-budget.md)
+- [A player created objects other than its own](player-creates-other-object.md)
+- [One player made a method fail for everyone](player-exhausts-overrun-budget.md)
+- [Tokens and the ports of killed workers](ports-of-killed-workers.md)
+- [Callers of a quarantined object waited instead of failing](quarantine-backlog-blocks-callers.md)
+- [Responses to quarantined objects stopped their executor](quarantine-blocks-executor.md)
+- [A query got `not_found` during an import](queries-during-import.md)
+- [Many large query results failed their executor](query-answers-exceed-frame.md)
+- [A query with large responses reloaded its object for ever](query-reloaded-for-ever.md)
+- [The rate limit ended a session](rate-limit-ended-session.md)
+- [The trade window recipe accepted a future version](recipe-future-version.md)
+- [The quest recipe never paid a hero who could not receive](recipe-quest-reward-lost.md)
+- [Sends after an accepted data loss were dropped](recover-drops-new-sends.md)
+- [Event numbers were reused after an accepted data loss](recover-reuses-event-numbers.md)
+- [A cancelled handler refunded silently](refund-after-cancellation.md)
+- [A refund in a cleanup was undone](refund-lost-in-cleanup.md)
+- [A payment was undone and its refund saved](refund-of-undone-payment.md)
+- [A due refund to an array element was lost](refund-to-array-element-lost.md)
+- [A flag in the state hid a false refund](refund-under-state-flag.md)
+- [A retry loop blocked its executor](refusal-loop-blocks-executor.md)
+- [Each reload appended another snapshot](reload-repeats-snapshot.md)
+- [`node remove` waited for another node that was down](remove-waits-for-other-node.md)
+- [A removed container was logged whole in every turn](removed-container-rewrites.md)
+- [Ticks ran for a period without a `tick` function](removed-tick-runs-after-restart.md)
+- [An object of a removed type gave away anything](removed-type-skips-hooks.md)
+- [Two removed voters never reconnected](removed-voters-never-reconnect.md)
+- [One handler's replay stopped its executor](replay-in-slices.md)
+- [An upgrade failed a handler that had stored an error's text](replay-modes.md)
+- [`requires` refused an object's own version](requires-refuses-own-version.md)
+- [A rerun drew new random numbers](rerun-new-random.md)
+- [A resend got the failure of an earlier attempt](resend-gets-old-failure.md)
+- [Retries with large saved replies ended store nodes](retried-replies-heap.md)
+- [A retry missed its outcome after the method became a query](retry-after-method-became-query.md)
+- [A retry refunded a payment that was undone](retry-refunded-undone-payment.md)
+- [Retrying a dead letter repeated saved turns](retry-repeats-saved-turns.md)
+- [`catch { return refuse() }` kept the failed code's mint](returned-refusal-kept-mint.md)
+- [`rollback` removed methods that were in use](rollback-of-methods-in-use.md)
+- [A sale starved while a shop was busy](sale-into-bag-starves.md)
+- [A message overtook the second creation of an ID](second-creation-overtaken.md)
+- [A second entry of an identity provider was never used](second-provider-entry.md)
+- [A service's handler started after its request's timeout](service-request-after-timeout.md)
+- [Elections that never ended on slow disks](slow-disk-elections.md)
+- [One chunk of a snapshot had no size limit](snapshot-chunk-exceeds-frame.md)
+- [Sending a snapshot allocated 500 times its size](snapshot-copy-garbage.md)
+- [A throw did not undo `ctx.state = ...`](state-assignment-not-undone.md)
+- [A reconnect ended some of a player's subscriptions](subscription-quota-after-reconnect.md)
+- [`createTestWorld` accepted calls that a gateway refuses](test-world-call-checks.md)
+- [`crypto` ignored the test world's seed](test-world-secure-random.md)
+- [`import` changed an export's tick flags](tick-flags-in-exports.md)
+- [A removed key's token still ran a request](token-check-at-request-body.md)
+- [An unawaited sleep stopped an object's ticks](unawaited-sleep-blocks-ticks.md)
+- [Only one of several unhandled rejections was reported](unhandled-rejections-dropped.md)
+- [A misspelled setting was ignored](unknown-settings.md)
+- [Unpaired surrogates broke `import` and `inspect`](unpaired-surrogates-in-tools.md)
+- [One unsupported key kept a provider's withdrawn keys valid](unsupported-provider-key.md)
+- [A withheld refund could not be paid](withheld-refund-lost.md)
