@@ -56,14 +56,32 @@ class AcceptedDataLossTest extends ScriptedClusterTestBase {
     assertThat(callMethod(RECEIVER, "listReceived", "{}")).isEqualTo(expectedTokens);
   }
 
-  @Test
-  void shardRaisesItsRestoreIdWithoutTheControlGroup() {
+  private void restartWithAcceptedLoss() {
     cluster.isDataLossAccepted = true;
     cluster.storeNames.forEach(cluster::killNode);
     cluster.storeNames.forEach(cluster::startNode);
     cluster.runFor(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void shardRaisesItsRestoreIdWithoutTheControlGroup() {
+    restartWithAcceptedLoss();
     var status = (ShardResponse.Status) cluster.sendRequest(0, new ShardRequest.GetStatus());
     assertThat(status.settings().getRestoreId()).isPositive();
+  }
+
+  @Test
+  void settingsFromBeforeTheLossDoNotLowerTheRestoreId() {
+    restartWithAcceptedLoss();
+    var recovered =
+        ((ShardResponse.Status) cluster.sendRequest(0, new ShardRequest.GetStatus())).settings();
+    cluster.sendRequest(
+        0,
+        new ShardRequest.SetSettings(recovered.withEventNumberOffset(0).withTicksPaused(true, 1)));
+
+    var status = (ShardResponse.Status) cluster.sendRequest(0, new ShardRequest.GetStatus());
+    assertThat(status.settings().ticksPaused()).isTrue();
+    assertThat(status.settings().getRestoreId()).isEqualTo(recovered.getRestoreId());
   }
 
   private void recoverShard(int shardId, List<ShardResponse.StorageEntry> survivor) {

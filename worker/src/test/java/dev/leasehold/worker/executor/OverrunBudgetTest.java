@@ -34,6 +34,7 @@ class OverrunBudgetTest {
     }
     assertThat(budget.checkBudget("orc/0", "player/ann", 0)).isNull();
     assertThat(budget.checkBudget("orc/0", "player/eve", 599 * SECOND)).isNotNull();
+    assertThat(budget.checkBudget("orc/9", "player/eve", 11 * SECOND)).isNotNull();
   }
 
   @Test
