@@ -123,7 +123,7 @@ public final class History {
   }
 
   /** Returns whether a trader's operation ran to its end without a refusal. */
-  boolean hasEndedUnrefused(Operation operation) {
+  public boolean hasEndedUnrefused(Operation operation) {
     EffectLog.Entry end = getLog(operation.object()).findEntry(operation.token() + "/end");
     return end != null && !end.detail().has("refusal");
   }

@@ -123,6 +123,22 @@ public final class Workload {
     return createOperation(first, "chain", arguments);
   }
 
+  /**
+   * Returns the provision of an item that no other operation names, and a craft from it. Run in
+   * that order, neither can be refused.
+   */
+  public List<Operation> createUncontendedCraft() {
+    String ingredient = getObjectId("consumable", operationCount) + "-uncontended";
+    ObjectNode provision = createArguments().put("gold", 1);
+    provision.putArray("items").add(ingredient);
+    ObjectNode craft =
+        createArguments().put("item", ingredient).put("isRefused", false).put("delayMs", 1);
+    craft.putArray("items").add(ingredient + "-first").add(ingredient + "-second");
+    return List.of(
+        createOperation(getTraderId(0), "provision", provision),
+        createOperation(getTraderId(1), "craft", craft));
+  }
+
   /** Returns the operations that stop the ticks of every counter that {@code history} started. */
   public static List<Operation> createTeardownOperations(List<HistoryEvent> history) {
     return streamOperations(history)

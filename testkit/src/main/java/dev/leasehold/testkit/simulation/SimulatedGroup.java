@@ -38,6 +38,7 @@ final class SimulatedGroup {
   private @Nullable Term current;
   private long termNumber;
   private long commitDelayNanos;
+  private long maxFollowerLagNanos;
   private Predicate<String> mayLead = _ -> true;
 
   SimulatedGroup(Scheduler scheduler, SimulatedNetwork network, RandomGenerator random) {
@@ -102,6 +103,11 @@ final class SimulatedGroup {
     commitDelayNanos += delayNanos;
   }
 
+  /** Makes followers apply each entry from half of {@code lagNanos} to all of it late. */
+  void setMaxFollowerLag(long lagNanos) {
+    maxFollowerLagNanos = lagNanos;
+  }
+
   /** Models that leadership leaves the replicas which some nodes cannot reach. */
   void restrictLeaders(Predicate<String> filter) {
     mayLead = filter;
@@ -142,9 +148,17 @@ final class SimulatedGroup {
 
   /** Followers learn of commits with the next entry or heartbeat. */
   private void applyOnFollowers(SimulatedReplica leader) {
+    int entryCount = committedEntries.size();
     for (SimulatedReplica replica : replicas.values()) {
-      if (!servingReplicas.contains(replica) && canReach(leader, replica)) {
-        replica.applyEntries(committedEntries.size());
+      if (servingReplicas.contains(replica) || !canReach(leader, replica)) {
+        continue;
+      }
+      if (maxFollowerLagNanos == 0) {
+        replica.applyEntries(entryCount);
+      } else {
+        replica.process.schedule(
+            random.nextLong(maxFollowerLagNanos / 2, maxFollowerLagNanos),
+            () -> replica.applyEntries(entryCount));
       }
     }
   }

@@ -83,6 +83,9 @@ public final class Simulation {
                 random.nextInt(2, 14),
                 random.nextInt(2, 7),
                 random.nextInt(1, 4)));
+    long followerLagNanos =
+        random.nextBoolean() ? 0 : Scheduler.MILLISECOND << random.nextInt(2, 10);
+    cluster.shards.forEach(shard -> shard.setMaxFollowerLag(followerLagNanos));
     client = new SimulatedClient(cluster, history);
     faults = new FaultInjector(cluster, history, this::startChains);
     history.add(HistoryEvent.Header.of(seed, 10, true, !faults.changesClocks()));
@@ -161,6 +164,8 @@ public final class Simulation {
     long startNanos = cluster.scheduler.getNanoTime();
     client.runOperations(
         Stream.generate(this::createOperation).limit(LIVENESS_OPERATION_COUNT).toList());
+    List<Operation> uncontendedCraft = workload.createUncontendedCraft();
+    uncontendedCraft.forEach(operation -> client.runOperations(List.of(operation)));
     // Late ticks run at twice their rate, so catching up takes as long as the outage.
     cluster.runFor(faultDuration.plusNanos(cluster.scheduler.getNanoTime() - startNanos));
     client.runOperations(Workload.createTeardownOperations(history));
@@ -172,6 +177,9 @@ public final class Simulation {
       throw new IllegalStateException("Objects were quarantined: " + quarantined);
     }
     client.recordFinalStates(Workload.listObjectIds(history));
+    if (!new History(history).hasEndedUnrefused(uncontendedCraft.getLast())) {
+      throw new IllegalStateException("An uncontended craft failed: " + uncontendedCraft.getLast());
+    }
   }
 
   private void startChains() {

@@ -2,9 +2,11 @@ package dev.leasehold.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.testkit.history.History;
 import dev.leasehold.testkit.history.HistoryEvent;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -12,7 +14,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
   private static final SimulatedWorld WORLD = Simulation.createWorld();
@@ -38,9 +39,6 @@ class SimulationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A seed in which every craft is refused fails the coverage check",
-      withExceptions = AssertionError.class)
   void completesACraftInEverySeed() {
     keepsEveryPromise(9_060_153);
   }
@@ -62,6 +60,23 @@ class SimulationTest {
       }
     }
     assertThat(missingKinds).isEmpty();
+  }
+
+  @Test
+  void reachesCraftUnderContentionAndFaults() {
+    assertThat(listSeeds().anyMatch(SimulationTest::hasCraftBeforeLastFault)).isTrue();
+  }
+
+  private static boolean hasCraftBeforeLastFault(long seed) {
+    List<HistoryEvent> events = Simulation.runSeed(seed, WORLD, false).history();
+    History history = new History(events);
+    return events.reversed().stream()
+        .dropWhile(event -> !(event instanceof HistoryEvent.Fault))
+        .anyMatch(
+            event ->
+                event instanceof HistoryEvent.Invocation invocation
+                    && invocation.operation().method().equals("craft")
+                    && history.hasEndedUnrefused(invocation.operation()));
   }
 
   @Test
