@@ -64,5 +64,4 @@ leader find a node with workers that it does not reach itself.
 
 ## Not covered
 
-- JRaft refuses a transfer while a new voter is catching up.
 - The gateway of a worker in the cut-off third answers `unavailable` for that shard. Its clients need another gateway.

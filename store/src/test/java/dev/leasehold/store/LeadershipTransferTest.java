@@ -12,9 +12,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeadershipTransferTest {
   @Test
-  @ExpectedToFail(
-      value = "While a new voter catches up, leadership stays on a node that workers cannot reach",
-      withExceptions = AssertionError.class)
+  
   void transfersLeadershipWhileNewVoterCatchesUp(@TempDir Path directory) throws Exception {
     try (StoreFixture cluster = new StoreFixture(directory, 1, "a", "b")) {
       cluster.startNodes("a", "b");

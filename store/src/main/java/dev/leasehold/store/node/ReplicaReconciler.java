@@ -107,7 +107,7 @@ final class ReplicaReconciler {
                 .filter(node -> node.findReplica(groupId) != null)
                 .toList());
     replica.getLeadership().setCandidateRanking(policy.rankNodes());
-    if (!status.voters().isEmpty()) {
+    if (status.isLeader()) {
       rebalanceGroup(replica.getLeadership(), localNode, status, policy);
       return;
     }
@@ -166,7 +166,9 @@ final class ReplicaReconciler {
       return;
     }
     LeaderPolicy.Transfer transfer = policy.chooseTransfer(localNode, leader.findSuccessors());
-    if (transfer == null) {
+    // A transfer would make a new voter's copy start again, which balance does not justify.
+boolean isChangingVoters = status.voters().isEmpty();
+if (transfer == null || (isChangingVoters && transfer.reason() == LeaderPolicy.Reason.BALANCE)) {
       remainingRounds.remove(groupId);
     } else if (isTransferAllowed(status)) {
       if (confirmTransfer(groupId)) {
@@ -183,7 +185,8 @@ final class ReplicaReconciler {
       }
       return;
     }
-    switch (RebalancingStep.chooseStep(
+    if (isChangingVoters) { return; }
+switch (RebalancingStep.chooseStep(
         nodeName,
         status.voters(),
         placement.chooseTargetNames(

@@ -15,7 +15,7 @@ import java.util.List;
 /** JRaft's settings. {@link Elections} replaces its election and vote timeouts. */
 final class RaftNodeOptions extends NodeOptions {
   /** The limit of a leadership transfer, from which JRaft also derives its other intervals. */
-  private static final int BASE_TIMEOUT_MILLIS = 1_000;
+  static final int BASE_TIMEOUT_MILLIS = 1_000;
 
   private static final int HEARTBEAT_INTERVAL_MILLIS = 100;
 

@@ -23,14 +23,14 @@ final class ReplayHandover {
   private final int groupId;
   private final NodeImpl node;
   private final ReplicaLeadership leadership;
-  private final RaftEndpoint endpoint;
+  
   private long waitStartNanos = System.nanoTime();
 
-  ReplayHandover(int groupId, NodeImpl node, ReplicaLeadership leadership, RaftEndpoint endpoint) {
+  ReplayHandover(int groupId, NodeImpl node, ReplicaLeadership leadership) {
     this.groupId = groupId;
     this.node = node;
     this.leadership = leadership;
-    this.endpoint = endpoint;
+    
   }
 
   void checkReplay(long term, long lastIndex) {
@@ -63,14 +63,6 @@ final class ReplayHandover {
         "Transferring the leadership of group {} to {}, because it has replayed its log first",
         groupId,
         successorName);
-    endpoint.sendRequest(
-        successorName,
-        TimeoutNowRequest.newBuilder()
-            .setGroupId(node.getGroupId())
-            .setServerId(node.getServerId().toString())
-            .setPeerId(PeerIds.toPeerId(successorName).toString())
-            .setTerm(term)
-            .build(),
-        _ -> {});
+    leadership.requestElection(successorName, term);
   }
 }

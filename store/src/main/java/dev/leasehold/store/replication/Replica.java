@@ -120,7 +120,7 @@ public final class Replica implements AutoCloseable {
     node =
         new NodeImpl(
             RaftTaskRouter.registerGroup(groupId, context), PeerIds.toPeerId(context.nodeName()));
-    leadership = new ReplicaLeadership(context, host, node, executor, files, checkpointer);
+    leadership = new ReplicaLeadership(context, host, node, executor, files, checkpointer, this::getEndpoint);
     stateMachine = new RaftStateMachine(executor, leadership, host, files, checkpointer);
     elections = new Elections(groupId, context, node, leadership::getCandidateRanking);
     regulator = new AppendRegulator(node, files, stateMachine, executor);
@@ -137,7 +137,7 @@ public final class Replica implements AutoCloseable {
             () ->
                 executor.execute(
                     () -> checkpointer.startVerification(_ -> files.verifySnapshot())));
-    replayHandover = new ReplayHandover(groupId, node, leadership, endpoint);
+    replayHandover = new ReplayHandover(groupId, node, leadership);
   }
 
   public static boolean isRecoveryQuery(Message request) {
@@ -377,7 +377,9 @@ public final class Replica implements AutoCloseable {
     return finalReport;
   }
 
-  private long getTerm() {
+  private RaftEndpoint getEndpoint() { return endpoint; }
+
+private long getTerm() {
     return files.votes.getTerm();
   }
 

@@ -1,4 +1,7 @@
 package dev.leasehold.store.replication;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
@@ -31,6 +34,7 @@ public final class ReplicaLeadership {
   private final ReplicaContext context;
   private final GroupHost host;
   private final NodeImpl node;
+ private final Supplier<RaftEndpoint> endpoint;
   private final int groupId;
   private volatile boolean isChangingVoters;
   private volatile List<String> candidateRanking = List.of();
@@ -48,7 +52,7 @@ public final class ReplicaLeadership {
       NodeImpl node,
       ReplicaExecutor executor,
       ReplicaFiles files,
-      Checkpointer checkpointer) {
+      Checkpointer checkpointer, Supplier<RaftEndpoint> endpoint) { this.endpoint = endpoint;
     this.executor = executor;
     this.files = files;
     this.checkpointer = checkpointer;
@@ -116,8 +120,7 @@ public final class ReplicaLeadership {
   }
 
   /**
-   * Starts a configuration change on a leader. A new voter first catches up. Failures leave the
-   * voters unchanged.
+   * Starts a configuration change on a leader. A new voter first catches up. A failure or a transfer of leadership before that leaves the voters unchanged.
    */
   public void changeVoters(List<String> voters) {
     isChangingVoters = true;
@@ -216,11 +219,30 @@ public final class ReplicaLeadership {
     return PeerIds.toNames(node.getCurrentConf().getPeers());
   }
 
-  private void transferToAny(Predicate<String> successorFilter) {
+  private void resumeLeading(long term) {
+    if (node.isLeader() && files.votes.getTerm() == term) {
+      executor.execute(() -> startLeading(term));
+    }
+  }
+
+  /** Asks {@code successorName} to end {@code term} with an election, which is always safe. */
+  void requestElection(String successorName, long term) {
+    endpoint.get().sendRequest(
+        successorName,
+        TimeoutNowRequest.newBuilder()
+            .setGroupId(node.getGroupId())
+            .setServerId(node.getServerId().toString())
+            .setPeerId(PeerIds.toPeerId(successorName).toString())
+            .setTerm(term)
+            .build(),
+        _ -> {});
+  }
+
+private void transferToAny(Predicate<String> successorFilter) {
     executor.execute(
         () -> {
           LeaderLog log = leaderLog;
-          if (log != null && !isChangingVoters) {
+          if (log != null) {
             findBestSuccessor(peer -> successorFilter.test(peer.name()))
                 .ifPresent(name -> startTransfer(log, PeerIds.toPeerId(name)));
           }
@@ -238,12 +260,11 @@ public final class ReplicaLeadership {
         new Task(
             ByteBuffer.allocate(0),
             status -> {
-              if (status.isOk()
-                  && !node.transferLeadershipTo(successor).isOk()
-                  && node.isLeader()
-                  && files.votes.getTerm() == term) {
-                executor.execute(() -> startLeading(term));
-              }
+              if (status.isOk() && !node.transferLeadershipTo(successor).isOk()) {
+  // JRaft refuses during a change of the voters, which lasts as long as copying a replica.
+  requestElection(successor.getIp(), term);
+CompletableFuture.delayedExecutor(RaftNodeOptions.BASE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS, context.blockingExecutor()).execute(() -> resumeLeading(term));
+}
             },
             term));
     // The state machine's leader may be slow to stop, so the election does not wait for that.
