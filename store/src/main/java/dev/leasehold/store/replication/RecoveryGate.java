@@ -1,4 +1,5 @@
 package dev.leasehold.store.replication;
+import org.jspecify.annotations.Nullable;
 
 import java.util.Collection;
 import java.util.Collections;
@@ -114,8 +115,8 @@ final class RecoveryGate {
         : listVoters().stream().filter(this::isEmptyReplica).toList();
   }
 
-  /** Explains why the gate is closed, and what an operator can do. */
-  String describeWait(Collection<String> peerNames) {
+  /** Explains why the gate is closed, and what an operator can do. Returns null if it is open. */
+  @Nullable String describeWait(Collection<String> peerNames) { if (isOpen(peerNames)) { return null; }
     List<String> voters = listVoters();
     List<String> missingNames = selectUnreported(voters.size() > 1 ? voters : peerNames);
     if (voters.isEmpty()) {

@@ -58,7 +58,8 @@ final class ReplicaRecovery {
   void queryPeers(Collection<String> peerNames) {
     if (System.nanoTime() - waitLogNanos > WAIT_LOG_INTERVAL_NANOS) {
       waitLogNanos = System.nanoTime();
-      LOGGER.warn("Group {} cannot recover: {}", groupId, gate.describeWait(peerNames));
+      String reason = gate.describeWait(peerNames);
+if (reason != null && !isComplete) { LOGGER.warn("Group {} cannot recover: {}", groupId, reason); }
     }
     checkGate(peerNames);
     for (String peerName : peerNames) {

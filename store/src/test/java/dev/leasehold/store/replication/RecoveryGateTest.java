@@ -64,6 +64,14 @@ class RecoveryGateTest {
   }
 
   @Test
+  void advisesNothingOnceOpen() {
+    RecoveryGate gate = new RecoveryGate("a", createReport(1, 5, "abc", ""), Set.of());
+    gate.addReport("b", createReport(1, 5, "abc", ""));
+    gate.addReport("c", createReport(1, 5, "abc", ""));
+    assertThat(gate.describeWait(splitNames("bc"))).isNull();
+  }
+
+@Test
   void namesMissingVoterThatIsNoLongerMember() {
     RecoveryGate gate = new RecoveryGate("a", createReport(1, 5, "abc", ""), Set.of());
     gate.addReport("b", createReport(1, 5, "abc", ""));
