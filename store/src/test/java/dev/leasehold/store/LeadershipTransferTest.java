@@ -8,11 +8,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeadershipTransferTest {
   @Test
-  
   void transfersLeadershipWhileNewVoterCatchesUp(@TempDir Path directory) throws Exception {
     try (StoreFixture cluster = new StoreFixture(directory, 1, "a", "b")) {
       cluster.startNodes("a", "b");

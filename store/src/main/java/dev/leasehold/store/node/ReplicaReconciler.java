@@ -167,8 +167,9 @@ final class ReplicaReconciler {
     }
     LeaderPolicy.Transfer transfer = policy.chooseTransfer(localNode, leader.findSuccessors());
     // A transfer would make a new voter's copy start again, which balance does not justify.
-boolean isChangingVoters = status.voters().isEmpty();
-if (transfer == null || (isChangingVoters && transfer.reason() == LeaderPolicy.Reason.BALANCE)) {
+    boolean isChangingVoters = status.voters().isEmpty();
+    if (transfer == null
+        || (isChangingVoters && transfer.reason() == LeaderPolicy.Reason.BALANCE)) {
       remainingRounds.remove(groupId);
     } else if (isTransferAllowed(status)) {
       if (confirmTransfer(groupId)) {
@@ -185,8 +186,10 @@ if (transfer == null || (isChangingVoters && transfer.reason() == LeaderPolicy.R
       }
       return;
     }
-    if (isChangingVoters) { return; }
-switch (RebalancingStep.chooseStep(
+    if (isChangingVoters) {
+      return;
+    }
+    switch (RebalancingStep.chooseStep(
         nodeName,
         status.voters(),
         placement.chooseTargetNames(

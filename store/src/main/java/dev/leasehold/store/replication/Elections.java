@@ -259,10 +259,11 @@ final class Elections {
     if (!isLeaderless()) {
       return HAS_LEADER;
     }
-    // JRaft refuses a candidate that this replica's log does not list as a voter. Only a leader could
-// update that log, so the request gets the name of a listed one; nothing else depends on it.
-String listedId = node.getCurrentConf().getPeers().getFirst().toString();
-Message response = node.handlePreVoteRequest(request.toBuilder().setServerId(listedId).build());
+    // JRaft refuses a candidate that this replica's log does not list as a voter. Only a leader
+    // could
+    // update that log, so the request gets the name of a listed one; nothing else depends on it.
+    String listedId = node.getCurrentConf().getPeers().getFirst().toString();
+    Message response = node.handlePreVoteRequest(request.toBuilder().setServerId(listedId).build());
     // Two replicas that grant each other's pre-votes would split the vote, so the higher name
     // withdraws. It does so at most half of the time, in case the peer cannot receive.
     if (isGranted(response)

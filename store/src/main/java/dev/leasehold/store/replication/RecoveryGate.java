@@ -1,5 +1,4 @@
 package dev.leasehold.store.replication;
-import org.jspecify.annotations.Nullable;
 
 import java.util.Collection;
 import java.util.Collections;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a starting replica may take part in Raft. Its disk may be old or empty, so it may
@@ -116,7 +116,10 @@ final class RecoveryGate {
   }
 
   /** Explains why the gate is closed, and what an operator can do. Returns null if it is open. */
-  @Nullable String describeWait(Collection<String> peerNames) { if (isOpen(peerNames)) { return null; }
+  @Nullable String describeWait(Collection<String> peerNames) {
+    if (isOpen(peerNames)) {
+      return null;
+    }
     List<String> voters = listVoters();
     List<String> missingNames = selectUnreported(voters.size() > 1 ? voters : peerNames);
     if (voters.isEmpty()) {

@@ -2,7 +2,6 @@ package dev.leasehold.store.replication;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
-import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.ReplicaStatus;
 import org.slf4j.Logger;
@@ -23,14 +22,13 @@ final class ReplayHandover {
   private final int groupId;
   private final NodeImpl node;
   private final ReplicaLeadership leadership;
-  
+
   private long waitStartNanos = System.nanoTime();
 
   ReplayHandover(int groupId, NodeImpl node, ReplicaLeadership leadership) {
     this.groupId = groupId;
     this.node = node;
     this.leadership = leadership;
-    
   }
 
   void checkReplay(long term, long lastIndex) {

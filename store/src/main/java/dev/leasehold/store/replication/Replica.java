@@ -120,7 +120,9 @@ public final class Replica implements AutoCloseable {
     node =
         new NodeImpl(
             RaftTaskRouter.registerGroup(groupId, context), PeerIds.toPeerId(context.nodeName()));
-    leadership = new ReplicaLeadership(context, host, node, executor, files, checkpointer, this::getEndpoint);
+    leadership =
+        new ReplicaLeadership(
+            context, host, node, executor, files, checkpointer, this::getEndpoint);
     stateMachine = new RaftStateMachine(executor, leadership, host, files, checkpointer);
     elections = new Elections(groupId, context, node, leadership::getCandidateRanking);
     regulator = new AppendRegulator(node, files, stateMachine, executor);
@@ -377,9 +379,11 @@ public final class Replica implements AutoCloseable {
     return finalReport;
   }
 
-  private RaftEndpoint getEndpoint() { return endpoint; }
+  private RaftEndpoint getEndpoint() {
+    return endpoint;
+  }
 
-private long getTerm() {
+  private long getTerm() {
     return files.votes.getTerm();
   }
 

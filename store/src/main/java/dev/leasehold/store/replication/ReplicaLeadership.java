@@ -1,11 +1,9 @@
 package dev.leasehold.store.replication;
-import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import dev.leasehold.store.group.GroupHost;
 import dev.leasehold.store.group.StoreTime;
 import dev.leasehold.store.peer.PeerMessage;
@@ -13,8 +11,10 @@ import dev.leasehold.store.peer.ReplicaStatus;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +34,7 @@ public final class ReplicaLeadership {
   private final ReplicaContext context;
   private final GroupHost host;
   private final NodeImpl node;
- private final Supplier<RaftEndpoint> endpoint;
+  private final Supplier<RaftEndpoint> endpoint;
   private final int groupId;
   private volatile boolean isChangingVoters;
   private volatile List<String> candidateRanking = List.of();
@@ -52,7 +52,9 @@ public final class ReplicaLeadership {
       NodeImpl node,
       ReplicaExecutor executor,
       ReplicaFiles files,
-      Checkpointer checkpointer, Supplier<RaftEndpoint> endpoint) { this.endpoint = endpoint;
+      Checkpointer checkpointer,
+      Supplier<RaftEndpoint> endpoint) {
+    this.endpoint = endpoint;
     this.executor = executor;
     this.files = files;
     this.checkpointer = checkpointer;
@@ -120,7 +122,8 @@ public final class ReplicaLeadership {
   }
 
   /**
-   * Starts a configuration change on a leader. A new voter first catches up. A failure or a transfer of leadership before that leaves the voters unchanged.
+   * Starts a configuration change on a leader. A new voter first catches up. A failure or a
+   * transfer of leadership before that leaves the voters unchanged.
    */
   public void changeVoters(List<String> voters) {
     isChangingVoters = true;
@@ -227,18 +230,20 @@ public final class ReplicaLeadership {
 
   /** Asks {@code successorName} to end {@code term} with an election, which is always safe. */
   void requestElection(String successorName, long term) {
-    endpoint.get().sendRequest(
-        successorName,
-        TimeoutNowRequest.newBuilder()
-            .setGroupId(node.getGroupId())
-            .setServerId(node.getServerId().toString())
-            .setPeerId(PeerIds.toPeerId(successorName).toString())
-            .setTerm(term)
-            .build(),
-        _ -> {});
+    endpoint
+        .get()
+        .sendRequest(
+            successorName,
+            TimeoutNowRequest.newBuilder()
+                .setGroupId(node.getGroupId())
+                .setServerId(node.getServerId().toString())
+                .setPeerId(PeerIds.toPeerId(successorName).toString())
+                .setTerm(term)
+                .build(),
+            _ -> {});
   }
 
-private void transferToAny(Predicate<String> successorFilter) {
+  private void transferToAny(Predicate<String> successorFilter) {
     executor.execute(
         () -> {
           LeaderLog log = leaderLog;
@@ -261,10 +266,15 @@ private void transferToAny(Predicate<String> successorFilter) {
             ByteBuffer.allocate(0),
             status -> {
               if (status.isOk() && !node.transferLeadershipTo(successor).isOk()) {
-  // JRaft refuses during a change of the voters, which lasts as long as copying a replica.
-  requestElection(successor.getIp(), term);
-CompletableFuture.delayedExecutor(RaftNodeOptions.BASE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS, context.blockingExecutor()).execute(() -> resumeLeading(term));
-}
+                // JRaft refuses during a change of the voters, which lasts as long as copying a
+                // replica.
+                requestElection(successor.getIp(), term);
+                CompletableFuture.delayedExecutor(
+                        RaftNodeOptions.BASE_TIMEOUT_MILLIS,
+                        TimeUnit.MILLISECONDS,
+                        context.blockingExecutor())
+                    .execute(() -> resumeLeading(term));
+              }
             },
             term));
     // The state machine's leader may be slow to stop, so the election does not wait for that.

@@ -59,7 +59,9 @@ final class ReplicaRecovery {
     if (System.nanoTime() - waitLogNanos > WAIT_LOG_INTERVAL_NANOS) {
       waitLogNanos = System.nanoTime();
       String reason = gate.describeWait(peerNames);
-if (reason != null && !isComplete) { LOGGER.warn("Group {} cannot recover: {}", groupId, reason); }
+      if (reason != null && !isComplete) {
+        LOGGER.warn("Group {} cannot recover: {}", groupId, reason);
+      }
     }
     checkGate(peerNames);
     for (String peerName : peerNames) {

@@ -129,9 +129,12 @@ class RecoveredVoterTest {
             .setTerm(term)
             .setLastLogTerm(2)
             .setLastLogIndex(lastIndex)
-            .build(); return sendVoteRequest(candidate, request); }
+            .build();
+    return sendVoteRequest(candidate, request);
+  }
 
-private static boolean sendVoteRequest(PeerTransport candidate, RequestVoteRequest request) throws Exception {
+  private static boolean sendVoteRequest(PeerTransport candidate, RequestVoteRequest request)
+      throws Exception {
     while (true) {
       Thread.sleep(50);
       CompletableFuture<Message> response = new CompletableFuture<>();
@@ -310,7 +313,14 @@ private static boolean sendVoteRequest(PeerTransport candidate, RequestVoteReque
   @Test
   @Timeout(60)
   void grantsPreVoteToVoterThatItsLogDoesNotListYet(@TempDir Path directory) throws Exception {
-    RequestVoteRequest.Builder request = RequestVoteRequest.newBuilder().setGroupId("g").setServerId("d:1").setPeerId("b:1").setPreVote(true).setTerm(5).setLastLogTerm(4);
+    RequestVoteRequest.Builder request =
+        RequestVoteRequest.newBuilder()
+            .setGroupId("g")
+            .setServerId("d:1")
+            .setPeerId("b:1")
+            .setPreVote(true)
+            .setTerm(5)
+            .setLastLogTerm(4);
     try (loop;
         StoreNode _ = startNode(directory, new CopyOnWriteArrayList<>())) {
       startPeer("a");
@@ -319,11 +329,13 @@ private static boolean sendVoteRequest(PeerTransport candidate, RequestVoteReque
       assertThat(sendAppend(peer, 1, 10).get()).isTrue();
       Polling.awaitCondition("b has given up its leader", () -> !raftRequests.isEmpty());
       assertThat(sendVoteRequest(peer, request.setLastLogIndex(3).build())).isTrue();
-      assertThat(sendVoteRequest(peer, request.setLastLogIndex(1).build())).as("a shorter log, as a removed voter has").isFalse();
+      assertThat(sendVoteRequest(peer, request.setLastLogIndex(1).build()))
+          .as("a shorter log, as a removed voter has")
+          .isFalse();
     }
   }
 
-@Test
+  @Test
   @Timeout(60)
   void votesOnlyInNewTermsForCompleteLogs(@TempDir Path directory) throws Exception {
     List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();

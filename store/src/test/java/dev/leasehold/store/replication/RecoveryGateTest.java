@@ -71,7 +71,7 @@ class RecoveryGateTest {
     assertThat(gate.describeWait(splitNames("bc"))).isNull();
   }
 
-@Test
+  @Test
   void namesMissingVoterThatIsNoLongerMember() {
     RecoveryGate gate = new RecoveryGate("a", createReport(1, 5, "abc", ""), Set.of());
     gate.addReport("b", createReport(1, 5, "abc", ""));

@@ -7,7 +7,6 @@ import dev.leasehold.protocol.shard.CallKey;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CorrectedClockTest extends ScriptedClusterTestBase {
   CorrectedClockTest() {
@@ -19,9 +18,6 @@ class CorrectedClockTest extends ScriptedClusterTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Once most store clocks were far ahead, new UUIDv7 call IDs count as expired",
-      withExceptions = AssertionError.class)
   void acceptsNewCallIdAfterClocksWereADayAhead() {
     cluster.storeNames.forEach(
         name -> cluster.getProcess(name).setClockOffsetMillis(Duration.ofDays(1).toMillis()));

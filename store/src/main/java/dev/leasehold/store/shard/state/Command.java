@@ -90,6 +90,14 @@ public sealed interface Command {
   @Tag(7)
   record AdvanceWatermark(long timeMillis) implements Command {}
 
+  /**
+   * Lowers the watermark to {@code timeMillis} if it is still {@code previousMillis}. IDs in {@code
+   * expiredRanges} stay expired.
+   */
+  @Tag(62)
+  record LowerWatermark(long previousMillis, long timeMillis, List<TimeRanges.Range> expiredRanges)
+      implements Command {}
+
   /** {@code keepsManualQuarantines} is false only in entries of formats 1 and 2. */
   @Tag(8)
   record SetSettings(WorldSettings settings, @Added boolean keepsManualQuarantines)

@@ -53,6 +53,11 @@ final class StoredCallFilter {
     return boundMillis;
   }
 
+  /** Returns the timestamps of the stored IDs after {@link #getBoundMillis}. */
+  LongStream streamLaterTimestamps() {
+    return Arrays.stream(sortedFingerprints).map(fingerprint -> fingerprint >> HASH_BITS);
+  }
+
   boolean mayContain(long timestampMillis, int keyHash) {
     return timestampMillis <= boundMillis
         || timestampMillis == CallIds.PERMANENT

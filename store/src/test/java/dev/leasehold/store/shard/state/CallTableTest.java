@@ -11,6 +11,7 @@ import dev.leasehold.store.storage.GroupDatabase;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -81,6 +82,48 @@ class CallTableTest {
             .noneMatch(table::canConsume)
             .noneMatch(createTable(view, table.toRow())::canConsume);
       }
+    }
+  }
+
+  @Test
+  void consumesNoIdTwiceWhileTheWatermarkMovesBothWays(@TempDir Path directory) throws IOException {
+    try (DatabaseOptions options = new DatabaseOptions();
+        GroupDatabase database = GroupDatabase.open(directory, null, options)) {
+      Random random = new Random(1);
+      CallTable.Row row = new CallTable.Row(0, 0, Map.of());
+      List<StoredCallKey> consumed = new ArrayList<>();
+      long maxWatermarkMillis = 0;
+      int reopenedCount = 0;
+      for (int round = 0; round < 60; round++) {
+        // The first rounds have a correct clock, and write the row of format 3.
+        boolean isFormat3 = round < 3;
+        long nowMillis = NOW_MILLIS + 600_000L * (isFormat3 ? round : random.nextInt(200));
+        try (StorageView view = database.createView(_ -> {})) {
+          CallTable table = createTable(view, row);
+          table.advanceWatermark(nowMillis - CallIds.RETENTION_MILLIS);
+          maxWatermarkMillis = Math.max(maxWatermarkMillis, table.getWatermarkMillis());
+          if (nowMillis < table.getWatermarkMillis()) {
+            table.lowerWatermark(table.createLowering(random.nextBoolean() ? nowMillis : 0));
+          }
+          assertThat(consumed).noneMatch(table::canConsume);
+          for (long offsetMillis : List.of(0L, 7_200_000L)) {
+            StoredCallKey call =
+                createIdentity(CallIds.createUuidV7(nowMillis + offsetMillis, random));
+            if (table.canConsume(call)) {
+              table.startCall(call, 7);
+              table.finishCall(call, new byte[] {1});
+              consumed.add(call);
+              reopenedCount += call.timestampMillis < maxWatermarkMillis - 600_000 ? 1 : 0;
+            }
+          }
+          database.writeChanges(table.captureCheckpoint(nowMillis)::writeTo);
+          row = table.toRow();
+          if (isFormat3) {
+            row = new CallTable.Row(row.watermarkMillis(), row.filterBoundMillis(), Map.of());
+          }
+        }
+      }
+      assertThat(reopenedCount).isGreaterThan(30);
     }
   }
 

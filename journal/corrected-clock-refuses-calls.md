@@ -1,0 +1,20 @@
+# After the store's clocks were set back, all new call IDs were expired
+
+**Found by** a model reading the documents, which stated it.
+
+**How it showed.** In the simulator, all store clocks were a day ahead for 30 s. Afterwards every UUIDv7 got `call_id_expired`, which would
+have lasted a day. Players can use no other IDs.
+
+**Cause.** One watermark, which never fell, separated the forgotten IDs from the new ones.
+
+**Fix.** A shard keeps the periods in which the timestamps of its consumed IDs lie. When the majority's time is below the watermark, the
+leader logs a lower one, with the periods that may have been deleted. Those stay expired. The entry lists them because replicas that were
+upgraded from different checkpoints know different supersets. An import marks all earlier time as used.
+
+**Cost.** A search of the periods per call, which was not timed. Until real time reaches the wrong reading, every new ID costs a read of storage.
+An ID that was refused as expired, and never ran, can run after the correction if it is dated later than that.
+
+**Limit.** If the world served calls on the wrong clocks for over 11 minutes, it has deleted IDs of that period. No store can tell a new ID
+of that period from a deleted one, so both are refused.
+
+**Tests.** `CorrectedClockTest` and `CallTableTest.consumesNoIdTwiceWhileTheWatermarkMovesBothWays`.
