@@ -70,16 +70,13 @@ final class CleanupFilter extends CleanupRecorder {
 
   /**
    * Returns null unless {@code step} repeats or continues the cleanups of an undone step, or
-   * cancels a handler that has made a call.
+   * cancels a handler whose {@code finally} may depend on a call.
    */
   static @Nullable CleanupFilter createIfNeeded(Step step, Transaction transaction) {
     Continuation.Operation operation = step.findResumingOperation();
     Allowance allowance = operation == null ? null : operation.allowance;
     FirstRun firstRun = StepInput.findFirstRun(step.input);
-    // A call may take effect although its cancelled handler never sees the response.
-    boolean isUncertainCancellation =
-        step.input instanceof StepInput.Cancel && step.continuation.mayHaveSuccessfulCall();
-    if (firstRun == null && allowance == null && !isUncertainCancellation) {
+    if (firstRun == null && allowance == null && !isUncertainCancellation(step)) {
       return null;
     }
     if (allowance != null) {
@@ -95,6 +92,11 @@ final class CleanupFilter extends CleanupRecorder {
     return filter;
   }
 
+  private static boolean isUncertainCancellation(Step step) {
+    return step.input instanceof StepInput.Cancel cancel
+        && cancel.stage() == StepInput.Cancel.Stage.UNCERTAIN;
+  }
+
   @Override
   long recordBalanceChange(String currency, long difference) {
     if (allowance == null) {
@@ -108,7 +110,7 @@ final class CleanupFilter extends CleanupRecorder {
     if (granted != difference) {
       step.getReport().addBalanceChange(Outcome.WITHHELD, currency, difference - granted);
     }
-    return granted;
+    return granted == 0 ? 0 : super.recordBalanceChange(currency, granted);
   }
 
   /** Follows the step's jobs. */
@@ -225,14 +227,15 @@ final class CleanupFilter extends CleanupRecorder {
    * Filters the state changes. Requires that recording has stopped, and that the views are flushed.
    */
   void finishStep() {
-    if (allowance == null) {
-      reportUncomparedChanges();
-    } else {
+    if (allowance != null) {
       filterWrites(allowance);
       allowance.isExceeded |= step.getReport().hasFinding(Outcome.WITHHELD);
       if (hasOtherLocals || allowance.isExceeded) {
         step.listNewOperations().forEach(operation -> operation.allowance = allowance);
       }
+    }
+    if (allowance == null || isUncertainCancellation(step)) {
+      reportUncomparedChanges();
     }
   }
 
@@ -246,11 +249,17 @@ final class CleanupFilter extends CleanupRecorder {
   }
 
   private void reportUncomparedChanges() {
-    state.writes.forEach(
-        (location, write) -> reportWrite(Outcome.SAVED, location, write, write.increment));
+    ChangeTracker tracker = step.hostAccess.tracker;
+    Map<Location, Write> writes = tracker == null ? state.writes : splitArrayWrites(tracker);
+    writes.forEach(
+        (location, write) -> {
+          if (!step.restoredLocations.contains(location)) {
+            reportWrite(Outcome.SAVED, location, write, write.increment);
+          }
+        });
     balanceChanges.forEach(
         (name, sum) -> step.getReport().addFinding(Outcome.SAVED, name + " " + Math.abs(sum)));
-    for (int effectIndex : operationIndexes.keySet()) {
+    for (int effectIndex = 0; effectIndex < step.hostAccess.getNextEffectIndex(); effectIndex++) {
       if (!step.hostAccess.describeEffect(effectIndex).isBalanceChange()
           && !step.hostAccess.isDiscarded(effectIndex)) {
         step.getReport().addEffect(Outcome.SAVED, effectIndex);

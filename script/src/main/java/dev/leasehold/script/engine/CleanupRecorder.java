@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Records the state changes and effects of a step's cleanups, for a {@link CleanupFilter}. */
@@ -70,6 +71,10 @@ class CleanupRecorder {
   /** Returns an empty list, which allows no change, if there are too many. */
   final List<Change> listChanges() {
     stopRecording();
+    if (step.isProbe()) {
+      // An effect that follows a call's success is due, whichever code has it.
+      IntStream.range(0, step.hostAccess.getNextEffectIndex()).forEach(this::recordEffect);
+    }
     Map<Location, @Nullable Object> finalValues = state.listFinalValues();
     long writeCount =
         state.writes.values().stream().mapToLong(write -> 1 + write.elements.size()).sum();
@@ -88,7 +93,7 @@ class CleanupRecorder {
     // A cleanup need not repeat what the failed code has done, such as deleting a key.
     finalValues.forEach(
         (location, value) -> {
-          if (location.key() == null || !(value instanceof Number)) {
+          if (location.key() == null || !(value instanceof Number) || step.isProbe()) {
             changes.add(new Change(hashFinalLocation(location), hashValue(value), 0));
           }
         });

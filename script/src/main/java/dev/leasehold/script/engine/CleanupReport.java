@@ -10,6 +10,7 @@ import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.graal.WriteRecorder.Location;
 import dev.leasehold.script.replay.ChangeSummary;
 import dev.leasehold.script.replay.ChangeSummary.Target;
+import dev.leasehold.script.replay.StepInput;
 import dev.leasehold.script.state.ArrayNode;
 import dev.leasehold.script.state.InvalidValueException;
 import dev.leasehold.script.state.Node;
@@ -315,7 +316,8 @@ final class CleanupReport {
     // A withheld change of any target may compensate for a payment that was never saved.
     CompensationFilter filter = step.hostAccess.compensationFilter;
     if (filter == null
-        || filter.compensations.mayReverseUndoneChange(withheldAmounts, withheldMessageNumbers)) {
+        ? !(step.input instanceof StepInput.Cancel)
+        : filter.compensations.mayReverseUndoneChange(withheldAmounts, withheldMessageNumbers)) {
       return null;
     }
     // The other changes may depend on the response, or on the call's success.

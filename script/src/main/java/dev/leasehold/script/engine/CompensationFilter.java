@@ -361,6 +361,8 @@ final class CompensationFilter {
           Account account = findAccount(entry, isIncrease);
           double saved = Math.min(amount, account.saved);
           if (saved > TOLERANCE
+              && !step.continuation.savedAmounts.isReversal(
+                  account.target, account.applySign(saved))
               && (isIncrease
                   ? unmatched.mayIncludePayment()
                   : unmatched.otherAmounts.contains(saved))) {

@@ -49,6 +49,8 @@ final class Continuation {
   /** Null until a step of the handler has been undone in part. */
   @Nullable Compensations compensations;
 
+  final SavedAmounts savedAmounts = new SavedAmounts();
+
   /** A call, creation, destruction or exchange that the handler began. */
   static final class Operation {
     final Object promise;
@@ -64,6 +66,9 @@ final class Continuation {
 
     boolean isSleep;
 
+    /** Whether it is an exchange whose commit is saved. */
+    boolean isCommitted;
+
     /** Whether the cleanups of a failed step began it, or the code that follows them. */
     boolean continuesCleanup;
 
@@ -74,6 +79,11 @@ final class Continuation {
       this.promise = promise;
       this.plan = plan;
     }
+
+    /** Returns whether it can change another object although its handler ends now. */
+    boolean mayTakeEffect() {
+      return !isSleep && (plan == null || isCommitted);
+    }
   }
 
   Continuation(GraalRelease release) {
@@ -83,12 +93,6 @@ final class Continuation {
 
   @Nullable Operation findOperation(int index) {
     return index >= 0 && index < operations.size() ? operations.get(index) : null;
-  }
-
-  /** Like {@link #hasSuccessfulCall}, but includes the outstanding operations. */
-  boolean mayHaveSuccessfulCall() {
-    return hasSuccessfulCall
-        || operations.stream().anyMatch(operation -> operation != null && !operation.isSleep);
   }
 
   /** Lists the script values from which all others of the handler can be reached. */

@@ -33,7 +33,7 @@ final class FailedSteps {
   private static final int MAX_INTERLEAVED_TRIES = 64;
 
   /** Keeps a handler that recovers in a loop far from the turn's limits. */
-  private static final long MAX_CONTINUATION_BYTES = 16 << 20;
+  static final long MAX_CONTINUATION_BYTES = 16 << 20;
 
   private FailedSteps() {}
 

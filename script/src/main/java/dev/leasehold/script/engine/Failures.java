@@ -25,11 +25,14 @@ final class Failures {
   private final Object createCallError;
   private final Object getCallErrorCode;
   private final Object formatValue;
+  private final Object createAssumedResult;
   private final Object encodeThrownValue;
   private final Object decodeThrownValue;
 
   Failures(ScriptJson json, Object runtimeExports) {
     this.json = json;
+    createAssumedResult =
+        Values.getProperty(runtimeExports, new PropertyKey("createAssumedResult"));
     encodeThrownValue = Values.getProperty(runtimeExports, new PropertyKey("encodeThrownValue"));
     decodeThrownValue = Values.getProperty(runtimeExports, new PropertyKey("decodeThrownValue"));
     createCallError = Values.getProperty(runtimeExports, new PropertyKey("createCallError"));
@@ -58,6 +61,11 @@ final class Failures {
             Values.fromString(message),
             Values.fromString(reason),
             details));
+  }
+
+  /** Returns the response of a call in a {@link CancellationProbe}. */
+  Object createAssumedResult() {
+    return Values.callFunction(createAssumedResult, Values.UNDEFINED);
   }
 
   boolean isRefusal(Object thrown) {

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.leasehold.script.LedgerView;
 import dev.leasehold.script.ScriptHost;
 import dev.leasehold.script.graal.Values;
+import dev.leasehold.script.replay.ChangeSummary;
 import dev.leasehold.script.replay.Observation;
+import dev.leasehold.script.state.AmountVisitor;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -204,6 +206,18 @@ final class HostAccess {
       recorder.recordEffect(effects.size());
     }
     effects.add(effect);
+  }
+
+  int getNextEffectIndex() {
+    return effects.size();
+  }
+
+  void visitBalanceChanges(AmountVisitor visitor) {
+    if (balanceChanges != null) {
+      balanceChanges.forEach(
+          (currency, sum) ->
+              visitor.visitDifference(ChangeSummary.Target.LEDGER_ID, currency, sum.doubleValue()));
+    }
   }
 
   EffectDescription describeEffect(int index) {

@@ -56,7 +56,7 @@ final class InputDispatcher {
         planUnwinding(step, rerun);
         dispatchInput(step, rerun.input());
       }
-      case StepInput.Cancel(Failure cause, _, _) -> unwindHandler(step, cause);
+      case StepInput.Cancel cancel -> unwindHandler(step, cancel.failure());
     }
   }
 

@@ -390,9 +390,7 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
       Step step =
           runStep(
               handler,
-              stopReason == null || input instanceof StepInput.Cancel
-                  ? input
-                  : new StepInput.Cancel(stopReason, null),
+              stopReason == null ? input : createCancellation(handler, input, stopReason),
               host);
       if (deferReplacement(step)) {
         return createDeferredResult(handler, step.limitExceeded);
@@ -412,6 +410,16 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
           CleanupFilter.mergeReport(result.unhandledFailure(), result.failure()));
     }
     return result;
+  }
+
+  private static StepInput createCancellation(Handler handler, StepInput input, Failure failure) {
+    StepInput.Cancel cancel =
+        input instanceof StepInput.Cancel given
+            ? given
+            : new StepInput.Cancel(failure, StepInput.findResponse(input));
+    return handler.invocation.kind() == HandlerKind.QUERY
+        ? cancel.withStage(StepInput.Cancel.Stage.CERTAIN, null)
+        : CancellationProbe.skipIfUnneeded(cancel, requireNonNull(handler.continuation));
   }
 
   /** Returns false if {@code step} has no replacement. */

@@ -23,6 +23,7 @@ import dev.leasehold.script.replay.ChangeSummary.Origin;
 import dev.leasehold.script.replay.FirstRun;
 import dev.leasehold.script.replay.RunHistory;
 import dev.leasehold.script.replay.StepInput;
+import dev.leasehold.script.replay.StepInput.Cancel.Stage;
 import dev.leasehold.script.state.ArrayNode;
 import dev.leasehold.script.state.InvalidValueException;
 import dev.leasehold.script.state.Node;
@@ -109,14 +110,14 @@ final class Step implements StepTrace.Observer {
   /** A {@link CleanupFilter} if the step repeats or continues the cleanups of an undone one. */
   private @Nullable CleanupRecorder recorder;
 
-  /** Not null if each {@code finally} had ended when the step's state proved invalid. */
-  private @Nullable List<FirstRun.Change> abortedCleanupChanges;
+  /** The result of a {@link CancellationProbe} that has run to its end. */
+  private StepInput.@Nullable Cancel probeResult;
 
   private @Nullable StepSamples samples;
   private @Nullable Long timeMillis;
   private @Nullable CleanupReport report;
   private int withheldOperationCount;
-  private Set<Location> restoredLocations = Set.of();
+  Set<Location> restoredLocations = Set.of();
 
   /** The arrays that the step wrote before it began to track its changes. */
   private Set<Node> untrackedArrays = Set.of();
@@ -178,18 +179,18 @@ final class Step implements StepTrace.Observer {
       release.sharedData.setPatternIndexes(continuation.patternIndexes);
       release.realm.cleanups.beginStep(continuation.cleanups, createTrace(), this);
       hostAccess.compensationFilter =
-          isExchangeCallback() ? null : CompensationFilter.createIfNeeded(this);
+          isExchangeCallback() || isProbe() ? null : CompensationFilter.createIfNeeded(this);
       if (!isFirstStep()) {
         beginTracking();
       }
-      recorder = CleanupFilter.createIfNeeded(this, transaction);
+      recorder = isProbe() ? null : CleanupFilter.createIfNeeded(this, transaction);
       runWatched();
       if (rerun != null && rerun.history().runCount() > MAX_RERUN_COUNT) {
         rerun = null;
         abort("Undoing the failed code of one turn took more than " + MAX_RERUN_COUNT + " reruns");
       }
     } catch (Execution.StoppedError error) {
-      limitExceeded = true;
+      limitExceeded = !isProbe();
       abort(error.getMessage());
     } catch (AbandonedStepError error) {
       undone = true;
@@ -211,11 +212,6 @@ final class Step implements StepTrace.Observer {
     } catch (StackOverflowError _) {
       abort("RangeError: Maximum call stack size exceeded");
     } catch (InvalidValueException error) {
-      if (hadOpenFinally
-          && continuation.hasSuccessfulCall
-          && !continuation.cleanups.hasOpenFinally()) {
-        abortedCleanupChanges = getRecorder().listChanges();
-      }
       abort(error.getMessage());
       aborted = !isExchangeCallback();
     } catch (RuntimeException error) {
@@ -232,6 +228,11 @@ final class Step implements StepTrace.Observer {
     if (undone && !hostAccess.isReplay() && !isFirstStep() && !needsReplacement()) {
       reportUndoneCleanups();
     }
+  }
+
+  /** Returns whether the step is a {@link CancellationProbe}. */
+  boolean isProbe() {
+    return input instanceof StepInput.Cancel cancel && cancel.needsProbe();
   }
 
   private boolean isFirstStep() {
@@ -287,6 +288,8 @@ final class Step implements StepTrace.Observer {
   public void onRunningCleanup(@Nullable Cleanup cleanup) {
     if (hostAccess.tracker != null) {
       hostAccess.tracker.setOrigin(findOrigin(cleanup));
+    } else if (isProbe()) {
+      getRecorder().setRecording(cleanup != null && cleanup.isInFinallySetUpBy(startSequence));
     }
   }
 
@@ -390,6 +393,7 @@ final class Step implements StepTrace.Observer {
         input instanceof StepInput.Rerun
             || ((hadReplied || !continuation.cleanups.isEmpty())
                 && readOnlyScope == null
+                && !isProbe()
                 && !isExchangeCallback()
                 && !hostAccess.isReplay());
     return isNeeded ? new StepTrace(this) : null;
@@ -483,15 +487,30 @@ final class Step implements StepTrace.Observer {
     if (rerun != null || !needsReplacement()) {
       return rerun;
     }
-    FirstRun firstRun = StepInput.findFirstRun(input);
-    if (firstRun == null && continuation.hasSuccessfulCall) {
-      firstRun = new FirstRun(getTimeMillis(), 0, abortedCleanupChanges);
+    if (input instanceof StepInput.Cancel probed) {
+      return probeResult != null
+          ? probeResult
+          : probed.withStage(Stage.UNCERTAIN, probed.firstRun());
     }
-    return new StepInput.Cancel(requireNonNull(failure), firstRun, summarizeChanges());
+    var cancel =
+        new StepInput.Cancel(
+            requireNonNull(failure),
+            StepInput.findFirstRun(input),
+            summarizeChanges(),
+            StepInput.findResponse(input),
+            Stage.NEEDS_TURN_PROBE);
+    // A probe would pass the limit again.
+    return limitExceeded
+            && cancel.firstRun() == null
+            && (continuation.hasSuccessfulCall
+                || !CancellationProbe.listOpenCalls(cancel, continuation).isEmpty())
+        ? cancel.withStage(Stage.UNCERTAIN, null)
+        : cancel;
   }
 
   private boolean needsReplacement() {
     return rerun != null
+        || isProbe()
         || (aborted
             && undone
             && (hadOpenFinally || hadRejections)
@@ -500,6 +519,9 @@ final class Step implements StepTrace.Observer {
 
   void commit() {
     transaction.commit();
+    if (input instanceof StepInput.Commit && !undone) {
+      getExchange().isCommitted = true;
+    }
     if (hostAccess.compensationFilter != null && !undone) {
       continuation.compensations = hostAccess.compensationFilter.compensations;
     }
@@ -536,6 +558,11 @@ final class Step implements StepTrace.Observer {
   private void runWatched() {
     release.beginWatch(instance.objectId, hasExtendedLimits());
     try {
+      if (isProbe()) {
+        probeResult = CancellationProbe.runProbe(this, (StepInput.Cancel) input);
+        undo();
+        return;
+      }
       runScript();
       if (!undone) {
         prepareChanges();
@@ -646,6 +673,7 @@ final class Step implements StepTrace.Observer {
     return !undone
         && !hostAccess.isReplay()
         && !isExchangeCallback()
+        && !isProbe()
         && (kind == HandlerKind.METHOD || kind == HandlerKind.TICK);
   }
 
@@ -767,10 +795,22 @@ final class Step implements StepTrace.Observer {
         && hostAccess.needsChecksum()) {
       hostAccess.observeChecksum(release.computeChecksum(continuation));
     }
+    recordSavedAmounts();
     // New containers have their paths only now.
     if (report != null && !hostAccess.isReplay()) {
       unhandledFailure = CleanupFilter.mergeReport(report.toFailure(), unhandledFailure);
     }
+  }
+
+  private void recordSavedAmounts() {
+    SavedAmounts savedAmounts = continuation.savedAmounts;
+    if (input instanceof StepInput.Cancel cancel && cancel.stage() == Stage.ASSUMED) {
+      savedAmounts.reportRefunds(this);
+    } else if (isHandlerFinished()) {
+      return;
+    }
+    hostAccess.visitBalanceChanges(savedAmounts);
+    transaction.visitAmounts(savedAmounts);
   }
 
   private void filterWrites() {

@@ -143,6 +143,14 @@ public final class Cleanup {
     return isWithin(cleanup -> cleanup.entrySequence <= sequence);
   }
 
+  /**
+   * Returns whether it, or an enclosing cleanup, is a {@code finally} that was open at {@code
+   * sequence}.
+   */
+  public boolean isInFinallySetUpBy(long sequence) {
+    return isWithin(cleanup -> cleanup.isFinally() && cleanup.setupSequence <= sequence);
+  }
+
   /** Returns whether it has ended and has passed on the outcome that led to it. */
   @SuppressWarnings("ReferenceEquality") // Script values have identity.
   boolean hasPassedOutcome() {

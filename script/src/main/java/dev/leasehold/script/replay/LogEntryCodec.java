@@ -25,6 +25,8 @@ public final class LogEntryCodec {
   private static final Codec<StepInput.SkippedTry> SKIPPED_TRY_CODEC =
       Codec.of(StepInput.SkippedTry.class);
   private static final Codec<ChangeSummary> SUMMARY_CODEC = Codec.of(ChangeSummary.class);
+  private static final Codec<StepInput.Cancel.Stage> STAGE_CODEC =
+      Codec.of(StepInput.Cancel.Stage.class);
   private static final HandlerKind[] HANDLER_KINDS = HandlerKind.values();
 
   private static final int CHANGE = 0;
@@ -183,6 +185,11 @@ public final class LogEntryCodec {
       if (cancel.summary() != null) {
         SUMMARY_CODEC.write(output, cancel.summary());
       }
+      output.writeBoolean(cancel.response() != null);
+      if (cancel.response() != null) {
+        writeInput(output, cancel.response());
+      }
+      STAGE_CODEC.write(output, cancel.stage());
     } else if (input instanceof StepInput.Plan plan) {
       writeHeader(output, PLAN, plan.operationIndex());
     } else {
@@ -301,8 +308,16 @@ public final class LogEntryCodec {
           new StepInput.Cancel(
               FAILURE_CODEC.read(input),
               readFirstRun(input),
-              input.readBoolean() ? SUMMARY_CODEC.read(input) : null);
-      case FORMAT_3_CANCEL -> new StepInput.Cancel(FAILURE_CODEC.read(input), readFirstRun(input));
+              input.readBoolean() ? SUMMARY_CODEC.read(input) : null,
+              input.readBoolean() ? readSimpleInput(input, input.readByte()) : null,
+              STAGE_CODEC.read(input));
+      case FORMAT_3_CANCEL ->
+          new StepInput.Cancel(
+              FAILURE_CODEC.read(input),
+              readFirstRun(input),
+              null,
+              null,
+              StepInput.Cancel.Stage.NEEDS_TURN_PROBE);
       case COMMIT -> new StepInput.Commit(input.readInt());
       default -> throw new DecodingException("Unknown step input type " + type);
     };

@@ -23,6 +23,12 @@ public sealed interface StepInput {
     return input instanceof Cancel cancel ? cancel.summary() : null;
   }
 
+  /** Returns the {@link Resolve} or {@link Reject} that {@code input} delivers, or null. */
+  static @Nullable StepInput findResponse(StepInput input) {
+    StepInput original = getOriginal(input);
+    return original instanceof Resolve || original instanceof Reject ? original : null;
+  }
+
   record Start() implements StepInput {}
 
   record Resolve(int operationIndex, byte[] result) implements StepInput {}
@@ -83,13 +89,43 @@ public sealed interface StepInput {
   }
 
   /**
-   * Runs each open {@code finally}, and ends the handler with {@code failure}. {@code firstRun} and
-   * {@code summary} are as in a {@link Rerun} if this replaces a step, and otherwise null.
+   * Runs each open {@code finally}, and ends the handler with {@code failure}.
+   *
+   * @param firstRun what those blocks do if the handler continues; see {@code CancellationProbe}
+   * @param summary as in a {@link Rerun} if this replaces a step, and otherwise null
+   * @param response the {@link Resolve} or {@link Reject} that no saved step has received, or null
    */
-  record Cancel(Failure failure, @Nullable FirstRun firstRun, @Nullable ChangeSummary summary)
+  record Cancel(
+      Failure failure,
+      @Nullable FirstRun firstRun,
+      @Nullable ChangeSummary summary,
+      @Nullable StepInput response,
+      Stage stage)
       implements StepInput {
-    public Cancel(Failure failure, @Nullable FirstRun firstRun) {
-      this(failure, firstRun, null);
+    /** What is known about the changes of the open {@code finally} blocks. */
+    public enum Stage {
+      /** They must be compared with those after the outstanding responses. */
+      NEEDS_TURN_PROBE,
+      /** They must be compared with those at the handler's regular end. */
+      NEEDS_COMPLETION_PROBE,
+      /** They do not depend on the outcome of a call. */
+      CERTAIN,
+      /** They may depend on the value of a response, so one that reverses a payment is reported. */
+      ASSUMED,
+      /** They may depend on the success of a call, so all are reported. */
+      UNCERTAIN
+    }
+
+    public Cancel(Failure failure, @Nullable StepInput response) {
+      this(failure, null, null, response, Stage.NEEDS_TURN_PROBE);
+    }
+
+    public Cancel withStage(Stage newStage, @Nullable FirstRun newFirstRun) {
+      return new Cancel(failure, newFirstRun, summary, response, newStage);
+    }
+
+    public boolean needsProbe() {
+      return stage == Stage.NEEDS_TURN_PROBE || stage == Stage.NEEDS_COMPLETION_PROBE;
     }
   }
 }

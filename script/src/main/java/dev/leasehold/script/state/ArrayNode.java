@@ -73,6 +73,11 @@ public final class ArrayNode extends Node {
     return holeCount > 0;
   }
 
+  /** Like {@link #get} in a prepared transaction, without recording a read. */
+  Object peekElement(int index) {
+    return elements[head + index];
+  }
+
   /** Returns null for a hole. */
   public @Nullable Object get(int index) {
     Object element = elements[head + Objects.checkIndex(index, size)];
@@ -288,6 +293,26 @@ public final class ArrayNode extends Node {
     @Override
     Node getNode() {
       return ArrayNode.this;
+    }
+
+    @Override
+    void scanAmounts(AmountScanner scanner) {
+      int growth = 0;
+      boolean hasSplice = false;
+      for (Operation operation : operations) {
+        if (operation.code != SET) {
+          hasSplice = true;
+          growth += operation.code == INSERT ? operation.count : -operation.count;
+        }
+      }
+      if (growth != 0) {
+        scanner.visitor.visitDifference(id, null, growth);
+      } else if (!hasSplice) {
+        for (Operation operation : operations) {
+          scanner.compareValues(
+              getNode(), operation.index, operation.elements[0], peekElement(operation.index));
+        }
+      }
     }
 
     @Override

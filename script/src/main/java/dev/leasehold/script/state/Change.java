@@ -33,6 +33,9 @@ abstract class Change {
    */
   abstract void encode(DeltaEncoder encoder);
 
+  /** Passes each replaced value to {@code scanner}. Follows {@link #encode}. */
+  void scanAmounts(AmountScanner scanner) {}
+
   /** Called when the transaction commits. */
   void finish() {}
 

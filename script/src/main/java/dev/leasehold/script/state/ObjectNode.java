@@ -75,9 +75,14 @@ public final class ObjectNode extends Node {
     return getKeys().getSlotCount() - keys.deletedCount;
   }
 
-  public @Nullable Object getSlot(int slot) {
+  /** Like {@link #getSlot}, without recording a read. */
+  @Nullable Object peekSlot(int slot) {
     Object stored = values[slot];
-    Object value = stored == UNBOXED ? Numbers.boxNumber(requireNonNull(numbers)[slot]) : stored;
+    return stored == UNBOXED ? Numbers.boxNumber(requireNonNull(numbers)[slot]) : stored;
+  }
+
+  public @Nullable Object getSlot(int slot) {
+    Object value = peekSlot(slot);
     if (reads != null) {
       reads.recordSlot(slot, value);
     }
@@ -304,6 +309,17 @@ public final class ObjectNode extends Node {
       }
       for (int slot = originalSlotCount; slot < keys.getSlotCount(); slot++) {
         visitor.accept(keys.getKey(slot));
+      }
+    }
+
+    @Override
+    void scanAmounts(AmountScanner scanner) {
+      for (SavedSlot saved = savedSlots; saved != null; saved = saved.next) {
+        scanner.compareValues(
+            getNode(), keys.getKey(saved.slot), saved.value, peekSlot(saved.slot));
+      }
+      for (int slot = originalSlotCount; slot < keys.getSlotCount(); slot++) {
+        scanner.compareValues(getNode(), keys.getKey(slot), null, peekSlot(slot));
       }
     }
 

@@ -184,6 +184,12 @@ public final class SortedMapNode extends Node {
     }
 
     @Override
+    void scanAmounts(AmountScanner scanner) {
+      originals.forEach(
+          (key, original) -> scanner.compareValues(getNode(), key, original, entries.get(key)));
+    }
+
+    @Override
     void undo() {
       originals.forEach(SortedMapNode.this::storeEntry);
     }

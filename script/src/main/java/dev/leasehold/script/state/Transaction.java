@@ -153,6 +153,14 @@ public final class Transaction {
     return encoder.toByteArray();
   }
 
+  /** Requires that the transaction is prepared and not committed. */
+  public void visitAmounts(AmountVisitor visitor) {
+    AmountScanner scanner = new AmountScanner(visitor, originalNextNodeId);
+    for (int index = 0; index < changes.size(); index++) {
+      changes.get(index).scanAmounts(scanner);
+    }
+  }
+
   /** Compares two results of {@link #prepare}, which different versions may have returned. */
   public static boolean isSameDelta(byte[] first, byte[] second) {
     return Arrays.equals(

@@ -216,3 +216,22 @@ export function decodeThrownValue(text, functions) {
   const type = listFunctionsNamed(functions, className)[classIndex] ?? Object;
   return Object.create(type.prototype, Object.fromEntries(properties));
 }
+
+/**
+ * Stands for the unknown result of a successful call. It is truthy, and so are its properties up to `depth`,
+ * except `error`.
+ * @returns {unknown}
+ */
+export function createAssumedResult(depth = 3) {
+  if (depth === 0) return true;
+  return new Proxy(
+    {},
+    {
+      get(_, key) {
+        if (key === Symbol.toPrimitive) return () => 1;
+        if (key === Symbol.iterator) return () => [createAssumedResult(depth - 1)].values();
+        return typeof key === "symbol" || key === "error" ? undefined : createAssumedResult(depth - 1);
+      },
+    },
+  );
+}

@@ -247,8 +247,7 @@ class FailedTurnTest {
   void runsOnlyFinallyOfCancelledHandler() {
     long handlerId = object.start("waitForCancellation").handlerId();
     Failure cancellation = Failure.createScriptError("cancelled");
-    StepResult result =
-        object.saveStep(object.instance.unwindHandler(handlerId, cancellation, object.host));
+    StepResult result = object.cancelHandler(handlerId, cancellation);
 
     assertThat(result.failure()).isEqualTo(cancellation);
     assertThat(object.getState()).isEqualTo("{'entries':['finally callback','finally']}");

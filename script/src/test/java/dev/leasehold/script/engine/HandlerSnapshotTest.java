@@ -88,7 +88,8 @@ class HandlerSnapshotTest {
     assertThat(object.instance.findDeferredHandler()).isZero();
     object.instance.cancelExcessReaders(1000);
     assertThat(object.instance.findDeferredHandler()).isEqualTo(2);
-    assertThat(object.saveStep(object.instance.runDeferredStep(2, object.host)).failure().message())
+    assertThat(
+            object.finishStep(object.instance.runDeferredStep(2, object.host)).failure().message())
         .contains("have read more than");
     assertThat(object.getState()).contains("'isCleanedUp':true");
     writeHandlerSnapshot(object);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.LoadedRelease;
+import dev.leasehold.script.StepResult;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -49,6 +50,8 @@ class RefundTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "payInSameTurn, 100",
+    "releaseAfterUndoneIncrease, 100",
+    "returnSlotAfterUndonePayment, 100",
     "refundInNextTurn, 100",
     "refundBeforeAwaitingFinally, 100",
     "payAfterSleep, 100",
@@ -257,33 +260,95 @@ class RefundTest {
         .isEqualTo("state_changed");
   }
 
-  private TestObject cancelDelivery() {
+  private TestObject cancelCase(String name, String account) {
     TestObject object = new TestObject(release, mode);
     long handlerId =
-        object
-            .start(HandlerKind.METHOD, "runCase", formatArguments("refundUnlessDone", "balance"))
-            .handlerId();
-    object.saveStep(
-        object.instance.unwindHandler(
-            handlerId, Failure.createScriptError("cancelled"), object.host));
+        object.start(HandlerKind.METHOD, "runCase", formatArguments(name, account)).handlerId();
+    Failure cancellation = Failure.createScriptError("cancelled");
+    assertThat(object.cancelHandler(handlerId, cancellation).failure()).isEqualTo(cancellation);
     return object;
   }
 
-  @Test
-  void reportsRefundOfCancelledHandler() {
-    assertThat(cancelDelivery().listAmbiguousCleanups())
-        .singleElement()
-        .asString()
-        .contains("mint gold 30");
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "refundUnlessDone",
+    "refundUnlessResult",
+    "refundUnlessResultProperty",
+    "refundUnlessDoneInTime"
+  })
+  void withholdsRefundOfCancelledHandlerUntilRetry(String name) {
+    for (String account : List.of("balance", "property", "addedKey", "text")) {
+      TestObject object = cancelCase(name, account);
+      assertThat(object.call("getTotal")).as(account).isEqualTo("70");
+      assertThat(object.getState()).contains("'level':1,");
+      assertThat(object.listAmbiguousCleanups())
+          .singleElement()
+          .asString()
+          .contains("withheld")
+          .doesNotContain("level");
+      String changes = new String(object.unhandledFailures.getFirst().details(), UTF_8);
+      object.run(HandlerKind.WITHHELD_CHANGES, "changes", changes);
+      assertThat(object.call("getTotal")).as(account).isEqualTo("100");
+    }
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "releaseAfterCall",
+    "releaseInEndlessLoop",
+    "releaseUnlessReleased",
+    "refundUnlessSlept",
+    "refundUnlessExchanged"
+  })
+  void savesFinallyOfCancelledHandlerThatDependsOnNoCall(String name) {
+    TestObject object = cancelCase(name, "balance");
+    assertThat(object.call("getTotal")).isEqualTo("100");
+    assertThat(object.getState()).contains("'level':1,");
+    assertThat(object.unhandledFailures).isEmpty();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "refundUnlessStatus, 30",
+    "refundUnlessSecondCall, 30",
+    "sendUnlessSecondCall, bank/1"
+  })
+  void reportsSavedRefundOfCancelledHandler(String name, String expectedText) {
+    for (String account : ACCOUNTS) {
+      assertThat(cancelCase(name, account).listAmbiguousCleanups())
+          .as(account)
+          .singleElement()
+          .asString()
+          .contains("saved: ", expectedText);
+    }
   }
 
   @Test
   @ExpectedToFail(
       value =
-          "The finally of a cancelled handler refunds a call that still takes effect; it is only reported",
+          "A cancelled handler's refund that depends on the value of a response is saved, and only reported",
       withExceptions = AssertionError.class)
-  void withholdsRefundOfCancelledHandler() {
-    assertThat(cancelDelivery().call("getTotal")).isEqualTo("70");
+  void withholdsRefundThatDependsOnValueOfResponse() {
+    assertThat(cancelCase("refundUnlessStatus", "balance").call("getTotal")).isEqualTo("70");
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "releaseAfterInvalidState, true",
+    "releaseAfterInvalidState, false",
+    "releaseBeforeInvalidState, false",
+    "releaseAfterWaitWithInvalidState, false"
+  })
+  void savesUnconditionalFinallyOfInvalidTurnWithoutDeadLetter(String name, boolean isRejected) {
+    TestObject object = new TestObject(release, mode);
+    object.start(HandlerKind.METHOD, "runCase", formatArguments(name, "balance"));
+    StepResult result =
+        isRejected
+            ? object.rejectOperation(0, Failure.createScriptError("callee"))
+            : object.completeOperation(0);
+    assertThat(result.failure().message()).contains("NaN");
+    assertThat(object.getState()).contains("'level':1,");
+    assertThat(object.unhandledFailures).isEmpty();
   }
 
   @ParameterizedTest(name = "{0}")

@@ -140,6 +140,10 @@ final class TestObject {
     return finishStep(instance.reject(operation.handlerId(), operation.index(), failure, host));
   }
 
+  StepResult cancelHandler(long handlerId, Failure failure) {
+    return finishStep(instance.unwindHandler(handlerId, failure, host));
+  }
+
   List<String> listAmbiguousCleanups() {
     return unhandledFailures.stream()
         .filter(failure -> StepResult.AMBIGUOUS_CLEANUP_REASON.equals(failure.reason()))
@@ -153,7 +157,7 @@ final class TestObject {
   }
 
   /** Saves a step and, as a worker does, runs the steps that were deferred in its place. */
-  private StepResult finishStep(StepResult firstResult) {
+  StepResult finishStep(StepResult firstResult) {
     StepResult result = saveStep(firstResult);
     for (int count = 0; instance.findDeferredHandler() != 0; count++) {
       assertThat(count).as("deferred steps of one input").isLessThan(120);

@@ -64,6 +64,26 @@ async function claimAndRefuse(ctx, add) {
   refuse("no");
 }
 
+async function runCounted(ctx, action) {
+  ctx.state.level += 1;
+  try {
+    return await action();
+  } finally {
+    ctx.state.level -= 1;
+  }
+}
+/** Pays, and refunds unless `deliver` gives a truthy value. */
+async function refundUnless(ctx, add, deliver) {
+  let isDone = false;
+  add(-30);
+  try {
+    isDone = await runCounted(ctx, deliver);
+  } finally {
+    if (!isDone) add(30);
+  }
+}
+const invalidateState = (ctx) => void (ctx.state.invalid = NaN);
+
 async function* readAmounts(ctx) {
   await wait(ctx);
   try {
@@ -403,16 +423,41 @@ const CASES = {
     await Promise.all(branches).catch(() => Promise.allSettled(branches));
   },
 
-  async refundUnlessDone(ctx, add) {
-    let isDone = false;
-    add(-30);
+  refundUnlessDone: (ctx, add) => refundUnless(ctx, add, () => wait(ctx).then(() => true)),
+  refundUnlessResult: (ctx, add) => refundUnless(ctx, add, () => wait(ctx)),
+  refundUnlessResultProperty: (ctx, add) =>
+    refundUnless(ctx, add, () => wait(ctx).then(({ error, order }) => !error && order.count > 0)),
+  refundUnlessDoneInTime: (ctx, add) =>
+    refundUnless(ctx, add, () => Promise.race([sleep(ctx).then(() => false), wait(ctx)])),
+  refundUnlessStatus: (ctx, add) => refundUnless(ctx, add, async () => (await wait(ctx)) === "delivered"),
+  refundUnlessSecondCall: (ctx, add) => refundUnless(ctx, add, () => wait(ctx).then(() => wait(ctx))),
+  sendUnlessSecondCall: (ctx) => CASES.refundUnlessSecondCall(ctx, (amount) => ctx.send("bank/1", "add", { amount })),
+  refundUnlessSlept: (ctx, add) => refundUnless(ctx, add, () => sleep(ctx).then(() => true)),
+  refundUnlessExchanged: (ctx, add) => refundUnless(ctx, add, () => ctx.exchange(() => ({}))),
+  releaseAfterUndoneIncrease: (ctx, add) => runCounted(ctx, () => wait(ctx).then(() => refuse("no", add(1)))),
+  returnSlotAfterUndonePayment(ctx, add) {
+    ctx.state.level -= 1;
+    return payAndRefuse(wait(ctx), add).finally(() => (ctx.state.level += 1));
+  },
+  releaseAfterCall: (ctx) => runCounted(ctx, () => wait(ctx)),
+  releaseInEndlessLoop: (ctx) =>
+    runCounted(ctx, async () => {
+      for (;;) await runCounted(ctx, () => wait(ctx));
+    }),
+  async releaseUnlessReleased(ctx) {
+    ctx.state.level += 1;
     try {
       await wait(ctx);
-      isDone = true;
+      ctx.state.level -= 1;
     } finally {
-      if (!isDone) add(30);
+      if (ctx.state.level > 1) ctx.state.level -= 1;
     }
   },
+  releaseAfterInvalidState: (ctx) =>
+    runCounted(ctx, () => Promise.allSettled([wait(ctx)]).then(() => invalidateState(ctx))),
+  releaseBeforeInvalidState: (ctx) => CASES.releaseAfterCall(ctx).then(() => invalidateState(ctx)),
+  releaseAfterWaitWithInvalidState: (ctx) =>
+    runCounted(ctx, () => wait(ctx).then(() => wait(ctx, invalidateState(ctx)))),
   async refundUnderStateFlag(ctx, add) {
     add(-30);
     try {

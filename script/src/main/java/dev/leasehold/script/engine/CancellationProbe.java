@@ -1,0 +1,131 @@
+package dev.leasehold.script.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.script.replay.FirstRun;
+import dev.leasehold.script.replay.StepInput;
+import dev.leasehold.script.replay.StepInput.Cancel;
+import dev.leasehold.script.replay.StepInput.Cancel.Stage;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds which changes of a cancelled handler's {@code finally} depend on calls that take effect. A
+ * probe is a step in which those calls succeed before the cancellation. It is always undone, and
+ * becomes the {@link FirstRun} of the real one. See journal/refund-after-cancellation.md.
+ */
+final class CancellationProbe {
+  private static final int MAX_COMPLETED_OPERATIONS = 100;
+
+  private CancellationProbe() {}
+
+  /** Returns {@code cancel} with its final stage if it needs no probe, and otherwise unchanged. */
+  static Cancel skipIfUnneeded(Cancel cancel, Continuation continuation) {
+    if (cancel.stage() != Stage.NEEDS_TURN_PROBE) {
+      return cancel;
+    }
+    FirstRun firstRun = cancel.firstRun();
+    if (firstRun != null) {
+      return cancel.withStage(
+          firstRun.changes() == null ? Stage.UNCERTAIN : Stage.CERTAIN, firstRun);
+    } else if (!continuation.cleanups.hasOpenFinally()) {
+      return cancel.withStage(Stage.CERTAIN, null);
+    } else if (!listOpenCalls(cancel, continuation).isEmpty()) {
+      return cancel;
+    } else if (!continuation.hasSuccessfulCall) {
+      return cancel.withStage(Stage.CERTAIN, null);
+    }
+    // The handler has received each outcome, unless an undone turn was about to record one.
+    return cancel.summary() == null ? cancel.withStage(Stage.ASSUMED, null) : cancel;
+  }
+
+  /** Lists the indexes of the outstanding operations that may take effect. */
+  static List<Integer> listOpenCalls(Cancel cancel, Continuation continuation) {
+    int rejectedIndex =
+        cancel.response() instanceof StepInput.Reject reject ? reject.operationIndex() : -1;
+    return streamOutstandingIndexes(continuation)
+        .filter(
+            index ->
+                index != rejectedIndex
+                    && requireNonNull(continuation.findOperation(index)).mayTakeEffect())
+        .toList();
+  }
+
+  private static Stream<Integer> streamOutstandingIndexes(Continuation continuation) {
+    return IntStream.range(0, continuation.operations.size())
+        .filter(index -> continuation.findOperation(index) != null)
+        .boxed();
+  }
+
+  /** Returns {@code cancel} with its next stage. The caller must undo {@code step}. */
+  static Cancel runProbe(Step step, Cancel cancel) {
+    step.hostAccess.suppressOutput();
+    Continuation continuation = step.continuation;
+    List<Integer> openCalls = listOpenCalls(cancel, continuation);
+    if (cancel.response() != null) {
+      InputDispatcher.dispatchInput(step, cancel.response());
+      step.release.promises.runJobs();
+    }
+    Stage stage = Stage.CERTAIN;
+    for (int index : openCalls) {
+      if (continuation.findOperation(index) != null) {
+        stage = Stage.ASSUMED;
+        assumeSuccess(step, index);
+      }
+    }
+    if (cancel.stage() == Stage.NEEDS_COMPLETION_PROBE) {
+      completeHandler(step);
+    } else if (continuation.cleanups.hasOpenFinally()) {
+      stage = Stage.NEEDS_COMPLETION_PROBE;
+    }
+    InputDispatcher.dispatchInput(step, cancel);
+    if (continuation.cleanups.hasOpenFinally()) {
+      // The handler awaits a promise that nothing can settle.
+      return cancel.withStage(Stage.UNCERTAIN, cancel.firstRun());
+    }
+    FirstRun run = new FirstRun(step.getTimeMillis(), 0, step.getRecorder().listChanges());
+    FirstRun turnRun = cancel.firstRun();
+    return turnRun == null
+        ? cancel.withStage(stage, run)
+        : cancel.withStage(
+            listTargets(run).containsAll(listTargets(turnRun)) ? Stage.ASSUMED : Stage.UNCERTAIN,
+            turnRun);
+  }
+
+  /** Completes calls before sleeps, which may be their timeouts. */
+  private static void completeHandler(Step step) {
+    Continuation continuation = step.continuation;
+    long maxAllocatedBytes = step.getAllocatedBytes() + FailedSteps.MAX_CONTINUATION_BYTES;
+    for (int count = 0;
+        count < MAX_COMPLETED_OPERATIONS
+            && continuation.outstandingCount > 0
+            && continuation.cleanups.hasOpenFinally()
+            && step.getAllocatedBytes() <= maxAllocatedBytes;
+        count++) {
+      assumeSuccess(
+          step,
+          streamOutstandingIndexes(continuation)
+              .min(
+                  Comparator.comparing(
+                      index -> requireNonNull(continuation.findOperation(index)).isSleep))
+              .orElseThrow());
+    }
+  }
+
+  private static void assumeSuccess(Step step, int operationIndex) {
+    step.release.promises.fulfill(
+        step.continuation.completeOperation(operationIndex).promise,
+        step.release.failures.createAssumedResult());
+    step.release.promises.runJobs();
+  }
+
+  private static Set<Integer> listTargets(FirstRun run) {
+    return requireNonNull(run.changes()).stream()
+        .map(FirstRun.Change::target)
+        .collect(Collectors.toSet());
+  }
+}

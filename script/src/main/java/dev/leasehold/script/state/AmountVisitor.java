@@ -1,0 +1,12 @@
+package dev.leasehold.script.state;
+
+import org.jspecify.annotations.Nullable;
+
+/** Receives the net changes of a transaction's numbers and array lengths. */
+public interface AmountVisitor {
+  /** {@code key} is null for the length of an array. */
+  void visitDifference(long nodeId, @Nullable String key, double difference);
+
+  /** Precedes the differences of a new container from the one that it has replaced. */
+  void visitCopy(long originalId, long copyId);
+}
