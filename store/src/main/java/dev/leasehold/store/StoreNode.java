@@ -17,6 +17,7 @@ import dev.leasehold.store.shard.Shard;
 import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Connection;
+import dev.leasehold.transport.InputBudget;
 import dev.leasehold.transport.clocked.ClockedAcceptor;
 import dev.leasehold.transport.clocked.ClockedNetwork;
 import dev.leasehold.transport.clocked.FrameClock;
@@ -51,6 +52,12 @@ public final class StoreNode implements AutoCloseable {
   private static final long DRAIN_POLL_NANOS = 20_000_000L;
   private static final long DRAIN_TIMEOUT_SECONDS = 10;
 
+  /** A leader holds several copies of each input. */
+  private static final int INPUT_HEAP_DIVISOR = 48;
+
+  private static final long MIN_INPUT_BYTES = 2 << 20;
+
+  private final InputBudget inputBudget;
   private final DataDirectory directory;
   private final NodeResources resources;
 
@@ -74,8 +81,12 @@ public final class StoreNode implements AutoCloseable {
   }
 
   private StoreNode(
-      StoreNodeConfig config, NettyNetwork network, Consumer<Throwable> fatalErrorHandler)
+      StoreNodeConfig config,
+      NettyNetwork network,
+      Consumer<Throwable> fatalErrorHandler,
+      long heapBytes)
       throws IOException {
+    inputBudget = new InputBudget(Math.max(MIN_INPUT_BYTES, heapBytes / INPUT_HEAP_DIVISOR));
     AtomicBoolean hasFailed = new AtomicBoolean();
     Consumer<Throwable> errorHandler =
         error -> {
@@ -88,7 +99,10 @@ public final class StoreNode implements AutoCloseable {
     List<String> addresses = List.copyOf(config.storeAddresses().values());
     servers =
         Stream.concat(resources.getClientLoops().stream(), Stream.of(resources.getLeaseLoop()))
-            .map(loop -> new StoreServer(loop, config.clusterId(), config.shardCount(), addresses))
+            .map(
+                loop ->
+                    new StoreServer(
+                        loop, config.clusterId(), config.shardCount(), addresses, inputBudget))
             .toList();
     coordinator = new NodeCoordinator(config, directory, resources, network, servers, errorHandler);
   }
@@ -127,7 +141,7 @@ public final class StoreNode implements AutoCloseable {
       Consumer<Throwable> fatalErrorHandler,
       StateMachineFactory factory)
       throws IOException {
-    StoreNode node = new StoreNode(config, network, fatalErrorHandler);
+    StoreNode node = new StoreNode(config, network, fatalErrorHandler, factory.getHeapBytes());
     try {
       node.startGroups(config, network, meterRegistry, factory);
       return node;
@@ -161,7 +175,8 @@ public final class StoreNode implements AutoCloseable {
               () -> coordinator.getGroupDisk(groupId).isLow(),
               () -> coordinator.getGroupDisk(groupId).freeBytes(),
               this::isDataLossAccepted,
-              outputBudget);
+              outputBudget,
+              inputBudget);
       hosts.add(
           new GroupHost(
               groupId,
@@ -230,7 +245,9 @@ public final class StoreNode implements AutoCloseable {
         NettyEventLoop loop = resources.getClientLoops().get(index);
         Supplier<Connection.Listener> listeners = servers.get(index)::createListener;
         yield new NettyNetwork.Service(
-            loop, isClocked ? () -> new ClockedAcceptor(loop, frameClock, listeners) : listeners);
+            loop,
+            isClocked ? () -> new ClockedAcceptor(loop, frameClock, listeners) : listeners,
+            inputBudget);
       }
       case NettyNetwork.LEASE_SERVICE_ID ->
           new NettyNetwork.Service(resources.getLeaseLoop(), servers.getLast()::createListener);

@@ -6,6 +6,7 @@ import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.protocol.shard.ReplicaMessage;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.EventLoop;
+import dev.leasehold.transport.InputBudget;
 import dev.leasehold.transport.Link;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -24,6 +25,7 @@ public final class StoreServer {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreServer.class);
 
   private final EventLoop loop;
+  private final InputBudget inputBudget;
   private final Map<Integer, GroupHost> groups = new HashMap<>();
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final WorkerPings pings = new WorkerPings();
@@ -31,6 +33,16 @@ public final class StoreServer {
 
   public StoreServer(
       EventLoop loop, String clusterId, int shardCount, List<String> storeAddresses) {
+    this(loop, clusterId, shardCount, storeAddresses, InputBudget.createUnlimited());
+  }
+
+  public StoreServer(
+      EventLoop loop,
+      String clusterId,
+      int shardCount,
+      List<String> storeAddresses,
+      InputBudget inputBudget) {
+    this.inputBudget = inputBudget;
     this.loop = loop;
     this.welcome =
         new LinkMessage.Welcome(Frame.PROTOCOL_VERSION, clusterId, shardCount, storeAddresses);
@@ -95,7 +107,7 @@ public final class StoreServer {
           pings.addPing(ping, loop.getNanoTime());
           Link.create(connection, 0, 0).send(new LinkMessage.Pong());
         } else if (group != null) {
-          group.receiveFrame(connection, loop, frame);
+          group.receiveFrame(connection, loop, frame, inputBudget, bytes.length);
         } else if (frame.message() instanceof ReplicaMessage.ReadLogs request) {
           Link.create(connection, frame.groupId(), 0)
               .send(new ReplicaMessage.Refusal(request.requestId()));

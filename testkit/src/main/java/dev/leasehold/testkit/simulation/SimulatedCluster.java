@@ -27,6 +27,7 @@ import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.store.shard.state.ShardRestore;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.EventLoop;
+import dev.leasehold.transport.InputBudget;
 import dev.leasehold.transport.Network;
 import dev.leasehold.transport.clocked.ClockedAcceptor;
 import dev.leasehold.transport.clocked.ClockedNetwork;
@@ -127,6 +128,9 @@ public final class SimulatedCluster {
       return new Options(3, 3, 3, 500_000, limits);
     }
   }
+
+  /** Counts the input of all store nodes. The simulated network does not wait for it. */
+  final InputBudget inputBudget = new InputBudget(1 << 20);
 
   /** Starts nodes named {@code store-0}, {@code worker-0} and so on, and deploys release 1. */
   public SimulatedCluster(long seed, SimulatedWorld world, Options options) {
@@ -466,7 +470,8 @@ public final class SimulatedCluster {
               () -> isDiskSpaceLow,
               () -> freeDiskBytes,
               () -> isDataLossAccepted,
-              outputBudget);
+              outputBudget,
+              inputBudget);
       GroupHost host =
           new GroupHost(shardId, context.loop(), view -> createShard(process.name, context, view));
       shards.get(shardId).startReplica(process.name, host);

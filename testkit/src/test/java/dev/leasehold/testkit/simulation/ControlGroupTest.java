@@ -28,6 +28,7 @@ import dev.leasehold.store.group.StoreServer;
 import dev.leasehold.store.shard.Shard;
 import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.InputBudget;
 import dev.leasehold.transport.control.ControlClient;
 import dev.leasehold.transport.control.NodeAgent;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -353,7 +354,8 @@ class ControlGroupTest {
                                   () -> false,
                                   () -> Long.MAX_VALUE,
                                   () -> false,
-                                  new OutputBudget(1L << 31)),
+                                  new OutputBudget(1L << 31),
+                                  InputBudget.createUnlimited()),
                               view));
           group.startReplica(name, host);
           server.addGroup(host);

@@ -65,6 +65,20 @@ class OutputBudgetTest extends ScriptedClusterTestBase {
     assertThat(callMethod("box/1", "getCount", "{}")).isEqualTo("30");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void batchCountsAsInputUntilItCommitsOrTheTermEnds(boolean endsTerm) {
+    callMethod("box/1", "receive", "{}");
+    cluster.shards.getFirst().addCommitDelay(100_000_000);
+    CompletableFuture<ObjectReply> reply = submitCall("box/1", "setText", "{}");
+    cluster.runUntil("the batch is counted", () -> !cluster.inputBudget.tryAcquireBytes(0));
+    if (endsTerm) {
+      cluster.shards.getFirst().deposeLeader(1, 0);
+    }
+    cluster.waitFor(reply);
+    assertThat(cluster.inputBudget.tryAcquireBytes(0)).isTrue();
+  }
+
   @Test
   void broadcastIsEncodedAsTheConnectionDrains() {
     List<String> ids = IntStream.range(0, 28).mapToObj(index -> "box/" + index).toList();

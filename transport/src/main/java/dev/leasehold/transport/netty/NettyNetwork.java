@@ -3,6 +3,7 @@ package dev.leasehold.transport.netty;
 import dev.leasehold.protocol.FormatVersions;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.EventLoop;
+import dev.leasehold.transport.InputBudget;
 import dev.leasehold.transport.Network;
 import dev.leasehold.transport.clocked.ClockedNetwork;
 import io.netty.bootstrap.Bootstrap;
@@ -51,7 +52,14 @@ public final class NettyNetwork implements Network {
   private final Set<String> refusedAddresses = ConcurrentHashMap.newKeySet();
 
   /** One of the protocols that share a port, with the loop that runs its connections. */
-  public record Service(NettyEventLoop loop, Supplier<Connection.Listener> listenerFactory) {}
+  public record Service(
+      NettyEventLoop loop,
+      Supplier<Connection.Listener> listenerFactory,
+      @Nullable InputBudget inputBudget) {
+    public Service(NettyEventLoop loop, Supplier<Connection.Listener> listenerFactory) {
+      this(loop, listenerFactory, null);
+    }
+  }
 
   /**
    * Creates a network with a random secret: only users of this instance can connect to each other.

@@ -95,14 +95,16 @@ final class PreambleHandler extends ChannelInboundHandlerAdapter {
                     .addListener(
                         registration -> {
                           if (registration.isSuccess()) {
-                            new FramedConnection(
+                            var connection =
+                                new FramedConnection(
                                     channel,
                                     service.loop(),
                                     service.listenerFactory().get(),
                                     credentials,
                                     versions,
-                                    false)
-                                .start((preamble.get(6) & COMPRESSION_FLAG) != 0);
+                                    false);
+                            connection.setInputBudget(service.inputBudget());
+                            connection.start((preamble.get(6) & COMPRESSION_FLAG) != 0);
                             channel
                                 .pipeline()
                                 .fireChannelRead(Unpooled.wrappedBuffer(remainder))

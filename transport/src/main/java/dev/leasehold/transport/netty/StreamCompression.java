@@ -10,6 +10,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,12 @@ final class StreamCompression extends ChannelDuplexHandler {
   private final @Nullable ZstdCompressCtx ownCompressor;
   private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx().setLongMax(WINDOW_LOG);
   private final BooleanSupplier isClosed;
+
+  /** They stay compressed while the channel does not read, because one can expand to any size. */
+  private final Queue<ByteBuf> inputs = new ArrayDeque<>();
+
+  /** After a full buffer, the decompressor may hold more output. */
+  private boolean wasFull;
 
   /**
    * @param keepsHistory false compresses each write by itself, with the thread's context. That is
@@ -103,34 +111,50 @@ final class StreamCompression extends ChannelDuplexHandler {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    ByteBuf input = (ByteBuf) message;
-    try {
+    inputs.add((ByteBuf) message);
+    decompressInputs(context);
+  }
+
+  @Override
+  public void read(ChannelHandlerContext context) {
+    decompressInputs(context);
+    if (inputs.isEmpty()) {
+      context.read();
+    }
+  }
+
+  private void decompressInputs(ChannelHandlerContext context) {
+    while (!inputs.isEmpty()
+        && context.channel().config().isAutoRead()
+        && !isClosed.getAsBoolean()) {
+      ByteBuf input = inputs.element();
       ByteBuffer source = input.nioBuffer();
-      // After a full buffer, the decompressor may hold more output.
-      for (boolean wasFull = false;
-          (wasFull || source.hasRemaining()) && !isClosed.getAsBoolean(); ) {
-        ByteBuf output =
-            context
-                .alloc()
-                .directBuffer(
-                    wasFull
-                        ? MAX_OUTPUT_BYTES
-                        : Math.clamp(
-                            (long) USUAL_RATIO * source.remaining(),
-                            MIN_OUTPUT_BYTES,
-                            MAX_OUTPUT_BYTES));
-        try {
-          ByteBuffer target = toWritable(output);
-          decompressor.decompressByteBufferStream(target, source);
-          output.writerIndex(output.capacity() - target.remaining());
-          wasFull = !target.hasRemaining();
-          context.fireChannelRead(output.retain());
-        } finally {
-          output.release();
+      ByteBuf output =
+          context
+              .alloc()
+              .directBuffer(
+                  wasFull
+                      ? MAX_OUTPUT_BYTES
+                      : Math.clamp(
+                          (long) USUAL_RATIO * source.remaining(),
+                          MIN_OUTPUT_BYTES,
+                          MAX_OUTPUT_BYTES));
+      try {
+        ByteBuffer target = toWritable(output);
+        decompressor.decompressByteBufferStream(target, source);
+        output.writerIndex(output.capacity() - target.remaining());
+        wasFull = !target.hasRemaining();
+        input.readerIndex(input.writerIndex() - source.remaining());
+        if (!wasFull && !input.isReadable()) {
+          inputs.remove().release();
         }
+        context.fireChannelRead(output.retain());
+      } catch (RuntimeException error) {
+        discardInputs();
+        throw error;
+      } finally {
+        output.release();
       }
-    } finally {
-      input.release();
     }
   }
 
@@ -140,6 +164,12 @@ final class StreamCompression extends ChannelDuplexHandler {
       ownCompressor.close();
     }
     decompressor.close();
+    discardInputs();
+  }
+
+  private void discardInputs() {
+    inputs.forEach(ByteBuf::release);
+    inputs.clear();
   }
 
   private static ByteBuffer toWritable(ByteBuf buffer) {

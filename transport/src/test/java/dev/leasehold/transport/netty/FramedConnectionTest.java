@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import dev.leasehold.protocol.FormatVersions;
 import dev.leasehold.transport.Connection;
+import dev.leasehold.transport.InputBudget;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -76,6 +77,19 @@ class FramedConnectionTest {
           server.channel.writeInbound(
               Unpooled.buffer().writeInt(Connection.MAX_FRAME_BYTES).writeLong(0));
           assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(16 << 20);
+        });
+  }
+
+  @Test
+  void releasesBudgetOfIncompleteFrameWhenClosed() {
+    InputBudget budget = new InputBudget(100);
+    runOnLoop(
+        () -> {
+          server.connection.setInputBudget(budget);
+          server.channel.writeInbound(Unpooled.buffer().writeInt(100).writeLong(0));
+          assertThat(budget.tryAcquireBytes(1)).isFalse();
+          server.channel.close();
+          assertThat(budget.tryAcquireBytes(1)).isTrue();
         });
   }
 

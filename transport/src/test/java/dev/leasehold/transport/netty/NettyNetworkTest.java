@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.transport.Connection;
+import dev.leasehold.transport.InputBudget;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -12,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -19,6 +21,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +43,7 @@ class NettyNetworkTest {
     final CompletableFuture<Boolean> closed = new CompletableFuture<>();
     final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
     volatile String threadName;
+    volatile Consumer<byte[]> frameListener = _ -> {};
 
     @Override
     public void onOpened(Connection connection) {
@@ -49,6 +53,7 @@ class NettyNetworkTest {
     @Override
     public void onFrame(byte[] frame) {
       threadName = Thread.currentThread().getName();
+      frameListener.accept(frame);
       frames.add(frame);
     }
 
@@ -105,6 +110,36 @@ class NettyNetworkTest {
     client.opened.get().close();
     assertThat(client.closed.get(20, TimeUnit.SECONDS)).isTrue();
     assertThat(server.closed.get(20, TimeUnit.SECONDS)).isTrue();
+  }
+
+  /** With TLS the frames are compressed, so one read of the socket has all of them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsFramesOnlyAsTheInputBudgetIsReleased(boolean hasTls) throws Exception {
+    InputBudget budget = new InputBudget(1);
+    server.frameListener = frame -> budget.addBytes(frame.length);
+    NettyNetwork network = createNetwork("cluster", hasTls);
+    network.listenForServices(
+        address, clientLoop, _ -> new NettyNetwork.Service(serverLoop, () -> server, budget));
+    network.connect(address, clientLoop, client);
+    List<byte[]> frames = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      frames.add(new byte[index % 3 == 0 ? 500_000 : 10]);
+      Arrays.fill(frames.getLast(), (byte) index);
+    }
+    client.opened.get(20, TimeUnit.SECONDS).sendAll(frames);
+    for (byte[] frame : frames) {
+      assertThat(server.frames.poll(20, TimeUnit.SECONDS)).isEqualTo(frame);
+      assertThat(server.frames.poll(10, TimeUnit.MILLISECONDS)).isNull();
+      budget.releaseBytes(frame.length);
+    }
+    byte[] largeFrame = new byte[3 << 20];
+    new Random(1).nextBytes(largeFrame);
+    client.opened.get().sendAll(List.of(largeFrame, new byte[1]));
+    assertThat(server.frames.poll(20, TimeUnit.SECONDS)).isEqualTo(largeFrame);
+    assertThat(server.frames.poll(20, TimeUnit.SECONDS))
+        .as("a small frame beside a large one")
+        .hasSize(1);
   }
 
   @Test

@@ -20,6 +20,11 @@ final class ChannelSender implements Link.Listener {
   private static final int MAX_FRAME_BYTES = 1 << 20;
   private static final long MAX_UNACKNOWLEDGED_BYTES = 16 << 20;
 
+  private static final int HEAP_DIVISOR = 16;
+
+  /** For each channel. It also bounds what a receiver holds during a consistent cut. */
+  private final long maxUnacknowledgedBytes;
+
   private final LeaderTerm term;
 
   private final Proposer proposer;
@@ -27,7 +32,10 @@ final class ChannelSender implements Link.Listener {
 
   private record SentFrame(long endSequence, long byteCount) {}
 
-  ChannelSender(LeaderTerm term, ShardState state, Proposer proposer) {
+  ChannelSender(LeaderTerm term, ShardState state, Proposer proposer, long heapBytes) {
+    maxUnacknowledgedBytes =
+        Math.clamp(
+            heapBytes / HEAP_DIVISOR / term.shardCount, MAX_FRAME_BYTES, MAX_UNACKNOWLEDGED_BYTES);
     this.term = term;
 
     this.proposer = proposer;
@@ -101,7 +109,7 @@ final class ChannelSender implements Link.Listener {
 
     @Override
     void flush() {
-      if (link == null || unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES) {
+      if (link == null || unacknowledgedBytes >= maxUnacknowledgedBytes) {
         return;
       }
       List<ChannelMessage.Chunk> chunks = new ArrayList<>();

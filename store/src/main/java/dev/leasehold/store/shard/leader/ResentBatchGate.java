@@ -5,6 +5,7 @@ import dev.leasehold.store.shard.state.PreparedCommand;
 import dev.leasehold.store.shard.state.RecordBatch;
 import dev.leasehold.store.shard.state.Registration;
 import dev.leasehold.store.shard.state.ShardState;
+import dev.leasehold.transport.InputBudget;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -31,6 +32,7 @@ final class ResentBatchGate {
   private final ShardState state;
   private final Proposer proposer;
   private final ChannelReceiver receiver;
+  private final InputBudget.Account uncommittedInput;
   private final Long2LongOpenHashMap proposedNumbers = new Long2LongOpenHashMap();
   private final Map<Long, ArrayDeque<HeldBatch>> heldBatches = new LinkedHashMap<>();
 
@@ -49,7 +51,13 @@ final class ResentBatchGate {
     }
   }
 
-  ResentBatchGate(LeaderTerm term, ShardState state, Proposer proposer, ChannelReceiver receiver) {
+  ResentBatchGate(
+      LeaderTerm term,
+      ShardState state,
+      Proposer proposer,
+      ChannelReceiver receiver,
+      InputBudget.Account uncommittedInput) {
+    this.uncommittedInput = uncommittedInput;
     this.term = term;
     this.state = state;
     this.proposer = proposer;
@@ -64,6 +72,7 @@ final class ResentBatchGate {
       if (heldBatches.isEmpty()) {
         term.schedule(0, this::releaseBatches);
       }
+      uncommittedInput.addBytes(prepared.estimatedBytes);
       heldBatches
           .computeIfAbsent(batch.registrationId, _ -> new ArrayDeque<>())
           .addLast(new HeldBatch(batch, prepared, term.loop.getNanoTime()));
@@ -99,6 +108,7 @@ final class ResentBatchGate {
       for (ArrayDeque<HeldBatch> batches : heldBatches.values()) {
         while (!batches.isEmpty() && isReady(batches.getFirst())) {
           HeldBatch held = batches.removeFirst();
+          uncommittedInput.releaseBytes(held.prepared.estimatedBytes);
           proposeIfNext(held.batch, held.prepared);
           hasReleased = true;
         }

@@ -3,6 +3,7 @@ package dev.leasehold.store.shard.leader;
 import dev.leasehold.store.group.OutputBudget;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.EventLoop;
+import dev.leasehold.transport.InputBudget;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -20,6 +21,7 @@ import java.util.function.Supplier;
  * @param isDataLossAccepted returns whether an operator lets the node continue from logs that may
  *     lack committed entries
  * @param outputBudget shared by all shards of the node
+ * @param inputBudget likewise
  */
 public record ShardContext(
     int shardId,
@@ -32,4 +34,5 @@ public record ShardContext(
     BooleanSupplier isDiskSpaceLow,
     LongSupplier freeDiskBytes,
     BooleanSupplier isDataLossAccepted,
-    OutputBudget outputBudget) {}
+    OutputBudget outputBudget,
+    InputBudget inputBudget) {}

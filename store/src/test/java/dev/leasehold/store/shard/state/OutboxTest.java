@@ -11,6 +11,7 @@ import dev.leasehold.store.group.OutputBudget;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.shard.Shard;
 import dev.leasehold.store.shard.leader.ShardContext;
+import dev.leasehold.transport.InputBudget;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -57,7 +58,8 @@ class OutboxTest {
             () -> false,
             () -> Long.MAX_VALUE,
             () -> false,
-            new OutputBudget(1L << 31));
+            new OutputBudget(1L << 31),
+            InputBudget.createUnlimited());
     try (Shard shard = new Shard(context, storage.createView())) {
       applyEntry(
           shard,

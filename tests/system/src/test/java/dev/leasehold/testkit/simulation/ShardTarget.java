@@ -27,6 +27,7 @@ import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.EventLoop;
+import dev.leasehold.transport.InputBudget;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.List;
 import java.util.function.Consumer;
@@ -94,7 +95,8 @@ public final class ShardTarget implements FuzzTarget {
             () -> false,
             () -> Long.MAX_VALUE,
             () -> false,
-            new OutputBudget(1L << 31));
+            new OutputBudget(1L << 31),
+            InputBudget.createUnlimited());
     try (GroupHost host = new GroupHost(0, replica.loop, view -> new Shard(context, view))) {
       replica.host = host;
       host.restoreState(new MemoryStorage());
