@@ -29,6 +29,7 @@ public final class LongPoll implements Subscriber {
   private final Consumer<ObjectReply> replyConsumer;
   private final Subscription subscription;
   private @Nullable ObjectReply emptyReply;
+  private boolean hasSubmittedClaim;
   private boolean hasSeenEvent;
   private boolean hasReplied;
 
@@ -55,6 +56,7 @@ public final class LongPoll implements Subscriber {
 
   @Override
   public void onStarted(long afterNumber) {
+    hasSubmittedClaim = true;
     forwarder.submitCall(claim, this::handleReply);
   }
 
@@ -75,7 +77,12 @@ public final class LongPoll implements Subscriber {
 
   @Override
   public void onFailure(ObjectReply.Failure failure) {
-    sendReply(failure);
+    if (hasSubmittedClaim) {
+      // Only the claim's own reply tells whether it has run.
+      endWait();
+    } else {
+      sendReply(failure);
+    }
   }
 
   private void handleReply(ObjectReply reply) {

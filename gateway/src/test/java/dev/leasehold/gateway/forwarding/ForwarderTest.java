@@ -94,6 +94,26 @@ class ForwarderTest {
     assertThat(forwarder.getPendingCallCount()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0", "30, 0", "0, 30", "70, 70", "30, 950"})
+  void reportsUnknownOutcomeOfForwardedClaim(int startDelayMillis, int closeDelayMillis) {
+    new LongPoll(
+            loop,
+            forwarder,
+            Call.createInvocation(
+                Role.SERVICE, "orc/1", "echo", Arguments.EMPTY, new CallKey("bot", "a"), 10_000),
+            this::recordOutcome)
+        .start();
+    loop.advanceMillis(startDelayMillis);
+    answerSubscription(0);
+    loop.advanceMillis(closeDelayMillis);
+    assertThat(requests).hasSize(1);
+    forwarder.onLinkClosed(0);
+    loop.advanceMillis(11_000);
+
+    assertThat(outcomes).containsExactly("outcome_unknown gateway_unavailable");
+  }
+
   @Test
   void reportsUnknownOutcomeWhenShardIsSilent() {
     submitWrite("a");
