@@ -1,5 +1,6 @@
 package dev.leasehold.gateway;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.gateway.json.JsonOutput;
@@ -32,6 +33,12 @@ public final class FakeStore implements Network, Connection {
   private Connection.Listener listener;
   private long linkId;
   private long eventCount;
+
+  /** The targets of the calls that have run since {@link #staleSettingsListener} was set. */
+  final List<String> calledObjectIds = new CopyOnWriteArrayList<>();
+
+  /** If set, settings version 1 is outdated, and this runs after each such verdict. */
+  volatile Runnable staleSettingsListener;
 
   @Override
   public void connect(String address, EventLoop clientLoop, Connection.Listener clientListener) {
@@ -80,9 +87,16 @@ public final class FakeStore implements Network, Connection {
   public void close() {}
 
   private CallResponse answerCall(CallRequest call) {
+    if (staleSettingsListener != null && call.settingsVersion() == 1) {
+      loop.execute(staleSettingsListener);
+      return new CallResponse(call.requestId(), Verdict.STALE_SETTINGS, new byte[0]);
+    }
     Verdict verdict = chooseVerdict(call);
     if (verdict != Verdict.REPLY) {
       return new CallResponse(call.requestId(), verdict, new byte[0]);
+    }
+    if (staleSettingsListener != null) {
+      calledObjectIds.add(call.objectId());
     }
     ObjectReply reply =
         ObjectRequest.CODEC.decode(call.payload()) instanceof ObjectRequest.Invoke invoke

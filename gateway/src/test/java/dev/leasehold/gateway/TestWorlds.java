@@ -31,6 +31,13 @@ public final class TestWorlds {
                     "orc", methods, List.of("get"), 1, 0, true, playerAccess, List.of()))));
   }
 
+  public static WorldView createWorldWithSessions(long version) {
+    TypeManifest type =
+        new TypeManifest("orc", List.of("echo"), List.of(), 1, 0, true, Map.of("echo", PlayerAccess.ANY), List.of(TypeManifest.ON_CONNECT));
+    return new WorldView(
+        new WorldSettings(version, 2, false, List.of()), new ReleaseManifest(List.of(type)));
+  }
+
   public static WorldView createRestoredWorld(long version, long eventNumberOffset) {
     TypeManifest type =
         new TypeManifest(

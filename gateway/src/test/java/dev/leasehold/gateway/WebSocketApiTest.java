@@ -269,6 +269,16 @@ class WebSocketApiTest {
     assertThat(lost.readMessage().has("closeCode")).isTrue();
   }
 
+  @Test
+  void opensSessionBeforeCallThatWasAdmittedUnderOutdatedSettings() throws Exception {
+    gateway.store.staleSettingsListener =
+        () -> gateway.server.updateWorld(TestWorlds.createWorldWithSessions(2));
+
+    assertThat(connectPlayer("first").exchangeMessage(ECHO + "}").path("error")).isEmpty();
+    assertThat(gateway.store.calledObjectIds).containsOnlyOnce("orc/1");
+    assertThat(gateway.store.calledObjectIds.getFirst()).startsWith("leasehold-gateway/");
+  }
+
   private RawClient connectPlayer(String sessionKey) throws Exception {
     RawClient player = gateway.connect().upgrade(null);
     player.exchangeMessage(

@@ -33,6 +33,9 @@ public final class ObjectApi {
   /** The scope of operators' call IDs. */
   private static final String OPERATOR = "leasehold:operator";
 
+  private static final ObjectReply.Failure SESSION_REQUIRED =
+      new ObjectReply.Failure(ErrorCode.UNAVAILABLE, "the connection's session has not begun");
+
   private final EventLoop loop;
   private final LongSupplier clockMillis;
   private final Forwarder forwarder;
@@ -91,6 +94,17 @@ public final class ObjectApi {
   /** Either throws an {@link ApiException} or passes one reply to {@code replyConsumer}. */
   void submitCall(
       Principal principal, InvocationRequest invocation, Consumer<ObjectReply> replyConsumer) {
+    submitCall(principal, invocation, null, replyConsumer);
+  }
+
+  /**
+   * Like the other overload.
+   *
+   * @param onSessionRequired for a player's connection without a session. It runs instead of the
+   *     call and {@code replyConsumer} if newer settings give the subject a session hook
+   */
+  void submitCall(
+      Principal principal, InvocationRequest invocation, @Nullable Runnable onSessionRequired, Consumer<ObjectReply> replyConsumer) {
     long startNanos = loop.getNanoTime();
     admitRequest(principal, invocation.arguments().json().length, startNanos);
     String caller = invocation.caller() == null ? principal.subject() : invocation.caller();
@@ -111,16 +125,24 @@ public final class ObjectApi {
     String objectId = invocation.objectId();
     String method = invocation.method();
     boolean isPoll = LongPoll.isClaim(principal.role(), objectId, method);
-    forwardCall(
-        isPoll,
+    Call call =
         Call.createInvocation(
             principal.role(),
             objectId,
             method,
             invocation.arguments(),
             new CallKey(caller, callId),
-            timeoutMillis),
+            timeoutMillis);
+    forwardCall(
+        isPoll,
+        onSessionRequired == null ? call : refuseIfSessionRequired(call),
         reply -> {
+          if (onSessionRequired != null
+              && reply instanceof ObjectReply.Failure failure
+              && failure.withRetrySafe(false).equals(SESSION_REQUIRED)) {
+            onSessionRequired.run();
+            return;
+          }
           long endNanos = loop.getNanoTime();
           metrics.recordReply(reply, endNanos - startNanos);
           if (isPoll) {
@@ -207,6 +229,13 @@ public final class ObjectApi {
 
   long getTimeMillis() {
     return clockMillis.getAsLong();
+  }
+
+  private static Call refuseIfSessionRequired(Call call) {
+    return new Call(
+        call.objectId(), call.key(), call.digest(), call.request(), call.timeoutMillis(),
+        world -> world.hasSessionHook(call.key().caller()) ? CallPlan.refuse(SESSION_REQUIRED) : call.planner().apply(world),
+        call.isFromPlayer());
   }
 
   private void forwardCall(boolean isLongPoll, Call call, Consumer<ObjectReply> replyConsumer) {

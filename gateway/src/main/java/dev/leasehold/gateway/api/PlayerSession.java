@@ -63,6 +63,14 @@ final class PlayerSession {
     }
   }
 
+  boolean hasAttachment() {
+    return attachment != null;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
   /** Returns whether a request may run now. If not, pass it to {@link #deferRequest}. */
   boolean admitRequest(Principal principal) {
     attachIfNeeded(principal);

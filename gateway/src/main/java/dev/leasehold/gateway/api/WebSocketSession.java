@@ -74,16 +74,7 @@ final class WebSocketSession implements WebSocketConnection.Listener {
       request.parseMessage(message);
       byte[] idJson = request.getIdJson();
       switch (WebSocketRequest.requireMember("op", request.operation)) {
-        case "call", "subscribe", "unsubscribe" -> {
-          if (session.admitRequest(requirePrincipal())) {
-            runObjectRequest(request);
-          } else {
-            session.deferRequest(
-                message.length,
-                () -> runObjectRequest(request),
-                failure -> refuseRequest(request, new ApiException(failure)));
-          }
-        }
+        case "call", "subscribe", "unsubscribe" -> admitObjectRequest(request, message.length);
         case "authenticate" -> authenticate(request);
         case "ping" ->
             socket.sendMessage(
@@ -97,13 +88,36 @@ final class WebSocketSession implements WebSocketConnection.Listener {
     }
   }
 
-  private void runObjectRequest(WebSocketRequest request) {
+  private void admitObjectRequest(WebSocketRequest request, int byteCount) {
+    if (session.admitRequest(requirePrincipal())) {
+      runObjectRequest(request, byteCount);
+    } else {
+      session.deferRequest(
+          byteCount,
+          () -> runObjectRequest(request, byteCount),
+          failure -> refuseRequest(request, new ApiException(failure)));
+    }
+  }
+
+  /** Handles a call that outdated settings have admitted without a session. It has not run. */
+  private void readmitCall(WebSocketRequest request, int byteCount) {
+    try {
+      if (!session.isClosed()) {
+        admitObjectRequest(request, byteCount);
+      }
+    } catch (ApiException error) {
+      refuseRequest(request, error);
+    }
+  }
+
+  private void runObjectRequest(WebSocketRequest request, int byteCount) {
     byte[] idJson = request.getIdJson();
     try {
       switch (requireNonNull(request.operation)) {
         case "call" ->
             api.submitCall(
-                requirePrincipal(), request.toInvocation(), reply -> sendReply(idJson, reply));
+                requirePrincipal(), request.toInvocation(),
+                requirePrincipal().role() == Role.PLAYER && !session.hasAttachment() ? () -> readmitCall(request, byteCount) : null, reply -> sendReply(idJson, reply));
         case "subscribe" -> subscribe(request);
         default -> {
           cancelSubscription(WebSocketRequest.requireMember("object", request.objectId));

@@ -37,7 +37,7 @@ public record CallPlan(CallMode mode, ObjectReply.@Nullable Failure refusal, Str
    * A refused call still goes to the shard, for two reasons: it may be the retry of a call that an
    * older release allowed and executed, and the gateway's settings may be out of date.
    */
-  static CallPlan refuse(ObjectReply.Failure refusal) {
+  public static CallPlan refuse(ObjectReply.Failure refusal) {
     return new CallPlan(CallMode.LOOKUP, refusal, "");
   }
 }

@@ -110,7 +110,7 @@ public final class WorldView {
         : CallPlan.PLAYER_ON_OTHER_OBJECT;
   }
 
-  boolean hasSessionHook(String objectId) {
+  public boolean hasSessionHook(String objectId) {
     TypeManifest type = findType(objectId);
     return type != null && type.hasSessionHook();
   }
