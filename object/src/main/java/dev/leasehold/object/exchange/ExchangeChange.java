@@ -1,5 +1,6 @@
 package dev.leasehold.object.exchange;
 
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
@@ -37,8 +38,13 @@ sealed interface ExchangeChange {
   @Tag(6)
   record EndExchange(long sequence) implements ExchangeChange {}
 
+  /**
+   * Sets a participant's share aside.
+   *
+   * @param isExclusive whether another exchange's legs could change what the hooks have answered
+   */
   @Tag(7)
-  record AddReservation(ExchangeMessage.Reserve request) implements ExchangeChange {}
+  record AddReservation(ExchangeMessage.Reserve request, @Added boolean isExclusive) implements ExchangeChange {}
 
   /**
    * Removes the exchange's reservations, queued requests and deferred settlement, and makes the

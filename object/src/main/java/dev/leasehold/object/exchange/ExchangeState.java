@@ -79,6 +79,9 @@ final class ExchangeState {
   /** The reservation that has object legs. No other exchange has a reservation meanwhile. */
   private ExchangeMessage.@Nullable Reserve lock;
 
+  /** See {@link AddReservation#isExclusive}. No other reservation has a move or transfer. */
+  private @Nullable ExchangeId exclusiveId;
+
   /** Empty unless {@link #lock} creates this object. */
   private List<byte[]> initEffects = List.of();
 
@@ -151,6 +154,14 @@ final class ExchangeState {
   /** Returns whether a shared reservation, from a pin or a requirement, keeps {@code item} here. */
   boolean isPinned(String item) {
     return pinCounts.containsKey(item);
+  }
+
+  boolean isExclusive(ExchangeMessage.Reserve reservation) {
+    return reservation.id().equals(exclusiveId);
+  }
+
+  @Nullable ExchangeId getExclusiveId() {
+    return exclusiveId;
   }
 
   List<AddWaiter> getBlockedWaiters() {
@@ -275,7 +286,7 @@ final class ExchangeState {
     }
     reservations
         .values()
-        .forEach(requests -> requests.forEach(request -> changes.add(new AddReservation(request))));
+        .forEach(requests -> requests.forEach(request -> changes.add(new AddReservation(request, isExclusive(request)))));
     changes.addAll(blockedWaiters);
     changes.addAll(readyWaiters);
     changes.addAll(deferredSettlements.values());
@@ -334,7 +345,8 @@ final class ExchangeState {
       case SetDecidedMoves(long sequence, List<DecidedMove> moves) ->
           getExchange(sequence).decidedMoves = moves;
       case EndExchange(long sequence) -> endExchange(sequence);
-      case AddReservation(ExchangeMessage.Reserve request) -> {
+      case AddReservation(ExchangeMessage.Reserve request, boolean isExclusive) -> {
+        exclusiveId = isExclusive ? request.id() : exclusiveId;
         reservations.computeIfAbsent(request.id(), _ -> new ArrayList<>(1)).add(request);
         markReservation(request, 1);
       }
@@ -406,6 +418,7 @@ final class ExchangeState {
 
   private void endReservations(ExchangeId id) {
     deferredSettlements.remove(id);
+    exclusiveId = id.equals(exclusiveId) ? null : exclusiveId;
     List<ExchangeMessage.Reserve> requests = reservations.remove(id);
     if (requests != null) {
       for (ExchangeMessage.Reserve request : requests) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The answers are those of a serial execution. Each leg sees custody and script state as the
  * request's earlier legs and their hooks leave them, and an answer that another open exchange could
- * change does not count.
+ * change does not count. Until its exchange ends, the legs of all others wait.
  */
 final class HookChecker {
   private static final Failure QUARANTINED = Failure.createScriptError("the object is quarantined");
@@ -67,7 +67,13 @@ final class HookChecker {
     if (blocker != null) {
       return new Blocked(blocker);
     }
-    return failure == null ? new Available() : new Impossible(failure);
+    if (failure != null) {
+      return new Impossible(failure);
+    }
+    ExchangeId exclusiveId = state.getExclusiveId();
+    return exclusiveId != null && !state.isExclusive(request) && changesLedger(request)
+        ? new Blocked(exclusiveId)
+        : new Available(dependsOnOthers);
   }
 
   private static boolean changesLedger(ExchangeMessage.Reserve reservation) {

@@ -339,12 +339,12 @@ final class Initiator {
           cancelUntilRetry(exchange);
         }
       }
-      case Available _ -> {
+      case Available(boolean isExclusive) -> {
         String cycleItem = Plans.findCycle(legs.moves(), exchange.pinnedHolders);
         if (cycleItem != null) {
           rejectExchange(exchange, Refusals.containmentCycle(cycleItem));
         } else if (exchange.request.kind() == Kind.CREATE) {
-          sendCreate(exchange, ownRequest);
+          sendCreate(exchange, new AddReservation(ownRequest, isExclusive));
         } else {
           commitExchange(exchange, legs);
         }
@@ -352,11 +352,11 @@ final class Initiator {
     }
   }
 
-  private void sendCreate(Exchange exchange, ExchangeMessage.Reserve ownRequest) {
+  private void sendCreate(Exchange exchange, AddReservation ownReservation) {
     Move move = exchange.legs.moves().getFirst();
     if (objectId.equals(move.to())) {
       // The decision is the new item's, so here the initiator waits for it like any other receiver.
-      state.recordChange(new AddReservation(ownRequest));
+      state.recordChange(ownReservation);
     }
     participant.sendStep(
         move.item(),

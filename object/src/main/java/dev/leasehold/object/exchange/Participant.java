@@ -43,9 +43,10 @@ final class Participant {
   void handleReserve(ExchangeMessage.Reserve request) {
     long sequence = request.id().sequence();
     Status status = evaluateRequest(request);
-    switch (status instanceof Available ? prepareCreation(request) : status) {
-      case Available _ -> {
-        state.recordChange(new AddReservation(request));
+    Failure initFailure = status instanceof Available ? prepareCreation(request) : null;
+    switch (initFailure == null ? status : new Impossible(initFailure)) {
+      case Available(boolean isExclusive) -> {
+        state.recordChange(new AddReservation(request, isExclusive));
         sendReply(request.id(), createVote(request));
       }
       case Impossible(Failure failure) ->
@@ -273,10 +274,9 @@ final class Participant {
   /**
    * Runs {@code init} before the vote, if {@code request} creates this object, because it can fail.
    */
-  private Status prepareCreation(ExchangeMessage.Reserve request) {
+  private @Nullable Failure prepareCreation(ExchangeMessage.Reserve request) {
     ObjectLeg.Creation creation = Plans.findCreation(request.legs());
-    Failure failure =
-        creation == null
+    return creation == null
             ? null
             : runInit(
                 creation.holder(),
@@ -286,7 +286,6 @@ final class Participant {
                         creation.argumentsJson(),
                         request.origin(),
                         effect -> state.recordChange(new ExchangeChange.AddInitEffect(effect))));
-    return failure == null ? new Available() : new Impossible(failure);
   }
 
   private @Nullable Failure runInit(@Nullable String holder, Supplier<@Nullable Failure> init) {

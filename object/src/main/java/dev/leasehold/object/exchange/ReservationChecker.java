@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class ReservationChecker {
   sealed interface Status {}
 
-  record Available() implements Status {}
+  /** {@code isExclusive} is that of {@link ExchangeChange.AddReservation}. */
+  record Available(boolean isExclusive) implements Status {}
 
   /** The request fails however the open exchanges end. */
   record Impossible(Failure failure) implements Status {}
@@ -34,7 +35,7 @@ final class ReservationChecker {
    */
   record OutdatedHolder() implements Status {}
 
-  private static final Status AVAILABLE = new Available();
+  private static final Status AVAILABLE = new Available(false);
 
   private final String objectId;
   private final AssetLedger ledger;

@@ -123,6 +123,25 @@ final class ExchangeAgentTest {
   }
 
   @Test
+  void legWithoutHookWaitsForReservationWhoseHookHasReadTheInventory() {
+    world.addItem("bow/1", buyer.id);
+    buyer.hooks.put(Hook.CAN_RECEIVE, _ -> buyer.getLedger().getScriptView().getItemCount() > 0);
+    TestObject auction = world.addRoot("auction/1", 0);
+    Operation delivery = world.startExchange(shop.id, () -> createSale("sword/1", 0));
+    world.deliverStep(shop.id, buyer.id);
+    // These include random snapshots and reloads.
+    IntStream.range(0, 30).forEach(_ -> buyer.writeRecord());
+    Operation removal =
+        world.startExchange(
+            auction.id, () -> createMoves(new Move("bow/1", buyer.id, auction.id, null)));
+    world.deliverStep(auction.id, buyer.id);
+
+    assertThat(buyer.getLedger().listReservedItems()).isEmpty();
+    world.runUntilIdle();
+    assertThat(List.of(delivery.outcome, removal.outcome)).containsOnly("ok");
+  }
+
+  @Test
   void hookSeesTheEarlierLegsOfItsExchange() {
     world.addItem("sword/2", shop.id);
     limitItemCount(buyer, 1);
