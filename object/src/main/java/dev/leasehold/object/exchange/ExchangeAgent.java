@@ -180,8 +180,13 @@ public final class ExchangeAgent {
     return state != null
         && (state.isImportPending()
             || state.peekReadyWaiter() != null
-            || (state.peekHook() != null && canRunHook(host))
+            || hasRunnableHook(host)
             || isReadyForDestruction(state, host));
+  }
+
+  /** Returns whether {@link #runPendingTurn} has an {@code onGiven} or {@code onReceived} to run. */
+  public boolean hasRunnableHook(ExchangeHost host) {
+    return state != null && state.peekHook() != null && canRunHook(host);
   }
 
   private boolean canRunHook(ExchangeHost host) {

@@ -18,6 +18,11 @@ final class Mailbox {
   private static final int REQUESTS_PER_COMMAND = 8;
 
   private final InputQueues queues;
+
+  /** The inputs that a lock has held back. They precede all others, which could lock again. */
+  private int overdue = EMPTY;
+
+  private boolean isAfterLock;
   private int continuations = EMPTY;
   private int requests = EMPTY;
   private int commands = EMPTY;
@@ -50,13 +55,15 @@ final class Mailbox {
   }
 
   @Nullable Input peek() {
-    int queue = continuations != EMPTY ? continuations : requests != EMPTY ? requests : commands;
+    int queue = overdue != EMPTY ? overdue : continuations != EMPTY ? continuations : requests != EMPTY ? requests : commands;
     return queue == EMPTY ? null : queues.getFirst(queue);
   }
 
   @Nullable Input poll() {
     Input input = peek();
-    if (continuations != EMPTY) {
+    if (overdue != EMPTY) {
+      overdue = queues.removeFirst(overdue);
+    } else if (continuations != EMPTY) {
       continuations = queues.removeFirst(continuations);
     } else if (requests != EMPTY) {
       requests = queues.removeFirst(requests);
@@ -70,11 +77,11 @@ final class Mailbox {
   }
 
   boolean hasRunnableInput() {
-    return continuations != EMPTY || requests != EMPTY || commands != EMPTY;
+    return hasContinuation() || requests != EMPTY || commands != EMPTY;
   }
 
   boolean hasContinuation() {
-    return continuations != EMPTY;
+    return continuations != EMPTY || overdue != EMPTY;
   }
 
   boolean hasCommand() {
@@ -94,7 +101,7 @@ final class Mailbox {
     return !hasHeldInput()
         && (message instanceof ObjectMessage.Request
             ? !hasRunnableInput()
-            : continuations == EMPTY);
+            : !hasContinuation());
   }
 
   boolean hasHeldInput() {
@@ -119,6 +126,26 @@ final class Mailbox {
       held.reversed().forEach(this::addFirst);
       held = null;
     }
+  }
+
+  /** Like {@link #restoreHeld}, and no response or exchange step overtakes those inputs. */
+  void restoreHeldAfterLock() {
+    isAfterLock = true;
+    restoreHeld();
+  }
+
+  /** Holds from {@link #restoreHeldAfterLock} until {@link #clearAfterLock}. */
+  boolean isAfterLock() {
+    return isAfterLock;
+  }
+
+  boolean hasOverdueInput() {
+    return overdue != EMPTY;
+  }
+
+  /** Requires that no input is overdue. */
+  void clearAfterLock() {
+    isAfterLock = false;
   }
 
   /**
@@ -147,6 +174,7 @@ final class Mailbox {
           countInput(input, isRemoved ? -1 : 0);
           return isRemoved;
         };
+    overdue = queues.removeIf(overdue, countingFilter);
     requests = queues.removeIf(requests, countingFilter);
     commands = queues.removeIf(commands, countingFilter);
   }
@@ -176,7 +204,9 @@ final class Mailbox {
 
   private void addFirst(Input input) {
     countInput(input, 1);
-    if (isContinuation(input)) {
+    if (isAfterLock) {
+      overdue = queues.addFirst(overdue, input);
+    } else if (isContinuation(input)) {
       continuations = queues.addFirst(continuations, input);
     } else {
       requests = queues.addFirst(requests, input);

@@ -117,13 +117,32 @@ final class TurnRunner {
   }
 
   private boolean runInput(Activation activation) {
-    if (tryBeginExchangeTurn(activation)) {
+    boolean hasExchangeTurn = tryBeginExchangeTurn(activation);
+    if (activation.mailbox.isAfterLock()
+        && !(hasExchangeTurn && activation.getLog().getExchanges().hasRunnableHook(exchangeHost))
+        && runWorkAfterLock(activation)) {
+      return true;
+    }
+    if (hasExchangeTurn) {
       turn.setRoot(activation.getExchangeRoot());
       activation.getLog().getExchanges().runPendingTurn(exchangeHost);
       turn.finish();
       return true;
     }
     return runNextInput(activation);
+  }
+
+  /**
+   * Runs the inputs that a lock has held back, and then one due tick, timer or sleep, before a
+   * waiting exchange can lock the object again. Returns false if nothing was left.
+   */
+  private boolean runWorkAfterLock(Activation activation) {
+    if (activation.mailbox.hasOverdueInput()) {
+      return runNextInput(activation);
+    }
+    activation.mailbox.clearAfterLock();
+    admission.applyTypeThrottle(activation);
+    return !activation.isAwaitingShard() && runDueWork(activation);
   }
 
   /** Returns whether the exchange agent has a pending turn, which has then begun. */
@@ -496,6 +515,7 @@ final class TurnRunner {
         boolean wasLocked = activation.isLocked();
         activation.getLog().getExchanges().receiveStep(exchangeHost, sender, step.step());
         if (wasLocked && !activation.isLocked()) {
+          activation.mailbox.restoreHeldAfterLock();
           activation.resumeHeldInputs(clock.getNanoTime());
         }
       }
