@@ -1,5 +1,6 @@
 package dev.leasehold.object.exchange;
 
+import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.asset.Legs;
@@ -100,9 +101,20 @@ final class Plans {
 
   static @Nullable Failure validateCreation(String item, @Nullable String holder) {
     String error = ObjectIds.findCreationError(item);
-    return error == null
-        ? validateIds(item, Objects.requireNonNullElse(holder, item))
-        : Refusals.invalidMove(item, error);
+    if (error != null) {
+      return Refusals.invalidMove(item, error);
+    }
+    Failure failure = validateTarget(item);
+    return failure != null || holder == null ? failure : validateTarget(holder);
+  }
+
+  /** Validates an object that is created or receives. Assets of the runtime's objects may leave. */
+  private static @Nullable Failure validateTarget(String objectId) {
+    Failure failure = validateIds(objectId);
+    return failure == null && objectId.startsWith(RuntimeTypes.PREFIX)
+        ? Refusals.invalidMove(
+            objectId, objectId + " belongs to the runtime, so a script cannot create it or give it anything")
+        : failure;
   }
 
   static @Nullable Failure validateIds(@Nullable String... objectIds) {
@@ -121,6 +133,9 @@ final class Plans {
             move.item(),
             Objects.requireNonNullElse(move.from(), move.item()),
             Objects.requireNonNullElse(move.to(), move.item()));
+    if (failure == null && move.to() != null) {
+      failure = validateTarget(move.to());
+    }
     if (failure != null) {
       return failure;
     }
@@ -142,7 +157,8 @@ final class Plans {
           transfer.from(),
           "currency must have 1 to " + AssetLedger.MAX_CURRENCY_LENGTH + " characters");
     }
-    return validateIds(transfer.from(), transfer.to());
+    Failure failure = validateIds(transfer.from());
+    return failure != null ? failure : validateTarget(transfer.to());
   }
 
   /**
