@@ -7,9 +7,12 @@
 **Cause.** A request must not overtake an earlier response, so the leader delivered none while responses were in the backlog.
 
 **Fix.** Requests to a quarantined object pass that backlog, and do not count as congestion. If the quarantine ends before such a request is consumed,
-the leader delivers all waiting responses ahead of it again. Exchange steps share the responses' backlog, and the leader cannot tell them
-apart without reading each message, so they still wait.
+the leader delivers all waiting responses ahead of it again.
 
-**Cost.** None.
+Exchange steps share the responses' backlog, so exchanges with the object waited too. During a quarantine, the leader therefore keeps a second
+cursor over that backlog, which skips responses. A third kind of queue would have changed the stored keys, and an unlimited window would
+have sent every response to the worker at once.
 
-**Test.** `QuarantineBacklogTest.failsCallsFromObjects` and `sendThatOutlastsTheQuarantineOvertakesNoResponse`. `answersExchangeSteps` is expected to fail.
+**Cost.** A reader thread reads each stored response of a quarantined object, once per leader.
+
+**Tests.** `QuarantineBacklogTest`.

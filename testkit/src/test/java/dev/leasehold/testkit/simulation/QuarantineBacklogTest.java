@@ -1,5 +1,8 @@
 package dev.leasehold.testkit.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.leasehold.worker.executor.ExecutorLimits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
@@ -10,7 +13,6 @@ import dev.leasehold.protocol.shard.ShardRequest;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A quarantined object with more waiting responses than its delivery window holds. */
 class QuarantineBacklogTest extends ScriptedClusterTestBase {
@@ -29,6 +31,7 @@ class QuarantineBacklogTest extends ScriptedClusterTestBase {
             respondLater: (ctx, length) => ctx.sleep(1000).then(() => "x".repeat(length)),
             startLargeCall: (ctx) => void ctx.call("box/b", "respondLater", 15_000_000).then(() => ctx.state.responseCount++),
             chargeTarget: (ctx) => ctx.exchange(() => ({ transfers: [{ currency: "gold", amount: 1, from: "box/a", to: ctx.id }] })),
+            mintGold: (ctx, amount) => void ctx.balances.mint("gold", amount),
             callTarget: (ctx) => ctx.call("box/a", "recordCount"),
             sendToTarget: (ctx) => ctx.send("box/a", "recordCount"),
             recordCount: (ctx) => void (ctx.state.countAtSend = ctx.state.responseCount),
@@ -54,11 +57,31 @@ class QuarantineBacklogTest extends ScriptedClusterTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An exchange with a quarantined object waits behind over 1 MiB of responses to it",
-      withExceptions = AssertionError.class)
   void answersExchangeSteps() {
     assertThat(callMethod("box/b", "chargeTarget", "{}")).contains("box/a has 0 gold");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1 << 20, 1 << 30})
+  void deliversEachStepAndResponseOnce(long shardHeapBytes) {
+    cluster = new SimulatedCluster(1, world,
+        new SimulatedCluster.Options(3, 1, 1, 500_000, ExecutorLimits.DEFAULT, _ -> shardHeapBytes, false));
+    callMethod("box/a", "mintGold", "3");
+    quarantineCaller();
+    for (int index = 0; index < 3; index++) {
+      var reply = submitCall("box/b", "chargeTarget", "{}");
+      cluster.runFor(Duration.ofMillis(2));
+      cluster.killNode("store-" + index);
+      cluster.startNode("store-" + index);
+      assertThat(awaitOutcome(reply)).contains("exchangeId");
+      cluster.runFor(Duration.ofSeconds(3));
+    }
+    assertThat(callMethod("box/b", "chargeTarget", "{}")).contains("box/a has 0 gold");
+
+    cluster.sendRequest(0, new ShardRequest.SetQuarantine("box/a", null));
+    callMethod("box/b", "callTarget", "{}");
+    assertThat(callMethod("box/a", "getCountAtSend", "{}")).isEqualTo("12");
+    cluster.waitUntilIdle();
   }
 
   @Test

@@ -65,7 +65,9 @@ final class BacklogReader extends LeaderTerm.BufferedOutput {
           fromPosition,
           toPosition,
           entry -> {
-            entries.add(entry);
+            if (!backlog.skipsResponses() || !StoredMessages.isResponse(view, entry.id())) {
+              entries.add(entry);
+            }
             remainingBytes -= entry.contentLength();
             boolean isFull = entries.size() == maxCount || remainingBytes <= 0;
             toPosition = isFull ? entry.position() + 1 : toPosition;

@@ -188,6 +188,17 @@ public final class MessageBatch extends ObjectKeys {
     return getField(index, IS_REQUEST) != 0;
   }
 
+  public boolean isResponse(int index) {
+    return isResponse(readContent(index));
+  }
+
+  /** Returns whether a message's {@code content} is the result or rejection of a call. */
+  static boolean isResponse(ByteReader content) {
+    content.skipBytes(content.readLength());
+    return content.hasRemaining()
+        && (content.peekByte() == ChainRoot.RESULT || content.peekByte() == ChainRoot.REJECTION);
+  }
+
   public boolean isCommitted(int index) {
     return getState(index, STATUS) == COMMITTED;
   }

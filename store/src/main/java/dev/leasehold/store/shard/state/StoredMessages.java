@@ -1,5 +1,7 @@
 package dev.leasehold.store.shard.state;
 
+import dev.leasehold.protocol.codec.ByteReader;
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.shard.TurnInput;
@@ -208,10 +210,7 @@ public final class StoredMessages {
       return null;
     }
     MessageRow row = MessageRow.CODEC.decode(value);
-    byte[] content =
-        row.content().length > 0
-            ? row.content()
-            : readValue(MessageRow.encodeKey(StorageKeys.CONTENT, id, row.contentIndex()));
+    byte[] content = readContent(id, row, this::readValue);
     return content == null ? null : new Message(id, row.target(), content);
   }
 
@@ -236,6 +235,20 @@ public final class StoredMessages {
                     MessageRow.decodePosition(key),
                     MessageRow.decodeKey(value),
                     MessageRow.CODEC.decode(requireNonNull(view.get(value))).contentLength())));
+  }
+
+  /** Requires an {@code id} that {@link #scanQueue} has found in {@code view}. */
+  public static boolean isResponse(StorageView view, TurnInput.MessageId id) {
+    MessageRow row = MessageRow.CODEC.decode(requireNonNull(view.get(MessageRow.encodeKey(id))));
+    byte[] content = readContent(id, row, view::get);
+    return content != null && MessageBatch.isResponse(new ByteReader(content));
+  }
+
+  private static byte @Nullable [] readContent(
+      TurnInput.MessageId id, MessageRow row, Function<byte[], byte @Nullable []> valueReader) {
+    return row.content().length > 0
+        ? row.content()
+        : valueReader.apply(MessageRow.encodeKey(StorageKeys.CONTENT, id, row.contentIndex()));
   }
 
   /** Returns the rows that the new checkpoint deletes. */
