@@ -11,11 +11,16 @@ failed for another player too. Two such calls were enough for one shared object.
 Overruns beyond the player's budget, which handlers that were already suspended
 can cause, count only against the player.
 
-**Not fixed.** Timers, ticks and exchange hooks begin chains of their own. A timer could store its player, but the others overrun because of
-state that any player may have written. Without a shared budget for them, a bad release would stall the executor. Several players together
-can still use up the shared budgets, for the same reason.
+Timers and exchange hooks begin chains of their own, so a timer, a reservation and a pending hook store the player too. A timer waits for its
+player's budget instead of failing, because others may depend on it.
 
-**Cost.** Calls, sends and suspended handlers of a player's chain store the subject, in a new field of `Chain`.
+Several players, or the ticks of several defective objects, could still keep a shared budget empty. So a player or object that has overrun in
+the last hour leaves a reserve in it. An allowance for every caller was rejected: a bad release would stall the executor for a second per caller.
 
-**Tests.** `OverrunTest.overrunsOfOnePlayerFailNoCallOfAnother` and `OverrunBudgetTest.overrunsOfResumedHandlersOfOnePlayerDoNotAffectOthers`.
-`OverrunTest.overrunsInTimersOfOnePlayerFailNoCallOfAnother` is expected to fail.
+**Limit.** First overruns can use up the reserve: ten players or objects at once (three for a tick) stop the function for 4 s, and two players on one
+object stop it there for a minute. Nothing tells that apart from a bad release or a defective object before the function has run.
+
+**Cost.** Calls, sends, suspended handlers, timers and exchanges of a player's chain store the subject. After one overrun of `onGiven` or `onReceived`,
+that player's further legs on the object leave dead letters for a minute; it took two before. An export omits a timer's player.
+
+**Tests.** `OverrunTest` and `OverrunBudgetTest`.

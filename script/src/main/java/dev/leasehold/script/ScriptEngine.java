@@ -1,5 +1,6 @@
 package dev.leasehold.script;
 
+import java.util.function.BooleanSupplier;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.script.engine.GraalEngine;
@@ -63,6 +64,12 @@ public interface ScriptEngine extends AutoCloseable {
    * JVM, and is the one method that a background thread may call while the executor runs steps.
    */
   LoadedRelease loadRelease(Release release);
+
+  /**
+   * Returns a check of whether this thread has from now on used {@code factor} times the CPU limit
+   * of a step. It never holds in an engine without limits.
+   */
+  BooleanSupplier startCpuLimit(int factor);
 
   /** Closes the engine and all its releases. */
   @Override

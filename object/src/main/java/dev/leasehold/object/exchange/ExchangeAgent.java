@@ -222,7 +222,7 @@ public final class ExchangeAgent {
     AddHook hook = current.peekHook();
     if (hook != null && canRunHook(host)) {
       current.recordChange(new RemoveFirstHook());
-      host.runHook(hook.hook(), hook.legJson());
+      host.runHook(hook.hook(), hook.legJson(), hook.player());
       return;
     }
     AddWaiter waiter = current.peekReadyWaiter();
@@ -273,7 +273,7 @@ public final class ExchangeAgent {
   public static void refuseStep(ExchangeHost host, String objectId, byte[] step) {
     var failure = ExchangeMessage.EncodedFailure.from(Refusals.unreadableLog(objectId));
     switch (ExchangeMessage.CODEC.decode(step)) {
-      case ExchangeMessage.Reserve(ExchangeId id, int attempt, _, _, _, _) ->
+      case ExchangeMessage.Reserve(ExchangeId id, int attempt, _, _, _, _, _) ->
           host.sendStep(
               id.initiator(),
               ExchangeMessage.CODEC.encode(

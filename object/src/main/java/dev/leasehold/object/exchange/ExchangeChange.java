@@ -69,7 +69,7 @@ sealed interface ExchangeChange {
 
   /** Also the pending hook's entry in memory. */
   @Tag(11)
-  record AddHook(Hook hook, String legJson) implements ExchangeChange {}
+  record AddHook(Hook hook, String legJson, @Added @Nullable String player) implements ExchangeChange {}
 
   @Tag(12)
   record RemoveFirstHook() implements ExchangeChange {}

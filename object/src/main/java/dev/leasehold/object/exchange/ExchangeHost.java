@@ -1,5 +1,6 @@
 package dev.leasehold.object.exchange;
 
+import java.util.function.Supplier;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
@@ -63,16 +64,28 @@ public interface ExchangeHost {
    * threw. The host undoes a failed {@code onGiven} or {@code onReceived}, and keeps it as a dead
    * letter.
    */
-  @Nullable Failure runHook(Hook hook, String legJson);
+  @Nullable Failure runHook(Hook hook, String legJson, @Nullable String player);
 
   /**
    * Runs {@code onGiven} or {@code onReceived} provisionally. Its changes of script state last
    * until {@link #undoPreviews}, the caller rolls back its mints and burns, and it has no other
    * effect.
    */
-  void previewHook(Hook hook, String legJson);
+  void previewHook(Hook hook, String legJson, @Nullable String player);
 
   void undoPreviews();
+
+  /**
+   * Returns the player from whose request {@code operation} descends, or null. Overruns of the
+   * exchange's hooks count against that player.
+   */
+  @Nullable String findPlayer(OperationId operation);
+
+  /**
+   * Begins to limit the total CPU time of the hooks that check one request. The result gives a
+   * failure if the limit has been passed, and otherwise null.
+   */
+  Supplier<@Nullable Failure> startHookLimit();
 
   /**
    * Creates this object from the {@code initRequest} of {@link ExchangeAgent#startCreate}. Returns

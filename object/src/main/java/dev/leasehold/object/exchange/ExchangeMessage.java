@@ -49,6 +49,7 @@ sealed interface ExchangeMessage {
    *     otherwise empty
    * @param hasObjectLegs whether the plan has any. If so the plan, and not the item itself, has
    *     named the holder of a destroyed item
+   * @param player from {@link ExchangeHost#findPlayer}
    */
   @Tag(0)
   record Reserve(
@@ -57,12 +58,13 @@ sealed interface ExchangeMessage {
       Legs legs,
       List<String> pinnedItems,
       @Added byte[] origin,
-      @Added boolean hasObjectLegs)
+      @Added boolean hasObjectLegs,
+      @Added @Nullable String player)
       implements ExchangeMessage {
     static final byte[] NO_ORIGIN = {};
 
     Reserve(ExchangeId id, int attempt, Legs legs, List<String> pinnedItems) {
-      this(id, attempt, legs, pinnedItems, NO_ORIGIN, false);
+      this(id, attempt, legs, pinnedItems, NO_ORIGIN, false, null);
     }
   }
 

@@ -128,6 +128,12 @@ final class ExchangeState {
     return null;
   }
 
+  /** Returns the {@link ExchangeMessage.Reserve#player} of the reservation of {@code id}, if any. */
+  @Nullable String findPlayer(ExchangeId id) {
+    List<ExchangeMessage.Reserve> requests = reservations.get(id);
+    return requests == null ? null : requests.getFirst().player();
+  }
+
   Set<ExchangeId> getReservingExchanges() {
     return reservations.keySet();
   }

@@ -1,5 +1,6 @@
 package dev.leasehold.object.exchange;
 
+import java.util.function.Supplier;
 import dev.leasehold.object.exchange.ReservationChecker.Available;
 import dev.leasehold.object.exchange.ReservationChecker.Blocked;
 import dev.leasehold.object.exchange.ReservationChecker.Impossible;
@@ -28,6 +29,9 @@ final class HookChecker {
   private final ExchangeHost host;
   private final ExchangeMessage.Reserve request;
   private boolean hasRunHook;
+
+  /** Null before the second run of a hook, since most requests have only one. */
+  private @Nullable Supplier<@Nullable Failure> cpuLimit;
 
   /** The runs of {@code onGiven} and {@code onReceived} that the next question must see. */
   private final List<ExchangeChange.AddHook> unpreviewedHooks = new ArrayList<>();
@@ -99,7 +103,7 @@ final class HookChecker {
           unpreviewedHooks.add(
               new ExchangeChange.AddHook(
                   settlementHook,
-                  ExchangeJson.formatLeg(request.id(), new DecidedMove(move, moveCount))));
+                  ExchangeJson.formatLeg(request.id(), new DecidedMove(move, moveCount)), request.player()));
         }
         if (isGiving) {
           ledger.removeItem(move.item());
@@ -118,7 +122,7 @@ final class HookChecker {
         if (hasSettlementHook) {
           unpreviewedHooks.add(
               new ExchangeChange.AddHook(
-                  settlementHook, ExchangeJson.formatLeg(request.id(), transfer)));
+                  settlementHook, ExchangeJson.formatLeg(request.id(), transfer), request.player()));
         }
         // A previewed hook may have burnt or minted since the amounts were checked.
         String currency = transfer.currency();
@@ -133,13 +137,30 @@ final class HookChecker {
   }
 
   private @Nullable Failure checkLeg(Hook hook, String legJson) {
-    Failure failure = QUARANTINED;
-    if (host.canRunScript()) {
-      hasRunHook = true;
-      unpreviewedHooks.forEach(earlier -> host.previewHook(earlier.hook(), earlier.legJson()));
-      unpreviewedHooks.clear();
-      failure = host.runHook(hook, legJson);
-    }
+    Failure failure = host.canRunScript() ? runHooks(hook, legJson) : QUARANTINED;
     return failure == null ? null : Refusals.rejectedByHook(objectId, hook, legJson, failure);
+  }
+
+  private @Nullable Failure runHooks(Hook hook, String legJson) {
+    for (ExchangeChange.AddHook earlier : unpreviewedHooks) {
+      Failure failure = admitHookRun();
+      if (failure != null) {
+        return failure;
+      }
+      host.previewHook(earlier.hook(), earlier.legJson(), earlier.player());
+    }
+    unpreviewedHooks.clear();
+    Failure failure = admitHookRun();
+    return failure != null ? failure : host.runHook(hook, legJson, request.player());
+  }
+
+  /** Returns why no further hook may run, or null. All runs occupy the executor without a break. */
+  private @Nullable Failure admitHookRun() {
+    if (cpuLimit != null) {
+      return cpuLimit.get();
+    }
+    cpuLimit = hasRunHook ? host.startHookLimit() : null;
+    hasRunHook = true;
+    return null;
   }
 }

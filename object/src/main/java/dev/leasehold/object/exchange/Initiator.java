@@ -382,7 +382,8 @@ final class Initiator {
         share,
         pinnedItems,
         origin,
-        !exchange.legs.objectLegs().isEmpty());
+        !exchange.legs.objectLegs().isEmpty(),
+ host.findPlayer(exchange.request.operation()));
   }
 
   /**
@@ -407,7 +408,7 @@ final class Initiator {
       return;
     }
     if (ownSettlement != null) {
-      participant.recordSettlement(ownSettlement);
+      participant.recordSettlement(ownSettlement, host.findPlayer(exchange.request.operation()));
     }
     if (exchange.request.kind() == Kind.DESTROY || Plans.destroysObject(legs, objectId)) {
       participant.destroyObject();

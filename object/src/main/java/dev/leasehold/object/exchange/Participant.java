@@ -109,6 +109,7 @@ final class Participant {
   private void applySettlement(ExchangeMessage.Settle settlement) {
     Legs lockedShare = state.getLockedShare(settlement.id());
     List<byte[]> initEffects = state.getInitEffects();
+    String player = state.findPlayer(settlement.id());
     removeReservations(settlement.id());
     ObjectLeg.Creation creation = Plans.findCreation(lockedShare);
     if (creation != null) {
@@ -119,7 +120,7 @@ final class Participant {
     // can get a move after its destruction, or before its creation has settled.
     if (host.objectExists() || state.getLock() != null) {
       applyLegs(objectId, ledger, settlement);
-      recordSettlement(settlement);
+      recordSettlement(settlement, player);
     }
     if (Plans.destroysObject(lockedShare, objectId)) {
       destroyObject();
@@ -224,7 +225,7 @@ final class Participant {
    * Records this object's own move and queues its hooks. This part of a settlement cannot be
    * undone.
    */
-  void recordSettlement(ExchangeMessage.Settle settlement) {
+  void recordSettlement(ExchangeMessage.Settle settlement, @Nullable String player) {
     ExchangeId id = settlement.id();
     for (DecidedMove decided : settlement.moves()) {
       Move move = decided.move();
@@ -240,15 +241,15 @@ final class Participant {
       }
       Hook hook = objectId.equals(move.from()) ? Hook.ON_GIVEN : Hook.ON_RECEIVED;
       if (host.hasHook(hook)) {
-        state.recordChange(new AddHook(hook, ExchangeJson.formatLeg(id, decided)));
+        state.recordChange(new AddHook(hook, ExchangeJson.formatLeg(id, decided), player));
       }
     }
     for (Transfer transfer : settlement.transfers()) {
       if (objectId.equals(transfer.from()) && host.hasHook(Hook.ON_GIVEN)) {
-        state.recordChange(new AddHook(Hook.ON_GIVEN, ExchangeJson.formatLeg(id, transfer)));
+        state.recordChange(new AddHook(Hook.ON_GIVEN, ExchangeJson.formatLeg(id, transfer), player));
       }
       if (objectId.equals(transfer.to()) && host.hasHook(Hook.ON_RECEIVED)) {
-        state.recordChange(new AddHook(Hook.ON_RECEIVED, ExchangeJson.formatLeg(id, transfer)));
+        state.recordChange(new AddHook(Hook.ON_RECEIVED, ExchangeJson.formatLeg(id, transfer), player));
       }
     }
   }

@@ -185,7 +185,17 @@ final class TestWorld {
     }
 
     @Override
-    public void previewHook(Hook hook, String legJson) {}
+    public void previewHook(Hook hook, String legJson, String player) {}
+
+    @Override
+    public String findPlayer(OperationId operation) {
+      return null;
+    }
+
+    @Override
+    public Supplier<Failure> startHookLimit() {
+      return () -> null;
+    }
 
     @Override
     public void undoPreviews() {}
@@ -211,7 +221,7 @@ final class TestWorld {
     }
 
     @Override
-    public Failure runHook(Hook hook, String legJson) {
+    public Failure runHook(Hook hook, String legJson, String player) {
       return hooks.get(hook).test(legJson) ? null : ExchangeHost.HOOK_RETURNED_FALSE;
     }
 

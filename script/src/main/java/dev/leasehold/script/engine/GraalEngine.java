@@ -1,5 +1,6 @@
 package dev.leasehold.script.engine;
 
+import java.util.function.BooleanSupplier;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.script.LoadedRelease;
 import dev.leasehold.script.ScriptEngine;
@@ -48,6 +49,11 @@ public final class GraalEngine implements ScriptEngine {
 
   public static GraalEngine createShared(Watchdog watchdog) {
     return new GraalEngine(watchdog, IS_COMPILER_ENABLED, /* sharesReleases= */ true);
+  }
+
+  @Override
+  public BooleanSupplier startCpuLimit(int factor) {
+    return watchdog == null ? () -> false : watchdog.startCpuLimit(factor);
   }
 
   @Override

@@ -4,7 +4,6 @@ import dev.leasehold.script.ScriptLimits;
 import dev.leasehold.script.graal.Execution;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Measures a long step from outside its thread, and decides whether it has passed a limit. */
@@ -14,9 +13,6 @@ final class StepMeter {
    * whole state.
    */
   private static final int EXTENDED_LIMIT_FACTOR = 10;
-
-  /** Warm-up can extend the CPU limit by at most this multiple of it. */
-  private static final int MAX_WARM_UP_FACTOR = 9;
 
   private static final long MIN_SUSPECT_BYTES = 32L << 20;
 
@@ -28,12 +24,9 @@ final class StepMeter {
 
   private final Execution execution;
   private final long threadId;
-  private final long maxCpuNanos;
-  private final long maxWarmUpNanos;
+  private final CpuMeter cpuMeter;
   private final long maxAllocatedBytes;
-  private final long startCpuNanos;
   private final long startAllocatedBytes;
-  private final long startCompilationNanos = getCompilationNanos();
   private final long maxRetainedGrowth;
 
   /** The lowest reading, because a collection during the step removes earlier garbage. */
@@ -42,26 +35,20 @@ final class StepMeter {
   private long allocatedBytesAtStopRequest;
   private @Nullable Future<?> nextPoll;
   private long allocatedBytesAtPoll;
-  private long previousCpuNanos;
-  private long previousClassCount = getLoadedClassCount();
-  private long classLoadingNanos;
 
   StepMeter(Execution execution, ScriptLimits limits, boolean hasExtendedLimits) {
     this.execution = execution;
     int factor = hasExtendedLimits ? EXTENDED_LIMIT_FACTOR : 1;
     threadId = execution.getThread().threadId();
-    maxCpuNanos = limits.cpuTime().toNanos() * factor;
-    maxWarmUpNanos = limits.cpuTime().toNanos() * MAX_WARM_UP_FACTOR;
+    cpuMeter = new CpuMeter(threadId, limits, factor);
     maxAllocatedBytes = limits.allocatedBytes() * factor;
-    startCpuNanos = getCpuNanos();
-    previousCpuNanos = startCpuNanos;
     startAllocatedBytes = THREADS.getThreadAllocatedBytes(threadId);
     maxRetainedGrowth =
         Math.max(MIN_SUSPECT_BYTES, Runtime.getRuntime().maxMemory() / (hasExtendedLimits ? 2 : 4));
   }
 
   long getCpuNanos() {
-    return THREADS.getThreadCpuTime(threadId);
+    return cpuMeter.getCpuNanos();
   }
 
   /** Returns the message for a limit that the step has passed, or null. */
@@ -79,18 +66,9 @@ final class StepMeter {
           + (FULL_HEAP_SUSPECT_BYTES >> 20)
           + " MiB while the worker's heap is nearly full";
     }
-    // A cold JVM loads classes on the step's thread, and interprets its code until the compilers
-    // have caught up.
-    long cpuNanos = getCpuNanos();
-    long classCount = getLoadedClassCount();
-    classLoadingNanos += classCount != previousClassCount ? cpuNanos - previousCpuNanos : 0;
-    previousClassCount = classCount;
-    previousCpuNanos = cpuNanos;
-    long warmUpNanos =
-        Math.min(maxWarmUpNanos, classLoadingNanos + getCompilationNanos() - startCompilationNanos);
-    if (cpuNanos - startCpuNanos > maxCpuNanos + warmUpNanos) {
+    if (cpuMeter.isLimitExceeded()) {
       return "The turn exceeded its CPU limit of "
-          + TimeUnit.NANOSECONDS.toMillis(maxCpuNanos)
+          + cpuMeter.getLimitMillis()
           + " ms";
     }
     return null;
@@ -140,16 +118,5 @@ final class StepMeter {
     long retainedBytes = HeapUsage.getRetainedBytes();
     minRetainedBytes = Math.min(minRetainedBytes, retainedBytes);
     return retainedBytes - minRetainedBytes;
-  }
-
-  private static long getLoadedClassCount() {
-    return ManagementFactory.getClassLoadingMXBean().getTotalLoadedClassCount();
-  }
-
-  private static long getCompilationNanos() {
-    var compilation = ManagementFactory.getCompilationMXBean();
-    return compilation == null
-        ? 0
-        : TimeUnit.MILLISECONDS.toNanos(compilation.getTotalCompilationTime());
   }
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.script.limits;
 
+import java.util.function.BooleanSupplier;
 import dev.leasehold.script.ScriptLimits;
 import dev.leasehold.script.graal.Execution;
 import dev.leasehold.script.graal.Realm;
@@ -41,6 +42,11 @@ public final class Watchdog implements AutoCloseable {
     this.limits = limits;
     this.onUnstoppable = onUnstoppable;
     thread = Thread.ofPlatform().name("script-watchdog").daemon().start(this::pollSteps);
+  }
+
+  /** Measures the calling thread across steps. */
+  public BooleanSupplier startCpuLimit(int factor) {
+    return new CpuMeter(Thread.currentThread().threadId(), limits, factor)::isLimitExceeded;
   }
 
   public void beginWatch(Realm realm, String subject, boolean hasExtendedLimits) {

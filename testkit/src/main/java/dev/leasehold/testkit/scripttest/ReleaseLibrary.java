@@ -1,5 +1,6 @@
 package dev.leasehold.testkit.scripttest;
 
+import java.util.function.BooleanSupplier;
 import dev.leasehold.admin.client.WorldFiles;
 import dev.leasehold.protocol.release.ModulePaths;
 import dev.leasehold.protocol.release.Release;
@@ -71,6 +72,11 @@ final class ReleaseLibrary {
   private final class WorldEngine implements ScriptEngine {
     private final Map<Integer, ArrayDeque<LoadedRelease>> contextsByRelease = new HashMap<>();
     private @Nullable ScriptEngine privateEngine;
+
+    @Override
+    public BooleanSupplier startCpuLimit(int factor) {
+      return sharedEngine.startCpuLimit(factor);
+    }
 
     @Override
     public LoadedRelease loadRelease(Release release) {

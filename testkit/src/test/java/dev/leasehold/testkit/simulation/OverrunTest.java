@@ -16,7 +16,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which budget pays for a step that passes its allocation limit. */
 class OverrunTest {
@@ -28,14 +27,25 @@ class OverrunTest {
           function allocateForever() {
             while (true) new ArrayBuffer(100_000);
           }
+          const transferGold = (ctx, from, to, data) =>
+            ctx.exchange(() => ({ transfers: [{ currency: "gold", amount: 1, from, to, data }] }));
           export default defineObject({
-            playerAccess: { compute: "any", relay: "any", computeLater: "any" },
+            playerAccess: { compute: "any", relay: "any", computeLater: "any", give: "any", take: "any" },
+            canGive: (ctx, leg) => !leg.data.canGive || allocateForever(),
+            onReceived(ctx, leg) {
+              if (leg.data.onReceived) allocateForever();
+              ctx.state.hasReceived = true;
+            },
             methods: {
               overrunInPlan: (ctx) => ctx.exchange(allocateForever),
               overrunInCommit: (ctx) => ctx.exchange(() => ({ commit: allocateForever })),
               compute: (ctx, overruns) => overruns && allocateForever(),
               relay: (ctx, overruns) => ctx.call(`${ctx.id}-peer`, "compute", overruns),
               computeLater: (ctx, overruns) => ctx.setTimer("later", 0, "compute", overruns),
+              mint: (ctx) => void ctx.balances.mint("gold", 10),
+              give: (ctx, onReceived) => transferGold(ctx, ctx.id, "box/shared", { onReceived }),
+              take: (ctx, canGive) => transferGold(ctx, "box/shared", ctx.id, { canGive }),
+              hasReceived: (ctx) => ctx.state.hasReceived === true,
             },
           });
           """);
@@ -71,13 +81,36 @@ class OverrunTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Overruns of timers that one player's calls have set fail the method for all players",
-      withExceptions = AssertionError.class)
   void overrunsInTimersOfOnePlayerFailNoCallOfAnother() {
     overrunOnEachObject("computeLater");
 
     assertThat(callMethod("player/ann", "box/0", "compute", false)).isEqualTo("false");
+  }
+
+  @Test
+  void timerWaitsForBudgetOfItsPlayer() {
+    callMethod("service", "box/0", "compute", false);
+    callMethod("player/eve", "box/0", "compute", true);
+    callMethod("player/eve", "box/0", "computeLater", true);
+
+    cluster.runFor(Duration.ofSeconds(55));
+    assertThat(cluster.readWorkerCounter("leasehold.dead.letters")).isZero();
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.readWorkerCounter("leasehold.dead.letters")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"give", "take"})
+  void overrunsInHooksOfOnePlayerFailNoHookOfAnother(String method) {
+    callMethod("service", "box/shared", "mint", false);
+    callMethod("service", "box/0", "mint", false);
+    for (int attempt = 0; attempt < 3; attempt++) {
+      callMethod("player/eve", "box/0", method, true);
+    }
+
+    assertThat(callMethod("player/ann", "box/0", "take", false)).contains("exchangeId");
+    assertThat(callMethod("player/ann", "box/0", "give", false)).contains("exchangeId");
+    assertThat(callMethod("service", "box/shared", "hasReceived", false)).isEqualTo("true");
   }
 
   private void overrunOnEachObject(String method) {

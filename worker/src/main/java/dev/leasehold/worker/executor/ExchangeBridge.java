@@ -1,5 +1,6 @@
 package dev.leasehold.worker.executor;
 
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -98,7 +99,7 @@ final class ExchangeBridge implements ExchangeHost {
   }
 
   @Override
-  public @Nullable Failure runHook(Hook hook, String legJson) {
+  public @Nullable Failure runHook(Hook hook, String legJson, @Nullable String player) {
     MethodBinding function = findHook(hook);
     byte[] leg = legJson.getBytes(UTF_8);
     boolean isSettled = hook == Hook.ON_GIVEN || hook == Hook.ON_RECEIVED;
@@ -109,7 +110,7 @@ final class ExchangeBridge implements ExchangeHost {
       handlers.sendFailure(replyAddress, hook.getScriptName(), null, failure);
       return failure;
     }
-    StepResult result = handlers.startRootHandler(function, leg, replyAddress);
+    StepResult result = handlers.startHandler(function, leg, null, handlers.createOwnChain().withPlayer(player), replyAddress);
     return Arrays.equals(result.result(), JSON_FALSE) ? HOOK_RETURNED_FALSE : result.failure();
   }
 
@@ -123,16 +124,27 @@ final class ExchangeBridge implements ExchangeHost {
   }
 
   @Override
-  public void previewHook(Hook hook, String legJson) {
+  public void previewHook(Hook hook, String legJson, @Nullable String player) {
     MethodBinding function = findHook(hook);
     if (function != null) {
-      handlers.previewHook(function, legJson.getBytes(UTF_8));
+      handlers.previewHook(function, legJson.getBytes(UTF_8), player);
     }
   }
 
   @Override
   public void undoPreviews() {
     turn.getActivation().getScript().undoPreviews();
+  }
+
+  @Override
+  public @Nullable String findPlayer(OperationId operation) {
+    byte[] attachment = turn.getActivation().getScript().getAttachment(operation.handlerId());
+    return attachment == null ? null : HandlerContext.CODEC.decode(attachment).chain().player();
+  }
+
+  @Override
+  public Supplier<@Nullable Failure> startHookLimit() {
+    return handlers.startHookLimit();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.leasehold.worker.executor;
 
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -26,6 +28,9 @@ final class HandlerRunner {
 
   /** The reason in the dead letter of a handler that has replied, and so must not be retried. */
   private static final String UNHANDLED_REASON = "unhandled_rejection";
+
+  /** One exchange's hooks may stall the executor as long as a step that is ended by force. */
+  private static final int HOOK_LIMIT_FACTOR = OverrunBudget.ABANDONMENT_TOKEN_COUNT;
 
   static final Failure OPERATOR_CANCELLATION =
       Failure.createScriptError("An operator cancelled the handler");
@@ -159,9 +164,9 @@ final class HandlerRunner {
   /**
    * See {@link ScriptInstance#previewHook}. A failure is reported only when the hook really runs.
    */
-  void previewHook(MethodBinding hook, byte[] arguments) {
+  void previewHook(MethodBinding hook, byte[] arguments, @Nullable String player) {
     Activation activation = turn.getActivation();
-    if (hook.overruns.getWaitNanos(activation.objectId, clock.getNanoTime()) > 0) {
+    if (hook.overruns.checkBudget(activation.objectId, player, clock.getNanoTime()) != null) {
       return;
     }
     TypeBinding type = requireNonNull(activation.getType());
@@ -170,7 +175,7 @@ final class HandlerRunner {
             ReplyAddress.NONE,
             hook.name,
             type.releaseNumber,
-            createOwnChain(),
+            createOwnChain().withPlayer(player),
             clock.getWallTimeMillis(),
             turn.getRoot()),
         false);
@@ -182,6 +187,19 @@ final class HandlerRunner {
             .previewHook(
                 type.scripts, new Invocation(hook.kind, hook.name, arguments, null, null), host)
             .limitExceeded());
+  }
+
+  /** Limits the hook runs that follow. Passing the limit is an overrun of the latest one. */
+  Supplier<@Nullable Failure> startHookLimit() {
+    BooleanSupplier isExceeded = context.engine().startCpuLimit(HOOK_LIMIT_FACTOR);
+    return () -> {
+      if (!isExceeded.getAsBoolean()) {
+        return null;
+      }
+      chargeOverrun(HOOK_LIMIT_FACTOR);
+      return Failure.createScriptError(
+          "The hooks for one exchange exceeded %d times the CPU limit of a turn; use fewer legs".formatted(HOOK_LIMIT_FACTOR));
+    };
   }
 
   /** Creates the object by running {@code init}. Returns null on success. */

@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>In a chain that a player began, the player has a bucket for each object and one for all, with
  * half of those capacities. One player thus empties no shared bucket, nor one object a player's.
+ *
+ * <p>The source of an overrun is its player, or else its object. A source that has overrun recently
+ * leaves a reserve in the buckets that it shares. Only first overruns can thus empty those, which
+ * is how a defective release shows.
  */
 final class OverrunBudget {
   private static final long SECOND_NANOS = 1_000_000_000L;
@@ -36,8 +40,12 @@ final class OverrunBudget {
   /** A step that is ended by force has run for four times the CPU limit. */
   static final int ABANDONMENT_TOKEN_COUNT = 4;
 
+  /** For how long after its latest overrun a source cannot use the reserve. */
+  private static final long SOURCE_RETENTION_NANOS = 3_600 * SECOND_NANOS;
+
   private final String functionName;
   private final int functionCapacity;
+  private final int reserveCapacity;
   private final Buckets<String> objectBuckets =
       new Buckets<>(OBJECT_CAPACITY, OBJECT_NANOS_PER_TOKEN);
   private final Buckets<String> playerBuckets =
@@ -47,12 +55,18 @@ final class OverrunBudget {
   private final Buckets<List<String>> pairBuckets =
       new Buckets<>(OBJECT_CAPACITY / 2, OBJECT_NANOS_PER_TOKEN);
 
+  /** A player on all objects or on one, or an object without a player. */
+  private record Source(@Nullable String player, @Nullable String objectId) {}
+
+  private final Map<Source, Long> lastOverrunNanos = new HashMap<>();
+
   /** Null until the first overrun. */
   private @Nullable TokenBucket functionBucket;
 
   OverrunBudget(String functionName, HandlerKind kind) {
     this.functionName = functionName;
     functionCapacity = kind == HandlerKind.TICK ? TICK_CAPACITY : CALL_CAPACITY;
+    reserveCapacity = kind == HandlerKind.TICK ? TICK_CAPACITY : CALL_CAPACITY - PLAYER_CAPACITY;
   }
 
   void chargeOverrun(String objectId, @Nullable String player, int tokenCount, long nowNanos) {
@@ -67,11 +81,50 @@ final class OverrunBudget {
       }
     }
     functionBucket.consumeTokens(tokenCount, nowNanos);
-    objectBuckets.chargeTokens(objectId, tokenCount, nowNanos);
+    objectBuckets.chargeTokens(objectId, player == null ? tokenCount : 1, nowNanos);
+    lastOverrunNanos.values().removeIf(nanos -> nowNanos - nanos > SOURCE_RETENTION_NANOS);
+    lastOverrunNanos.put(new Source(player, objectId), nowNanos);
+    if (player != null) {
+      lastOverrunNanos.put(new Source(player, null), nowNanos);
+    }
   }
 
-  /** Returns for how long the function may not run on the object; 0 if it may. */
+  /** Returns for how long the function may not run on the object without a player; 0 if it may. */
   long getWaitNanos(String objectId, long nowNanos) {
+    return functionBucket == null
+        ? 0
+        : Math.max(getSharedWaitNanos(objectId, nowNanos), getReserveWaitNanos(new Source(null, objectId), nowNanos));
+  }
+
+  /** Returns for how long the overruns of {@code player} keep it from running the function. */
+  long getPlayerWaitNanos(String objectId, @Nullable String player, long nowNanos) {
+    if (player == null || functionBucket == null) {
+      return 0;
+    }
+    long ownWaitNanos =
+        Math.max(
+            playerBuckets.getWaitNanos(player, nowNanos),
+            pairBuckets.getWaitNanos(List.of(player, objectId), nowNanos));
+    long reserveWaitNanos =
+        Math.max(
+            getReserveWaitNanos(new Source(player, null), nowNanos),
+            hasRecentOverrun(new Source(player, objectId), nowNanos) ? objectBuckets.getRefillNanos(objectId, nowNanos) : 0);
+    return Math.max(ownWaitNanos, reserveWaitNanos);
+  }
+
+  /** A source with a recent overrun waits until the function's bucket has the whole reserve. */
+  private long getReserveWaitNanos(Source source, long nowNanos) {
+    return functionBucket != null && hasRecentOverrun(source, nowNanos)
+        ? Math.max(0, functionBucket.getRefillNanos(nowNanos) - (functionCapacity - reserveCapacity) * FUNCTION_NANOS_PER_TOKEN)
+        : 0;
+  }
+
+  private boolean hasRecentOverrun(Source source, long nowNanos) {
+    Long nanos = lastOverrunNanos.get(source);
+    return nanos != null && nowNanos - nanos <= SOURCE_RETENTION_NANOS;
+  }
+
+  private long getSharedWaitNanos(String objectId, long nowNanos) {
     if (functionBucket == null) {
       return 0;
     }
@@ -81,13 +134,8 @@ final class OverrunBudget {
 
   /** Returns why the function may not run on the object for {@code player}, or null. */
   @Nullable Failure checkBudget(String objectId, @Nullable String player, long nowNanos) {
-    long sharedWaitNanos = getWaitNanos(objectId, nowNanos);
-    long playerWaitNanos =
-        player == null || functionBucket == null
-            ? 0
-            : Math.max(
-                playerBuckets.getWaitNanos(player, nowNanos),
-                pairBuckets.getWaitNanos(List.of(player, objectId), nowNanos));
+    long sharedWaitNanos = player == null ? getWaitNanos(objectId, nowNanos) : getSharedWaitNanos(objectId, nowNanos);
+    long playerWaitNanos = getPlayerWaitNanos(objectId, player, nowNanos);
     long waitNanos = Math.max(sharedWaitNanos, playerWaitNanos);
     return waitNanos == 0
         ? null
@@ -119,6 +167,11 @@ final class OverrunBudget {
           .computeIfAbsent(key, _ -> new TokenBucket(capacity, nanosPerToken, nowNanos))
           .consumeTokens(tokenCount, nowNanos);
       return hadToken;
+    }
+
+    long getRefillNanos(K key, long nowNanos) {
+      TokenBucket bucket = byKey.get(key);
+      return bucket == null ? 0 : bucket.getRefillNanos(nowNanos);
     }
 
     long getWaitNanos(K key, long nowNanos) {

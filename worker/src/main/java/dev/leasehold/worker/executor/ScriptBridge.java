@@ -332,7 +332,7 @@ final class ScriptBridge implements ScriptHost {
     if (!activation.isDestroyed()) {
       activation
           .getSchedule()
-          .setTimer(new ObjectTimer(name, getWallTimeMillis() + delayMillis, method, arguments));
+          .setTimer(new ObjectTimer(name, getWallTimeMillis() + delayMillis, method, arguments, getPlayer()));
     }
   }
 

@@ -768,17 +768,32 @@ final class TurnRunner {
     StoredSession session = StoredSession.fromTimer(timer);
     if (session != null) {
       sessions.endSession(session);
-    } else if (!SubscriberAdmissions.isAdmission(timer)) {
+    } else if (!SubscriberAdmissions.isAdmission(timer) && !postponeForPlayerBudget(activation, timer)) {
       invokeMethod(
           timer.method(),
           timer.arguments(),
           null,
           false,
-          handlers.createOwnChain(),
+          handlers.createOwnChain().withPlayer(timer.player()),
           new ReplyAddress.OneWay(null, timer.arguments()));
     }
     turn.finish();
     activation.markUsed(clock.getNanoTime());
+  }
+
+  /**
+   * Sets {@code timer} again and returns true if its player's overrun budget is used up. Failing it
+   * would let that player cancel work on which others depend.
+   */
+  private boolean postponeForPlayerBudget(Activation activation, ObjectTimer timer) {
+    MethodBinding method = findFunction(timer.method(), /* isHook= */ false);
+    long waitNanos =
+        method == null ? 0 : method.overruns.getPlayerWaitNanos(activation.objectId, timer.player(), clock.getNanoTime());
+    if (waitNanos > 0) {
+      long dueTimeMillis = clock.getWallTimeMillis() + applyPause(0, waitNanos);
+      activation.getSchedule().setTimer(new ObjectTimer(timer.name(), dueTimeMillis, timer.method(), timer.arguments(), timer.player()));
+    }
+    return waitNanos > 0;
   }
 
   private long getSleepDelayMillis(Activation activation) {

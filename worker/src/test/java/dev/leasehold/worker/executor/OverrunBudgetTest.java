@@ -50,6 +50,26 @@ class OverrunBudgetTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"METHOD, true", "METHOD, false", "TICK, false"})
+  void repeatedOverrunsOfManySourcesDoNotAffectOthers(HandlerKind kind, boolean hasPlayers) {
+    OverrunBudget budget = new OverrunBudget("orc.hit", kind);
+    int overrunCount = 0;
+    for (long nowNanos = 0; nowNanos < 400 * SECOND; nowNanos += SECOND) {
+      // Another source begins to overrun every 5 s.
+      for (int index = 0; index <= nowNanos / (5 * SECOND); index++) {
+        String player = hasPlayers ? "player/" + index : null;
+        if (budget.checkBudget("orc/" + index, player, nowNanos) == null) {
+          budget.chargeOverrun("orc/" + index, player, 1, nowNanos);
+          overrunCount++;
+        }
+      }
+      assertThat(budget.checkBudget("orc/good", hasPlayers ? "player/ann" : null, nowNanos))
+          .isNull();
+    }
+    assertThat(overrunCount).isBetween(90, 110);
+  }
+
   @Test
   void failsCallsOfAllObjectsOnlyAfterOverrunsOnTen() {
     OverrunBudget budget = new OverrunBudget("orc.hit", HandlerKind.METHOD);
