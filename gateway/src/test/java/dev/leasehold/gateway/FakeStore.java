@@ -1,6 +1,5 @@
 package dev.leasehold.gateway;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.gateway.json.JsonOutput;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** One in-memory shard leader that answers the methods of {@link TestWorlds} itself. */
 public final class FakeStore implements Network, Connection {

@@ -33,7 +33,15 @@ public final class TestWorlds {
 
   public static WorldView createWorldWithSessions(long version) {
     TypeManifest type =
-        new TypeManifest("orc", List.of("echo"), List.of(), 1, 0, true, Map.of("echo", PlayerAccess.ANY), List.of(TypeManifest.ON_CONNECT));
+        new TypeManifest(
+            "orc",
+            List.of("echo"),
+            List.of(),
+            1,
+            0,
+            true,
+            Map.of("echo", PlayerAccess.ANY),
+            List.of(TypeManifest.ON_CONNECT));
     return new WorldView(
         new WorldSettings(version, 2, false, List.of()), new ReleaseManifest(List.of(type)));
   }

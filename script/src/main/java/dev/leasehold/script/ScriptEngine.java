@@ -1,12 +1,12 @@
 package dev.leasehold.script;
 
-import java.util.function.BooleanSupplier;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.script.engine.GraalEngine;
 import dev.leasehold.script.engine.ReleaseValidator;
 import dev.leasehold.script.limits.Watchdog;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Loads releases for one executor. An engine and its releases are used by one thread at a time. */

@@ -104,7 +104,10 @@ public final class ObjectApi {
    *     call and {@code replyConsumer} if newer settings give the subject a session hook
    */
   void submitCall(
-      Principal principal, InvocationRequest invocation, @Nullable Runnable onSessionRequired, Consumer<ObjectReply> replyConsumer) {
+      Principal principal,
+      InvocationRequest invocation,
+      @Nullable Runnable onSessionRequired,
+      Consumer<ObjectReply> replyConsumer) {
     long startNanos = loop.getNanoTime();
     admitRequest(principal, invocation.arguments().json().length, startNanos);
     String caller = invocation.caller() == null ? principal.subject() : invocation.caller();
@@ -233,8 +236,15 @@ public final class ObjectApi {
 
   private static Call refuseIfSessionRequired(Call call) {
     return new Call(
-        call.objectId(), call.key(), call.digest(), call.request(), call.timeoutMillis(),
-        world -> world.hasSessionHook(call.key().caller()) ? CallPlan.refuse(SESSION_REQUIRED) : call.planner().apply(world),
+        call.objectId(),
+        call.key(),
+        call.digest(),
+        call.request(),
+        call.timeoutMillis(),
+        world ->
+            world.hasSessionHook(call.key().caller())
+                ? CallPlan.refuse(SESSION_REQUIRED)
+                : call.planner().apply(world),
         call.isFromPlayer());
   }
 

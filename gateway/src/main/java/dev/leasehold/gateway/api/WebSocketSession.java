@@ -116,8 +116,12 @@ final class WebSocketSession implements WebSocketConnection.Listener {
       switch (requireNonNull(request.operation)) {
         case "call" ->
             api.submitCall(
-                requirePrincipal(), request.toInvocation(),
-                requirePrincipal().role() == Role.PLAYER && !session.hasAttachment() ? () -> readmitCall(request, byteCount) : null, reply -> sendReply(idJson, reply));
+                requirePrincipal(),
+                request.toInvocation(),
+                requirePrincipal().role() == Role.PLAYER && !session.hasAttachment()
+                    ? () -> readmitCall(request, byteCount)
+                    : null,
+                reply -> sendReply(idJson, reply));
         case "subscribe" -> subscribe(request);
         default -> {
           cancelSubscription(WebSocketRequest.requireMember("object", request.objectId));

@@ -184,7 +184,9 @@ public final class ExchangeAgent {
             || isReadyForDestruction(state, host));
   }
 
-  /** Returns whether {@link #runPendingTurn} has an {@code onGiven} or {@code onReceived} to run. */
+  /**
+   * Returns whether {@link #runPendingTurn} has an {@code onGiven} or {@code onReceived} to run.
+   */
   public boolean hasRunnableHook(ExchangeHost host) {
     return state != null && state.peekHook() != null && canRunHook(host);
   }

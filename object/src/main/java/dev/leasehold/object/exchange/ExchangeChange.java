@@ -1,7 +1,7 @@
 package dev.leasehold.object.exchange;
 
-import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.asset.Legs;
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
 import java.util.List;
@@ -44,7 +44,8 @@ sealed interface ExchangeChange {
    * @param isExclusive whether another exchange's legs could change what the hooks have answered
    */
   @Tag(7)
-  record AddReservation(ExchangeMessage.Reserve request, @Added boolean isExclusive) implements ExchangeChange {}
+  record AddReservation(ExchangeMessage.Reserve request, @Added boolean isExclusive)
+      implements ExchangeChange {}
 
   /**
    * Removes the exchange's reservations, queued requests and deferred settlement, and makes the
@@ -69,7 +70,8 @@ sealed interface ExchangeChange {
 
   /** Also the pending hook's entry in memory. */
   @Tag(11)
-  record AddHook(Hook hook, String legJson, @Added @Nullable String player) implements ExchangeChange {}
+  record AddHook(Hook hook, String legJson, @Added @Nullable String player)
+      implements ExchangeChange {}
 
   @Tag(12)
   record RemoveFirstHook() implements ExchangeChange {}

@@ -1,11 +1,11 @@
 package dev.leasehold.object.exchange;
 
-import java.util.function.Supplier;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -128,7 +128,9 @@ final class ExchangeState {
     return null;
   }
 
-  /** Returns the {@link ExchangeMessage.Reserve#player} of the reservation of {@code id}, if any. */
+  /**
+   * Returns the {@link ExchangeMessage.Reserve#player} of the reservation of {@code id}, if any.
+   */
   @Nullable String findPlayer(ExchangeId id) {
     List<ExchangeMessage.Reserve> requests = reservations.get(id);
     return requests == null ? null : requests.getFirst().player();
@@ -292,7 +294,10 @@ final class ExchangeState {
     }
     reservations
         .values()
-        .forEach(requests -> requests.forEach(request -> changes.add(new AddReservation(request, isExclusive(request)))));
+        .forEach(
+            requests ->
+                requests.forEach(
+                    request -> changes.add(new AddReservation(request, isExclusive(request)))));
     changes.addAll(blockedWaiters);
     changes.addAll(readyWaiters);
     changes.addAll(deferredSettlements.values());

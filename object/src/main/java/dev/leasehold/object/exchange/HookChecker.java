@@ -1,6 +1,5 @@
 package dev.leasehold.object.exchange;
 
-import java.util.function.Supplier;
 import dev.leasehold.object.exchange.ReservationChecker.Available;
 import dev.leasehold.object.exchange.ReservationChecker.Blocked;
 import dev.leasehold.object.exchange.ReservationChecker.Impossible;
@@ -11,6 +10,7 @@ import dev.leasehold.protocol.asset.Transfer;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,7 +103,8 @@ final class HookChecker {
           unpreviewedHooks.add(
               new ExchangeChange.AddHook(
                   settlementHook,
-                  ExchangeJson.formatLeg(request.id(), new DecidedMove(move, moveCount)), request.player()));
+                  ExchangeJson.formatLeg(request.id(), new DecidedMove(move, moveCount)),
+                  request.player()));
         }
         if (isGiving) {
           ledger.removeItem(move.item());
@@ -122,7 +123,9 @@ final class HookChecker {
         if (hasSettlementHook) {
           unpreviewedHooks.add(
               new ExchangeChange.AddHook(
-                  settlementHook, ExchangeJson.formatLeg(request.id(), transfer), request.player()));
+                  settlementHook,
+                  ExchangeJson.formatLeg(request.id(), transfer),
+                  request.player()));
         }
         // A previewed hook may have burnt or minted since the amounts were checked.
         String currency = transfer.currency();

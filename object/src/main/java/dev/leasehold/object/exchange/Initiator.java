@@ -383,7 +383,7 @@ final class Initiator {
         pinnedItems,
         origin,
         !exchange.legs.objectLegs().isEmpty(),
- host.findPlayer(exchange.request.operation()));
+        host.findPlayer(exchange.request.operation()));
   }
 
   /**

@@ -246,10 +246,12 @@ final class Participant {
     }
     for (Transfer transfer : settlement.transfers()) {
       if (objectId.equals(transfer.from()) && host.hasHook(Hook.ON_GIVEN)) {
-        state.recordChange(new AddHook(Hook.ON_GIVEN, ExchangeJson.formatLeg(id, transfer), player));
+        state.recordChange(
+            new AddHook(Hook.ON_GIVEN, ExchangeJson.formatLeg(id, transfer), player));
       }
       if (objectId.equals(transfer.to()) && host.hasHook(Hook.ON_RECEIVED)) {
-        state.recordChange(new AddHook(Hook.ON_RECEIVED, ExchangeJson.formatLeg(id, transfer), player));
+        state.recordChange(
+            new AddHook(Hook.ON_RECEIVED, ExchangeJson.formatLeg(id, transfer), player));
       }
     }
   }
@@ -278,15 +280,15 @@ final class Participant {
   private @Nullable Failure prepareCreation(ExchangeMessage.Reserve request) {
     ObjectLeg.Creation creation = Plans.findCreation(request.legs());
     return creation == null
-            ? null
-            : runInit(
-                creation.holder(),
-                () ->
-                    host.prepareObject(
-                        request.id().initiator(),
-                        creation.argumentsJson(),
-                        request.origin(),
-                        effect -> state.recordChange(new ExchangeChange.AddInitEffect(effect))));
+        ? null
+        : runInit(
+            creation.holder(),
+            () ->
+                host.prepareObject(
+                    request.id().initiator(),
+                    creation.argumentsJson(),
+                    request.origin(),
+                    effect -> state.recordChange(new ExchangeChange.AddInitEffect(effect))));
   }
 
   private @Nullable Failure runInit(@Nullable String holder, Supplier<@Nullable Failure> init) {

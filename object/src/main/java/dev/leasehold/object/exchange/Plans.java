@@ -1,6 +1,5 @@
 package dev.leasehold.object.exchange;
 
-import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.asset.Legs;
@@ -9,6 +8,7 @@ import dev.leasehold.protocol.asset.ObjectLeg;
 import dev.leasehold.protocol.asset.Requirement;
 import dev.leasehold.protocol.asset.Transfer;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.protocol.release.RuntimeTypes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -113,7 +113,8 @@ final class Plans {
     Failure failure = validateIds(objectId);
     return failure == null && objectId.startsWith(RuntimeTypes.PREFIX)
         ? Refusals.invalidMove(
-            objectId, objectId + " belongs to the runtime, so a script cannot create it or give it anything")
+            objectId,
+            objectId + " belongs to the runtime, so a script cannot create it or give it anything")
         : failure;
   }
 

@@ -1,6 +1,5 @@
 package dev.leasehold.script.engine;
 
-import java.util.function.BooleanSupplier;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.script.LoadedRelease;
 import dev.leasehold.script.ScriptEngine;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The engine on GraalJS. Each release has a context of its own, so closing it frees its code. */

@@ -67,9 +67,7 @@ final class StepMeter {
           + " MiB while the worker's heap is nearly full";
     }
     if (cpuMeter.isLimitExceeded()) {
-      return "The turn exceeded its CPU limit of "
-          + cpuMeter.getLimitMillis()
-          + " ms";
+      return "The turn exceeded its CPU limit of " + cpuMeter.getLimitMillis() + " ms";
     }
     return null;
   }

@@ -1,11 +1,11 @@
 package dev.leasehold.script.limits;
 
-import java.util.function.BooleanSupplier;
 import dev.leasehold.script.ScriptLimits;
 import dev.leasehold.script.graal.Execution;
 import dev.leasehold.script.graal.Realm;
 import dev.leasehold.script.graal.ThreadStopper;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package dev.leasehold.testkit.scripttest;
 
-import java.util.function.BooleanSupplier;
 import dev.leasehold.admin.client.WorldFiles;
 import dev.leasehold.protocol.release.ModulePaths;
 import dev.leasehold.protocol.release.Release;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Bundles, validates and compiles each version of a world once, for all tests of the process. */

@@ -1,8 +1,5 @@
 package dev.leasehold.testkit.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.leasehold.worker.executor.ExecutorLimits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
@@ -10,9 +7,12 @@ import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.worker.executor.ExecutorLimits;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A quarantined object with more waiting responses than its delivery window holds. */
 class QuarantineBacklogTest extends ScriptedClusterTestBase {
@@ -64,8 +64,12 @@ class QuarantineBacklogTest extends ScriptedClusterTestBase {
   @ParameterizedTest
   @ValueSource(longs = {1 << 20, 1 << 30})
   void deliversEachStepAndResponseOnce(long shardHeapBytes) {
-    cluster = new SimulatedCluster(1, world,
-        new SimulatedCluster.Options(3, 1, 1, 500_000, ExecutorLimits.DEFAULT, _ -> shardHeapBytes, false));
+    cluster =
+        new SimulatedCluster(
+            1,
+            world,
+            new SimulatedCluster.Options(
+                3, 1, 1, 500_000, ExecutorLimits.DEFAULT, _ -> shardHeapBytes, false));
     callMethod("box/a", "mintGold", "3");
     quarantineCaller();
     for (int index = 0; index < 3; index++) {

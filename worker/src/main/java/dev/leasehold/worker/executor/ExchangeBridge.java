@@ -1,6 +1,5 @@
 package dev.leasehold.worker.executor;
 
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +17,7 @@ import dev.leasehold.script.StepResult;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the exchange agent of the current turn's object access to its scripts and messages. */
@@ -110,7 +110,9 @@ final class ExchangeBridge implements ExchangeHost {
       handlers.sendFailure(replyAddress, hook.getScriptName(), null, failure);
       return failure;
     }
-    StepResult result = handlers.startHandler(function, leg, null, handlers.createOwnChain().withPlayer(player), replyAddress);
+    StepResult result =
+        handlers.startHandler(
+            function, leg, null, handlers.createOwnChain().withPlayer(player), replyAddress);
     return Arrays.equals(result.result(), JSON_FALSE) ? HOOK_RETURNED_FALSE : result.failure();
   }
 

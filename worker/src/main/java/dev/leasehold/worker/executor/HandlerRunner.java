@@ -1,7 +1,5 @@
 package dev.leasehold.worker.executor;
 
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -19,7 +17,9 @@ import dev.leasehold.script.ScriptInstance;
 import dev.leasehold.script.StepResult;
 import dev.leasehold.script.SuspendedHandler;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and resumes handlers in the current turn, and routes each handler's reply. */
@@ -198,7 +198,8 @@ final class HandlerRunner {
       }
       chargeOverrun(HOOK_LIMIT_FACTOR);
       return Failure.createScriptError(
-          "The hooks for one exchange exceeded %d times the CPU limit of a turn; use fewer legs".formatted(HOOK_LIMIT_FACTOR));
+          "The hooks for one exchange exceeded %d times the CPU limit of a turn; use fewer legs"
+              .formatted(HOOK_LIMIT_FACTOR));
     };
   }
 

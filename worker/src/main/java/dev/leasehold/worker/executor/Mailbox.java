@@ -55,7 +55,10 @@ final class Mailbox {
   }
 
   @Nullable Input peek() {
-    int queue = overdue != EMPTY ? overdue : continuations != EMPTY ? continuations : requests != EMPTY ? requests : commands;
+    int queue =
+        overdue != EMPTY
+            ? overdue
+            : continuations != EMPTY ? continuations : requests != EMPTY ? requests : commands;
     return queue == EMPTY ? null : queues.getFirst(queue);
   }
 
@@ -99,9 +102,7 @@ final class Mailbox {
    */
   boolean wouldRunNext(ObjectMessage message) {
     return !hasHeldInput()
-        && (message instanceof ObjectMessage.Request
-            ? !hasRunnableInput()
-            : !hasContinuation());
+        && (message instanceof ObjectMessage.Request ? !hasRunnableInput() : !hasContinuation());
   }
 
   boolean hasHeldInput() {

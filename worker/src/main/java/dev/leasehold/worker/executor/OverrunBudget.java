@@ -93,7 +93,9 @@ final class OverrunBudget {
   long getWaitNanos(String objectId, long nowNanos) {
     return functionBucket == null
         ? 0
-        : Math.max(getSharedWaitNanos(objectId, nowNanos), getReserveWaitNanos(new Source(null, objectId), nowNanos));
+        : Math.max(
+            getSharedWaitNanos(objectId, nowNanos),
+            getReserveWaitNanos(new Source(null, objectId), nowNanos));
   }
 
   /** Returns for how long the overruns of {@code player} keep it from running the function. */
@@ -108,14 +110,19 @@ final class OverrunBudget {
     long reserveWaitNanos =
         Math.max(
             getReserveWaitNanos(new Source(player, null), nowNanos),
-            hasRecentOverrun(new Source(player, objectId), nowNanos) ? objectBuckets.getRefillNanos(objectId, nowNanos) : 0);
+            hasRecentOverrun(new Source(player, objectId), nowNanos)
+                ? objectBuckets.getRefillNanos(objectId, nowNanos)
+                : 0);
     return Math.max(ownWaitNanos, reserveWaitNanos);
   }
 
   /** A source with a recent overrun waits until the function's bucket has the whole reserve. */
   private long getReserveWaitNanos(Source source, long nowNanos) {
     return functionBucket != null && hasRecentOverrun(source, nowNanos)
-        ? Math.max(0, functionBucket.getRefillNanos(nowNanos) - (functionCapacity - reserveCapacity) * FUNCTION_NANOS_PER_TOKEN)
+        ? Math.max(
+            0,
+            functionBucket.getRefillNanos(nowNanos)
+                - (functionCapacity - reserveCapacity) * FUNCTION_NANOS_PER_TOKEN)
         : 0;
   }
 
@@ -134,7 +141,8 @@ final class OverrunBudget {
 
   /** Returns why the function may not run on the object for {@code player}, or null. */
   @Nullable Failure checkBudget(String objectId, @Nullable String player, long nowNanos) {
-    long sharedWaitNanos = player == null ? getWaitNanos(objectId, nowNanos) : getSharedWaitNanos(objectId, nowNanos);
+    long sharedWaitNanos =
+        player == null ? getWaitNanos(objectId, nowNanos) : getSharedWaitNanos(objectId, nowNanos);
     long playerWaitNanos = getPlayerWaitNanos(objectId, player, nowNanos);
     long waitNanos = Math.max(sharedWaitNanos, playerWaitNanos);
     return waitNanos == 0

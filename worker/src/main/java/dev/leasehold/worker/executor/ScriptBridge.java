@@ -332,7 +332,9 @@ final class ScriptBridge implements ScriptHost {
     if (!activation.isDestroyed()) {
       activation
           .getSchedule()
-          .setTimer(new ObjectTimer(name, getWallTimeMillis() + delayMillis, method, arguments, getPlayer()));
+          .setTimer(
+              new ObjectTimer(
+                  name, getWallTimeMillis() + delayMillis, method, arguments, getPlayer()));
     }
   }
 

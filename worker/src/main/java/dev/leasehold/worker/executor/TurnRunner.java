@@ -768,7 +768,8 @@ final class TurnRunner {
     StoredSession session = StoredSession.fromTimer(timer);
     if (session != null) {
       sessions.endSession(session);
-    } else if (!SubscriberAdmissions.isAdmission(timer) && !postponeForPlayerBudget(activation, timer)) {
+    } else if (!SubscriberAdmissions.isAdmission(timer)
+        && !postponeForPlayerBudget(activation, timer)) {
       invokeMethod(
           timer.method(),
           timer.arguments(),
@@ -788,10 +789,17 @@ final class TurnRunner {
   private boolean postponeForPlayerBudget(Activation activation, ObjectTimer timer) {
     MethodBinding method = findFunction(timer.method(), /* isHook= */ false);
     long waitNanos =
-        method == null ? 0 : method.overruns.getPlayerWaitNanos(activation.objectId, timer.player(), clock.getNanoTime());
+        method == null
+            ? 0
+            : method.overruns.getPlayerWaitNanos(
+                activation.objectId, timer.player(), clock.getNanoTime());
     if (waitNanos > 0) {
       long dueTimeMillis = clock.getWallTimeMillis() + applyPause(0, waitNanos);
-      activation.getSchedule().setTimer(new ObjectTimer(timer.name(), dueTimeMillis, timer.method(), timer.arguments(), timer.player()));
+      activation
+          .getSchedule()
+          .setTimer(
+              new ObjectTimer(
+                  timer.name(), dueTimeMillis, timer.method(), timer.arguments(), timer.player()));
     }
     return waitNanos > 0;
   }

@@ -1,10 +1,10 @@
 package dev.leasehold.store.shard.leader;
 
-import org.jspecify.annotations.Nullable;
 import dev.leasehold.store.shard.state.MessageBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** An object's requests, or its continuations, that wait for room in its delivery window. */
 final class Backlog {

@@ -1,9 +1,8 @@
 package dev.leasehold.store.shard.state;
 
-import dev.leasehold.protocol.codec.ByteReader;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.store.group.StorageView;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -14,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
