@@ -46,4 +46,13 @@ checked the actions above.
 | `auction-kill`: 200 ms, and an entry by the new owner | The old check was wrong, since a correct failover now ends within 500 ms. As strict in purpose, with a lower number | None |
 | `HotSwapTest` | Its deadline had grown from 4 s to 6 s | The assertion at 4 s is back, and the new one follows it |
 | `LeaderPolicyTest` | As strict | None |
-| `NodeResourcesTest` | Weaker than `ElectionTimerFactoryTest` | Open: it should block through `Elections` |
+| `NodeResourcesTest` | Weaker than `ElectionTimerFactoryTest` | `ElectionsTest` blocks both timers through `Elections` |
+
+## Successors of weakened tests
+
+| Deleted or weakened | Successor |
+|---|---|
+| `ObjectIndexTest`'s key test | The same test, for `ObjectKeys` and the index |
+| `reusesNoIdOfAHandlerThatEndedInItsGroup` and its mutant | `LocalDeliveryTest` and `MutationTest` have them again. A handler now outlives its calls unless its turn is aborted, so the test aborts one |
+| `LinkWriterTest`: the last response grew from 100 bytes to 4 MiB, so no flushed one had to be queued | Both sizes, with queued responses. Another test reads the response that waited for a connection |
+| `QueuesTest` lost the bound on segments, the end of low disk space, and the gap of an expired claim | Two tests have them. Only a service queue can still drop a claimed entry |

@@ -123,7 +123,7 @@ public final class NodeResources implements AutoCloseable {
     return databaseOptions;
   }
 
-  Executor getBlockingExecutor() {
+  public Executor getBlockingExecutor() {
     return blockingExecutor;
   }
 

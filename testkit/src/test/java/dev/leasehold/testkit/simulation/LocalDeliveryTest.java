@@ -54,6 +54,10 @@ class LocalDeliveryTest {
           } else if (step.saveError) {
             const failure = await ctx.call(`box/${step.saveError}`, "run", step).catch((error) => error);
             ctx.state.tags.push(String(failure.message.isWellFormed()));
+          } else if (step.abandon) {
+            await Promise.race(step.abandon.map((part) => ctx.call(`box/${part.call}`, "run", part)));
+            // A value that cannot be saved ends the handler, although a call is outstanding.
+            ctx.state.count = NaN;
           } else if (step.pad) {
             ctx.emit("padded", "x".repeat(step.pad));
           }
@@ -149,6 +153,21 @@ class LocalDeliveryTest {
         .as("replayed handler")
         .isInstanceOf(ObjectReply.Success.class);
     assertThat(readTags(1)).isEqualTo("true,end");
+  }
+
+  @Test
+  void reusesNoIdOfAHandlerThatEndedInItsGroup() {
+    String slowCall = "{'call': 9, 'steps': [{'sleep': 600}]}";
+    String localCall = "{'call': 2, 'steps': []}";
+    assertThat(
+            cluster.waitFor(submitSteps(1, "{'abandon': [%s, %s]}".formatted(slowCall, localCall))))
+        .isInstanceOf(ObjectReply.Failure.class);
+    assertThat(cluster.getLocalMessageCount()).isEqualTo(2);
+    moveBox(1, "worker-2");
+
+    runSteps(1, "{'call': 3, 'steps': [{'sleep': 1000}, 'awaited']}, {'copy': 3}");
+
+    assertThat(readTags(1)).as("tags after a late response").isEqualTo("awaited");
   }
 
   @Test

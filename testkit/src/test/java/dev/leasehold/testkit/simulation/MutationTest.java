@@ -592,6 +592,16 @@ class MutationTest {
   }
 
   @Test
+  void detectsReusedHandlerIdAfterLocalDelivery() throws Exception {
+    assertTestFails(
+        LocalDeliveryTest.class,
+        "reusesNoIdOfAHandlerThatEndedInItsGroup",
+        "tags after a late response",
+        "script/src/main/java/dev/leasehold/script/MergedDelta.java",
+        Map.of("new LogEntry.UsedHandlerId(suspension.handlerId())", "null"));
+  }
+
+  @Test
   void detectsInputLostWithTheRecordOfAQuarantinedObject() throws Exception {
     assertTestFails(
         UnreadableLogTest.class,

@@ -182,6 +182,56 @@ class QueuesTest extends ScriptedClusterTestBase {
   }
 
   @Test
+  void boundsFeedWhileDiskSpaceIsLowAndResumesPublishersWithoutItsConsumer() {
+    callMethod("box/1", "post", "{'first':0}");
+    assertThat(claimEntries(FEED, "abandoned")).hasSize(1);
+    cluster.isDiskSpaceLow = true;
+    // Services may publish while the group has a recent claim.
+    cluster.runFor(Duration.ofSeconds(13));
+    int count = 1;
+    for (int index = 0; index < 8; index++) {
+      String arguments = "{'first':%d,'count':50,'length':2000}".formatted(count);
+      count += callMethod("box/1", "post", arguments).equals("null") ? 50 : 0;
+    }
+    assertThat(count).isLessThan(401);
+    assertThat(cluster.listObjects(ShardRequest.ObjectFilter.ALL)).hasSizeLessThanOrEqualTo(2 + 4);
+
+    cluster.isDiskSpaceLow = false;
+    cluster.runFor(Duration.ofSeconds(4));
+    assertThat(
+            callMethod("box/1", "post", "{'first':%d,'count':99,'length':2000}".formatted(count)))
+        .isEqualTo("null");
+    assertThat(consumeFeed("{'group':'abandoned'}"))
+        .isEqualTo(IntStream.range(0, count + 99).mapToObj(String::valueOf).toList());
+  }
+
+  @Test
+  void reportsExpiredClaimAndUnclaimedRequestsBeyondRetentionAsOneGapEach() {
+    startRequest("box/1");
+    assertThat(claimEntries(SERVICE, "default")).hasSize(1);
+    for (int index = 0; index < 8; index++) {
+      submitCall("box/" + index, "upload", "270000");
+    }
+    cluster.runFor(Duration.ofSeconds(7));
+
+    JsonNode ranges =
+        callForJson(SERVICE, "claim", "{'group':'default','limit':10}").path("ranges");
+    assertThat(
+            ranges
+                .valueStream()
+                .map(
+                    range ->
+                        "%s-%s %s"
+                            .formatted(
+                                range.get("from"),
+                                range.get("to"),
+                                callForJson(SERVICE, "read", range.toString()).isNull()
+                                    ? "gap"
+                                    : "kept")))
+        .containsExactly("0-1 gap", "1-6 gap", "6-7 kept", "7-8 kept", "8-9 kept");
+  }
+
+  @Test
   void stopsPublishersInsteadOfDroppingEntriesWhileDiskSpaceIsLow() {
     cluster =
         new SimulatedCluster(

@@ -43,20 +43,19 @@ class DevClusterTest {
               CommandResult.execute("cluster", "down", "--data-dir", getDataDirectory())
                   .requireFailure())
           .contains("is in use");
-
-      Path scripts = directory.resolve("my world/scripts");
-      Files.writeString(
-          scripts.resolve("counter.js"),
-          Files.readString(scripts.resolve("counter.js"))
-              .replace("+*", "+=")
-              .replace("init:", "stateVersion: 2, migrations: { 2() {} }, init:"));
-      dev.waitForOutput("Release 3 is active");
-      writeScript("ctx.state.count += 10");
-      dev.waitForOutput("Release 4 is active");
     }
 
     writeScript("ctx.state.count += 100");
     try (DevProcess dev = startDev()) {
+      // The counter is inactive now. An active one could migrate, which would rule out release 5.
+      dev.waitForOutput("Release 3 is active");
+      Path script = directory.resolve("my world/scripts/counter.js");
+      String source = Files.readString(script);
+      Files.writeString(
+          script, source.replace("init:", "stateVersion: 2, migrations: { 2() {} }, init:"));
+      dev.waitForOutput("Release 4 is active");
+      Files.writeString(script, source);
+      dev.waitForOutput("Release 5 is active");
       assertThat(callAdd()).isEqualTo(121);
       verifyRefusalToRemoveMethodOfTimer(dev);
     }

@@ -22,6 +22,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A {@link ClientLink} with its {@link OutboundQueue} and {@link LinkWriter}. */
 class LinkWriterTest {
@@ -160,19 +162,35 @@ class LinkWriterTest {
   }
 
   @Test
-  void returnsItsBudgetWhenTheTermEnds() {
-    unsentBytes = Long.MAX_VALUE / 2;
-    IntStream.range(0, 20).forEach(id -> sendResponse(id, 4 << 20));
+  void responseToAConnectionThatIsNotReadArrivesOnceItIs() {
+    unsentBytes = ClientLink.MAX_UNSENT_BYTES + 1;
+    sendResponse(1, 0);
     queue.flush();
     writeFrame();
-    sendResponse(20, 4 << 20);
+    unsentBytes = 0;
+    runPendingTasks();
+    assertThat(isClosed).isFalse();
+    assertThat(listResponseCounts()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 4 << 20})
+  void returnsItsBudgetWhenTheTermEnds(int unflushedBytes) {
+    unsentBytes = Long.MAX_VALUE / 2;
+    // The first rounds fill the budget for encoded output, so that flushed responses stay queued.
+    for (int round = 0; round < 3; round++) {
+      IntStream.range(0, 20).forEach(id -> sendResponse(id, 4 << 20));
+      queue.flush();
+      while (!frameTasks.isEmpty()) {
+        frameTasks.removeFirst().run();
+      }
+    }
+    sendResponse(20, unflushedBytes);
     assertThat(budget.getFreeQueueBytes()).isBetween(0L, budget.getMaxBytes() - (4 << 20));
     queue.close();
     sendResponse(21, 100);
     unsentBytes = 0;
-    while (!inlineLoop.timers.isEmpty() || !frameTasks.isEmpty()) {
-      (frameTasks.isEmpty() ? inlineLoop.timers : frameTasks).removeFirst().run();
-    }
+    runPendingTasks();
     assertThat(budget.getFreeQueueBytes()).isEqualTo(budget.getMaxBytes());
   }
 
@@ -220,6 +238,12 @@ class LinkWriterTest {
       for (int count = inlineLoop.timers.size(); count > 0; count--) {
         inlineLoop.timers.removeFirst().run();
       }
+    }
+  }
+
+  private void runPendingTasks() {
+    while (!inlineLoop.timers.isEmpty() || !frameTasks.isEmpty()) {
+      (frameTasks.isEmpty() ? inlineLoop.timers : frameTasks).removeFirst().run();
     }
   }
 

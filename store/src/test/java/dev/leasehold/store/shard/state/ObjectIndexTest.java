@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -18,6 +19,28 @@ class ObjectIndexTest {
   private static final List<String> ID_PARTS = List.of("a", "/", "Aa", "BB", "\0", "é", "😀");
 
   private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void keyDependsOnTheWholeIdAndOnNoSurroundingByte() {
+    List<String> objectIds = createObjectIds();
+    ObjectIndex index = new ObjectIndex();
+    List<Integer> handles = objectIds.stream().map(id -> index.addId(id.getBytes(UTF_8))).toList();
+    for (int position = 0; position < objectIds.size(); position++) {
+      byte[] bytes = objectIds.get(position).getBytes(UTF_8);
+      int offset = random.nextInt(10);
+      byte[] buffer = new byte[offset + bytes.length + random.nextInt(20)];
+      random.nextBytes(buffer);
+      System.arraycopy(bytes, 0, buffer, offset, bytes.length);
+
+      ObjectKeys keys = new ObjectKeys(buffer, new int[] {offset, bytes.length});
+
+      assertThat(keys.getObjectId(0)).isEqualTo(objectIds.get(position));
+      assertThat(keys.copyId(0)).isEqualTo(bytes);
+      assertThat(index.findHandle(keys, 0)).isEqualTo(handles.get(position));
+      assertThat(handles.stream().filter(handle -> keys.hasId(0, index.getId(handle))))
+          .containsExactly(handles.get(position));
+    }
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {50, 500})
