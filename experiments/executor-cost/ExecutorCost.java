@@ -109,7 +109,7 @@ public final class ExecutorCost implements EventLoop {
                 this,
                 new WorkerMetrics(registry),
                 System.out::println,
-                new WorkerMemory(8L << 30, () -> 0),
+                new WorkerMemory(8L << 30, () -> 0, (_, _) -> false),
                 ExecutorLimits.DEFAULT),
             new TurnHistory(1 << 16, 0))
         .start();

@@ -2,6 +2,7 @@ package dev.leasehold.script;
 
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.script.engine.GuardedSections;
 import dev.leasehold.script.engine.LoggedInstance;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -32,7 +33,12 @@ public interface ScriptInstance {
    * use.
    */
   static ScriptInstance load(String objectId, List<byte[]> sections) {
-    return new LoggedInstance(objectId, sections);
+    return load(objectId, sections, HeapGuard.NONE);
+  }
+
+  /** Iterates over {@code sections} once. {@code guard} also applies to the later decoding. */
+  static ScriptInstance load(String objectId, Iterable<byte[]> sections, HeapGuard guard) {
+    return new LoggedInstance(objectId, new GuardedSections(sections, guard));
   }
 
   /** Decodes as much of the state as needs no engine, which the first use would otherwise do. */

@@ -77,7 +77,7 @@ public final class WorkerNode implements AutoCloseable {
   private final List<RunningExecutor> executors = new CopyOnWriteArrayList<>();
 
   private final WorkerMemory memory =
-      new WorkerMemory(HeapUsage.MAX_BYTES, HeapUsage::getRetainedBytes);
+      new WorkerMemory(HeapUsage.MAX_BYTES, HeapUsage::getRetainedBytes, HeapUsage::isNearlyFull);
 
   // Guarded by this.
   private int startedExecutorCount;

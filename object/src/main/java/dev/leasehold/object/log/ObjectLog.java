@@ -9,10 +9,12 @@ import dev.leasehold.object.schedule.SleepTable;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.protocol.codec.Segments;
 import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.script.HeapGuard;
 import dev.leasehold.script.MergedDelta;
 import dev.leasehold.script.ScriptInstance;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,9 @@ public final class ObjectLog {
 
   /** The log's size, in snapshots, at which a snapshot begins although a handler is suspended. */
   private static final int SUSPENDED_GROWTH_FACTOR = 3;
+
+  /** A snapshot begins after this much at the latest, because a load holds the whole log. */
+  private static final long MAX_DELTA_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   private static final int SNAPSHOT_CHUNK_BYTES = 64 << 10;
   private static final int MIN_DELTA_BYTES = 1 << 10;
@@ -97,9 +102,16 @@ public final class ObjectLog {
 
   /** Decodes the log of an {@code ObjectImage}. Needs no script engine. */
   public static ObjectLog load(String objectId, List<byte[]> log) {
+    return load(objectId, log, HeapGuard.NONE);
+  }
+
+  /**
+   * Iterates over {@code log} once. {@code guard} also applies to the later decoding of the state.
+   */
+  public static ObjectLog load(String objectId, Iterable<byte[]> log, HeapGuard guard) {
     try {
-      return decodeSections(objectId, log);
-    } catch (DecodingException error) {
+      return decodeSections(objectId, log, guard);
+    } catch (DecodingException | HeapGuard.FullHeapException error) {
       throw error;
     } catch (RuntimeException error) {
       // A well-formed change can still contradict earlier ones, such as a vote in no open exchange.
@@ -107,10 +119,10 @@ public final class ObjectLog {
     }
   }
 
-  private static ObjectLog decodeSections(String objectId, List<byte[]> log) {
+  private static ObjectLog decodeSections(String objectId, Iterable<byte[]> log, HeapGuard guard) {
     ExchangeAgent exchanges = new ExchangeAgent(objectId);
     Schedule schedule = new Schedule();
-    List<byte[]> scriptSections = new ArrayList<>();
+    ArrayDeque<byte[]> scriptSections = new ArrayDeque<>();
     long logBytes = 0;
     long version = 0;
     long contentVersion = 0;
@@ -150,7 +162,7 @@ public final class ObjectLog {
     ScriptInstance script =
         scriptSections.isEmpty()
             ? ScriptInstance.createEmpty(objectId)
-            : ScriptInstance.load(objectId, scriptSections);
+            : ScriptInstance.load(objectId, Segments.drainQueue(scriptSections), guard);
     ObjectLog loaded = new ObjectLog(script, exchanges, schedule);
     loaded.logBytes = logBytes;
     loaded.isHandlerSnapshotRequested = isHandlerSnapshotRequested;
@@ -304,7 +316,10 @@ public final class ObjectLog {
     return logBytes > maxExcessBytes
         && script.getHandlerCount() > 0
         && logBytes - Math.max(script.getStoredHandlerSnapshotBytes(), script.getHandlerLogBytes())
-            > maxExcessBytes + (SUSPENDED_GROWTH_FACTOR + 1) * estimateSnapshotBytes();
+            > maxExcessBytes
+                + 2 * estimateSnapshotBytes()
+                + Math.min(
+                    MAX_DELTA_BYTES, (SUSPENDED_GROWTH_FACTOR - 1) * estimateSnapshotBytes());
   }
 
   /**
@@ -403,7 +418,11 @@ public final class ObjectLog {
   /** Returns whether {@link #writeRecordData} would begin a snapshot. */
   public boolean needsSnapshot() {
     boolean isDue =
-        snapshot == null && (isSnapshotRequested || isSnapshotDue()) && !script.isSnapshotBlocked();
+        snapshot == null
+            && (isSnapshotRequested || isSnapshotDue())
+            && !script.isSnapshotBlocked()
+            // It would decode the state, and the replay a second copy.
+            && !script.needsReplay();
     return (isDue || script.hasHandlerSnapshot()) && script.findStateAmbiguity() == null;
   }
 
@@ -418,7 +437,10 @@ public final class ObjectLog {
   private boolean isSnapshotDue() {
     // A snapshot that begins under a suspended handler takes an extra record, so it waits.
     int growthFactor = script.getHandlerCount() == 0 ? 2 : SUSPENDED_GROWTH_FACTOR;
-    return logBytes > growthFactor * (estimateSnapshotBytes() + MIN_DELTA_BYTES / 2);
+    long snapshotBytes = estimateSnapshotBytes();
+    return logBytes
+        > Math.min(
+            growthFactor * (snapshotBytes + MIN_DELTA_BYTES / 2), snapshotBytes + MAX_DELTA_BYTES);
   }
 
   private long estimateSnapshotBytes() {

@@ -5,11 +5,15 @@ import static java.util.Objects.requireNonNull;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.script.HeapGuard;
+import dev.leasehold.script.limits.HeapUsage;
 import dev.leasehold.script.replay.LogEntry;
 import dev.leasehold.script.replay.LogEntryCodec;
+import dev.leasehold.script.state.NodeUses;
 import dev.leasehold.script.state.StateTree;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +39,13 @@ final class SavedLog {
 
   /** A part of the snapshot's {@link HandlerSnapshot}. */
   static final int HANDLER_CHUNK = 0x14;
+
+  /** Nodes can take 40 times the bytes of the deltas that define them. */
+  private static final long RELEASE_INTERVAL_BYTES = HeapUsage.MAX_BYTES / 512;
+
+  private static final byte[] NO_CHANGES = {};
+
+  private final HeapGuard guard;
 
   /** Begins with the entries and the removed nodes of the snapshot's {@link HandlerSnapshot}. */
   final List<LogEntry> entries = new ArrayList<>();
@@ -62,12 +73,18 @@ final class SavedLog {
    * The log is cut only where a complete snapshot begins, so any snapshot after the first can be
    * ignored.
    */
-  SavedLog(List<byte[]> sections) {
-    ByteWriter chunks = new ByteWriter(0);
-    ByteWriter handlerChunks = new ByteWriter(0);
+  SavedLog(List<byte[]> source) {
+    GuardedSections sections =
+        source instanceof GuardedSections guarded
+            ? guarded
+            : new GuardedSections(source, HeapGuard.NONE);
+    guard = sections.guard;
+    List<byte[]> chunks = new ArrayList<>();
+    List<byte[]> handlerChunks = new ArrayList<>();
     boolean hasBase = false;
     boolean isInBaseSnapshot = false;
-    for (byte[] section : sections) {
+    for (int index = 0; index < sections.size(); index++) {
+      byte[] section = sections.takeSection(index);
       ByteReader input = new ByteReader(section);
       int type = input.readByte();
       byteSize += section.length;
@@ -93,16 +110,16 @@ final class SavedLog {
       }
       if (isInBaseSnapshot) {
         (type == HANDLER_CHUNK ? handlerChunks : chunks)
-            .writeRaw(section, input.getPosition(), section.length - input.getPosition());
+            .add(Arrays.copyOfRange(section, input.getPosition(), section.length));
       }
     }
-    if (!hasBase && !sections.isEmpty()) {
+    if (!hasBase && byteSize > 0) {
       throw new DecodingException("The object log has neither a snapshot nor a first delta");
     }
-    snapshot =
-        chunks.size() == chunks.getBuffer().length ? chunks.getBuffer() : chunks.toByteArray();
-    handlerSnapshotBytes = handlerChunks.size();
-    HandlerSnapshot handlers = HandlerSnapshot.decode(handlerChunks.toByteArray());
+    snapshot = joinChunks(chunks, guard);
+    byte[] handlerSnapshot = joinChunks(handlerChunks, guard);
+    handlerSnapshotBytes = handlerSnapshot.length;
+    HandlerSnapshot handlers = HandlerSnapshot.decode(handlerSnapshot);
     earlierEntries = handlers.entries();
     entries.addAll(0, handlers.removedNodes().stream().map(LogEntry.Change::new).toList());
     entries.addAll(0, earlierEntries.stream().map(HandlerSnapshot.Entry::logEntry).toList());
@@ -116,10 +133,33 @@ final class SavedLog {
     legacyDeltas = new LegacyDeltas(entries, /* isRepaired= */ handlerSnapshotBytes > 0);
   }
 
+  /** Leaves {@code chunks} empty. */
+  private static byte[] joinChunks(List<byte[]> chunks, HeapGuard guard) {
+    if (chunks.size() == 1) {
+      return chunks.removeFirst();
+    }
+    int byteCount = chunks.stream().mapToInt(chunk -> chunk.length).sum();
+    guard.requireHeap(byteCount, byteCount);
+    ByteWriter output = new ByteWriter(byteCount);
+    chunks.forEach(chunk -> output.writeRaw(chunk, 0, chunk.length));
+    chunks.clear();
+    return output.getBuffer();
+  }
+
+  private static byte[] getChanges(LogEntry entry) {
+    return switch (entry) {
+      case LogEntry.Change change -> change.changes();
+      case LogEntry.HandlerStep step -> step.changes();
+      default -> NO_CHANGES;
+    };
+  }
+
   /** Applies the entries to a tree, one at a time. */
   final class StateBuilder {
-    final StateTree tree = StateTree.beginLoad();
+    final StateTree tree = StateTree.beginLoad(guard);
     private int nextIndex;
+    private long bytesSinceRelease;
+    private @Nullable NodeUses nodeUses;
 
     private StateBuilder() {
       loadSnapshotIfDue();
@@ -147,7 +187,24 @@ final class SavedLog {
         tree.applyDelta(step.changes());
       }
       loadSnapshotIfDue();
+      bytesSinceRelease += getChanges(entry).length;
+      if (bytesSinceRelease > RELEASE_INTERVAL_BYTES
+          && nextIndex >= Math.max(earlierEntries.size(), legacyDeltas.getEndIndex())) {
+        releaseUnusedNodes();
+      }
       return entry;
+    }
+
+    /** An entry that is appended before the replay ends names no node but the root. */
+    private void releaseUnusedNodes() {
+      if (nodeUses == null) {
+        nodeUses = new NodeUses(tree);
+        for (int index = nextIndex; index < entries.size(); index++) {
+          nodeUses.addDelta(index, getChanges(entries.get(index)));
+        }
+      }
+      nodeUses.releaseNodes(nextIndex);
+      bytesSinceRelease = 0;
     }
 
     private void loadSnapshotIfDue() {

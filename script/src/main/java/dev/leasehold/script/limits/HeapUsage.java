@@ -26,6 +26,7 @@ public final class HeapUsage {
   private static final int RESULT_LIFETIME_FACTOR = 20;
 
   private static long fullUntilNanos = System.nanoTime();
+  private static long reachableBytes;
 
   private HeapUsage() {}
 
@@ -51,19 +52,25 @@ public final class HeapUsage {
    * @param suspectBytes recent allocations, which may be reachable although no collection has seen
    *     them
    */
-  public static synchronized boolean isNearlyFull(long suspectBytes) {
+  public static boolean isNearlyFull(long suspectBytes) {
+    return isNearlyFull(suspectBytes, 0);
+  }
+
+  /** Like {@link #isNearlyFull(long)}, after a further allocation of {@code addedBytes}. */
+  public static synchronized boolean isNearlyFull(long suspectBytes, long addedBytes) {
     long usedBytes = Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
-    if (usedBytes <= COLLECTION_THRESHOLD_BYTES
-        || getRetainedBytes() + Math.min(suspectBytes, MAX_BYTES / 4)
+    if (usedBytes + addedBytes <= COLLECTION_THRESHOLD_BYTES
+        || getRetainedBytes() + Math.min(suspectBytes, MAX_BYTES / 4) + addedBytes
             <= COLLECTION_THRESHOLD_BYTES) {
       return false;
     }
     long startNanos = System.nanoTime();
-    if (startNanos - fullUntilNanos < 0) {
+    if (addedBytes + (startNanos - fullUntilNanos < 0 ? reachableBytes : 0) > NEARLY_FULL_BYTES) {
       return true;
     }
     System.gc();
-    boolean isFull = getRetainedBytes() > NEARLY_FULL_BYTES;
+    reachableBytes = getRetainedBytes();
+    boolean isFull = reachableBytes + addedBytes > NEARLY_FULL_BYTES;
     fullUntilNanos =
         startNanos + (isFull ? RESULT_LIFETIME_FACTOR * (System.nanoTime() - startNanos) : 0);
     return isFull;

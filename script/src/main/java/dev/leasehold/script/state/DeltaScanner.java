@@ -5,24 +5,46 @@ import dev.leasehold.protocol.codec.DecodingException;
 /** Walks a delta without applying it, and throws a {@link DecodingException} if it is malformed. */
 final class DeltaScanner {
   private final ValueDecoder decoder;
-  private final KeyListNumbering numbering;
+  private final Visitor visitor;
   private int depth;
 
-  DeltaScanner(ValueDecoder decoder, KeyListNumbering numbering) {
+  /** See {@link Node#skipOperands}. */
+  interface OperandSkipper {
+    boolean skipOperands(int code, ValueDecoder decoder);
+  }
+
+  /** Receives the nodes and key lists of a delta. */
+  interface Visitor {
+    default OperandSkipper beginOperations(long nodeId, ValueDecoder decoder) {
+      return decoder.getNode(nodeId)::skipOperands;
+    }
+
+    default void addReference(long nodeId) {}
+
+    default void addDefinition(long nodeId, int tag) {}
+
+    default void addChangedNode(long nodeId) {}
+
+    void addKeyList(long nodeId, KeyTable keys);
+
+    KeyTable resolveReference(long nodeId, int number, int startOffset, int endOffset);
+  }
+
+  DeltaScanner(ValueDecoder decoder, Visitor visitor) {
     this.decoder = decoder;
-    this.numbering = numbering;
+    this.visitor = visitor;
   }
 
   void scanDelta() {
     while (decoder.hasRemaining()) {
       long nodeId = decoder.readLong();
       if (nodeId == 0) {
-        numbering.addChangedNode(skipValue());
+        visitor.addChangedNode(skipValue());
         continue;
       }
-      Node node = decoder.getNode(nodeId);
+      OperandSkipper skipper = visitor.beginOperations(nodeId, decoder);
       for (int code = decoder.readInt(); code != Change.END; code = decoder.readInt()) {
-        if (node.skipOperands(code, decoder)) {
+        if (skipper.skipOperands(code, decoder)) {
           skipValue();
         }
       }
@@ -38,17 +60,21 @@ final class DeltaScanner {
     int tag = decoder.readTag();
     long nodeId = 0;
     switch (tag) {
-      case ValueEncoder.REFERENCE -> nodeId = decoder.readLong();
+      case ValueEncoder.REFERENCE -> {
+        nodeId = decoder.readLong();
+        visitor.addReference(nodeId);
+      }
       case ValueEncoder.OBJECT, ValueEncoder.OBJECT_WITHOUT_PROTOTYPE -> {
         nodeId = decoder.readLong();
+        visitor.addDefinition(nodeId, tag);
         skipEntries(readKeys(nodeId).getSlotCount(), /* hasKeys= */ false);
       }
       case ValueEncoder.ARRAY, ValueEncoder.SORTED_MAP -> {
-        decoder.readLong();
+        visitor.addDefinition(decoder.readLong(), tag);
         skipEntries(decoder.readInt(), tag == ValueEncoder.SORTED_MAP);
       }
       case ValueEncoder.BYTES -> {
-        decoder.readLong();
+        visitor.addDefinition(decoder.readLong(), tag);
         decoder.readBytes();
       }
       default -> decoder.readPayload(tag);
@@ -70,10 +96,10 @@ final class DeltaScanner {
     int startOffset = decoder.getPosition();
     int number = decoder.readInt();
     if (number > 0) {
-      return numbering.resolveReference(nodeId, number, startOffset, decoder.getPosition());
+      return visitor.resolveReference(nodeId, number, startOffset, decoder.getPosition());
     }
     KeyTable keys = decoder.readKeyList();
-    numbering.addKeyList(nodeId, keys);
+    visitor.addKeyList(nodeId, keys);
     return keys;
   }
 }

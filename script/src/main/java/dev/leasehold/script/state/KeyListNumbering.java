@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * positions from 1. Today a number is a position. Version 0.1.0 gave no number to the list of a
  * private {@link KeyTable}, and no version refers to such a list.
  */
-final class KeyListNumbering {
+final class KeyListNumbering implements DeltaScanner.Visitor {
   final List<Reference> references = new ArrayList<>();
 
   private final StateTree tree;
@@ -52,7 +52,8 @@ final class KeyListNumbering {
    * A new object's table is shared. A saved one's is private if the transaction added or deleted a
    * key, which is certain only if the keys differ in the end.
    */
-  void addKeyList(long nodeId, KeyTable keys) {
+  @Override
+  public void addKeyList(long nodeId, KeyTable keys) {
     if (keys.isShared()) {
       KeyList previous = lists.getLast();
       lists.add(
@@ -65,7 +66,8 @@ final class KeyListNumbering {
   }
 
   /** Throws a {@link DecodingException} if the hypothesis has no list for {@code number}. */
-  KeyTable resolveReference(long nodeId, int number, int startOffset, int endOffset) {
+  @Override
+  public KeyTable resolveReference(long nodeId, int number, int startOffset, int endOffset) {
     Integer knownPosition = positionsByNumber.get(number);
     int[] positions =
         (knownPosition == null
@@ -87,7 +89,8 @@ final class KeyListNumbering {
   /**
    * Records a removed node that the transaction has changed. A delta can name it after its list.
    */
-  void addChangedNode(long nodeId) {
+  @Override
+  public void addChangedNode(long nodeId) {
     changedNodeIds.add(nodeId);
   }
 

@@ -4,6 +4,7 @@ import static dev.leasehold.script.Prefetch.loadHeader;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.script.HeapGuard;
 import dev.leasehold.script.Prefetch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -39,6 +40,8 @@ public final class StateTree {
    */
   @Nullable Long2ObjectMap<Node> nodesById;
 
+  private @Nullable AllocationCounter allocationCounter;
+
   /** The logged delta of the step that is being replayed, or null. */
   byte @Nullable [] replayedDelta;
 
@@ -54,8 +57,9 @@ public final class StateTree {
   }
 
   /** {@link #loadSnapshot}, the deltas and {@link #endLoad} must follow. */
-  public static StateTree beginLoad() {
+  public static StateTree beginLoad(HeapGuard guard) {
     StateTree tree = new StateTree();
+    tree.allocationCounter = new AllocationCounter(guard);
     tree.nodesById = new Long2ObjectOpenHashMap<>();
     tree.nodesById.put(Node.ROOT_ID, tree.root);
     return tree;
@@ -83,7 +87,7 @@ public final class StateTree {
       root.replaceContents(ROOT_KEYS, new Object[] {Constant.NULL});
     }
     if (snapshotBytes.length > 0) {
-      ValueDecoder decoder = new ValueDecoder(snapshotBytes, requireNonNull(nodesById));
+      ValueDecoder decoder = createDecoder(snapshotBytes);
       long snapshotNextNodeId = decoder.readLong();
       loadChanges(transaction -> setState(transaction, decoder.readValue()));
       nextNodeId = snapshotNextNodeId;
@@ -94,7 +98,7 @@ public final class StateTree {
    * Applies a result of {@link Transaction#prepare}. Replayed transactions may run between deltas.
    */
   public void applyDelta(byte[] delta) {
-    ValueDecoder decoder = new ValueDecoder(delta, requireNonNull(nodesById));
+    ValueDecoder decoder = createDecoder(delta);
     loadChanges(
         transaction -> {
           while (decoder.hasRemaining()) {
@@ -119,6 +123,10 @@ public final class StateTree {
     }
   }
 
+  private ValueDecoder createDecoder(byte[] bytes) {
+    return new ValueDecoder(bytes, requireNonNull(nodesById), requireNonNull(allocationCounter));
+  }
+
   private void loadChanges(Consumer<Transaction> reader) {
     cachedState = null;
     Transaction transaction = new Transaction(this);
@@ -128,7 +136,7 @@ public final class StateTree {
       // again.
       transaction.prepare(UnaryOperator.identity());
       transaction.commit();
-    } catch (DecodingException error) {
+    } catch (DecodingException | HeapGuard.FullHeapException error) {
       throw error;
     } catch (RuntimeException error) {
       throw new DecodingException(
@@ -149,6 +157,7 @@ public final class StateTree {
       ambiguousKeys.resolveNodes(requireNonNull(nodesById));
     }
     nodesById = null;
+    allocationCounter = null;
   }
 
   void addCandidateKeys(long nodeId, KeyTable keys) {

@@ -7,9 +7,13 @@ import dev.leasehold.protocol.codec.DecodingException;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Reads the format of {@link ValueEncoder}. */
 final class ValueDecoder {
+  private static final int VALUE_HEAP_BYTES = 64;
+
+  private final LongConsumer allocationListener;
   private final byte[] buffer;
   private final ByteReader input;
   private final Long2ObjectMap<Node> nodesById;
@@ -18,6 +22,12 @@ final class ValueDecoder {
   long maxNodeId;
 
   ValueDecoder(byte[] buffer, Long2ObjectMap<Node> nodesById) {
+    this(buffer, nodesById, _ -> {});
+  }
+
+  /** {@code allocationListener} gets the approximate heap of each decoded value and key. */
+  ValueDecoder(byte[] buffer, Long2ObjectMap<Node> nodesById, LongConsumer allocationListener) {
+    this.allocationListener = allocationListener;
     this.buffer = buffer;
     this.input = new ByteReader(buffer);
     this.nodesById = nodesById;
@@ -52,6 +62,7 @@ final class ValueDecoder {
     int length = header >>> 1;
     if ((header & 1) == 0) {
       input.skipBytes(length);
+      allocationListener.accept(length);
       return new String(buffer, input.getPosition() - length, length, UTF_8);
     }
     StringBuilder text = new StringBuilder();
@@ -70,6 +81,7 @@ final class ValueDecoder {
   }
 
   Object readValue() {
+    allocationListener.accept(VALUE_HEAP_BYTES);
     return readPayload(readTag());
   }
 
@@ -132,6 +144,7 @@ final class ValueDecoder {
           }
           case ValueEncoder.BYTES -> {
             byte[] contents = input.readBytes();
+            allocationListener.accept(contents.length);
             BytesNode bytes = (BytesNode) registerNode(nodeId, new BytesNode(contents));
             System.arraycopy(contents, 0, bytes.bytes, 0, contents.length);
             yield bytes;

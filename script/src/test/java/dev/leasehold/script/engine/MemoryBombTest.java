@@ -48,17 +48,22 @@ class MemoryBombTest {
 
   @Test
   void bombsFailTheirTurnsAndNotTheProcess(@TempDir Path directory) throws Exception {
+    runInSmallHeap(BombRunner.class, 192, directory);
+  }
+
+  static void runInSmallHeap(Class<?> mainClass, int heapMebibytes, Path directory)
+      throws Exception {
     Path outputFile = directory.resolve("output.txt");
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx192m",
+                "-Xmx" + heapMebibytes + "m",
                 "-XX:+UseG1GC",
                 "-XX:TieredStopAtLevel=1",
                 "--enable-native-access=ALL-UNNAMED",
                 "-cp",
                 System.getProperty("java.class.path"),
-                BombRunner.class.getName())
+                mainClass.getName())
             .redirectErrorStream(true)
             .redirectOutput(outputFile.toFile())
             .start();

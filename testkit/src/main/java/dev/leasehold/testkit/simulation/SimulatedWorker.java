@@ -24,6 +24,8 @@ final class SimulatedWorker {
   final ObjectExecutor executor;
   final Forwarder forwarder;
 
+  WorkerMemory.HeapProbe heapProbe = (_, _) -> false;
+
   /** The worker gets the sources of a release only once this has completed. */
   CompletableFuture<?> releaseFetchDelay = CompletableFuture.completedFuture(true);
 
@@ -55,7 +57,10 @@ final class SimulatedWorker {
                 task -> process.schedule(random.nextLong(10 * Scheduler.MILLISECOND), task),
                 metrics,
                 scriptLog,
-                new WorkerMemory(HEAP_BYTES, () -> HEAP_BYTES),
+                new WorkerMemory(
+                    HEAP_BYTES,
+                    () -> HEAP_BYTES,
+                    (recentBytes, addedBytes) -> heapProbe.isNearlyFull(recentBytes, addedBytes)),
                 limits));
     forwarder = new Forwarder(process, executor::hasValidLease);
     renewer.start();

@@ -30,6 +30,14 @@ class SuspendedHandlerLogTest {
       import { counter } from "./lib/counter.js";
       export default defineObject({
         init: () => ({ count: 0 }),
+        queries: {
+          getCount: (ctx) => ctx.state.count,
+          async poll(ctx) {
+            const firstCount = ctx.state.count;
+            while (ctx.state.count < firstCount + 40) await ctx.call("orc/2", "getCount");
+            return firstCount;
+          },
+        },
         methods: {
           write(ctx) {
             ctx.state.padding = String(ctx.state.count % 10).repeat(100000);
@@ -39,6 +47,10 @@ class SuspendedHandlerLogTest {
           getStepCount: () => counter.stepCount,
           setTimer(ctx) {
             ctx.setTimer("later", 600000, "write", "x".repeat(100000));
+            ctx.state.count++;
+          },
+          mint(ctx) {
+            for (let index = 0; index < 1000; index++) ctx.balances.mint(`c${index}`.padEnd(64, "x"), 1);
             ctx.state.count++;
           },
           async wait(ctx, { stepCount }) {
@@ -129,7 +141,7 @@ class SuspendedHandlerLogTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"write", "setTimer"})
+  @ValueSource(strings = {"write", "setTimer", "mint"})
   void handlerOutlastsOtherTrafficWithBoundedLog(String method) throws IOException {
     var waiting = startWaiting(3);
 
@@ -152,6 +164,21 @@ class SuspendedHandlerLogTest {
     // The simulated heap has 128 MiB.
     assertThat(getLogBytes()).isLessThan(3 << 20);
     assertThat(awaitResult(waiting)).isEqualTo("[1,51]");
+  }
+
+  @Test
+  void reloadForHandlerSnapshotWaitsForQuery() throws IOException {
+    cluster = createCluster(ExecutorLimits.DEFAULT);
+    getStepCount();
+    startWaiting(0);
+    var query = cluster.submitCall("orc/1", "poll", "{}");
+    cluster.runFor(Duration.ofMillis(20));
+
+    overwriteState(45);
+
+    assertThat(query).isDone();
+    assertThat(awaitResult(query)).isEqualTo("1");
+    assertThat(getLogBytes()).isLessThan(2 << 20);
   }
 
   @Test

@@ -13,8 +13,11 @@ import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.ScriptInstance;
 import dev.leasehold.script.SuspendedHandler;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +76,7 @@ final class Activation extends SchedulerEntry {
   private boolean isLogUnusable;
   private boolean isDeactivationRequested;
   private boolean hasDiscardedResponse;
+  private @Nullable ArrayDeque<Long> queryIdsBeforeReload;
   private boolean isDiscarded;
 
   // The header as of the latest record, which may not be committed yet.
@@ -185,6 +189,26 @@ final class Activation extends SchedulerEntry {
     invalidateBinding();
   }
 
+  /**
+   * Returns whether a query remains that was suspended at the first call. A reload would restart
+   * it, and so could each later one.
+   */
+  boolean hasQueryBeforeReload() {
+    ScriptInstance script = getScript();
+    if (queryIdsBeforeReload == null) {
+      queryIdsBeforeReload =
+          Stream.concat(script.listHandlers().stream(), script.listUnloggedQueries().stream())
+              .filter(handler -> handler.invocation().kind() == HandlerKind.QUERY)
+              .map(SuspendedHandler::id)
+              .collect(Collectors.toCollection(ArrayDeque::new));
+    }
+    while (!queryIdsBeforeReload.isEmpty()
+        && script.getAttachment(queryIdsBeforeReload.getFirst()) == null) {
+      queryIdsBeforeReload.removeFirst();
+    }
+    return !queryIdsBeforeReload.isEmpty();
+  }
+
   /** Makes the next visit give the lease back. */
   void requestDeactivation() {
     isDeactivationRequested = true;
@@ -193,6 +217,10 @@ final class Activation extends SchedulerEntry {
   void discard() {
     checkState(!isDiscarded, "be discarded");
     isDiscarded = true;
+    if (log != null) {
+      // The scheduler refers to this activation for seconds, while its successor loads.
+      log = ObjectLog.createEmpty(objectId);
+    }
   }
 
   boolean isLogUnusable() {

@@ -7,6 +7,7 @@ import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.script.AbandonedStepError;
+import dev.leasehold.script.HeapGuard;
 import dev.leasehold.script.ScriptInstance;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -126,6 +127,10 @@ final class ActivationDriver implements Scheduler.Tasks {
         }
         completeGroup();
       }
+    } catch (HeapGuard.FullHeapException _) {
+      Activation failed = findFailedActivation(activation);
+      turn.discard();
+      failed.registration.declineLease(failed);
     } catch (RuntimeException error) {
       Activation failed = findFailedActivation(activation);
       LOGGER.error("Internal error in a turn of {}", failed.objectId, error);
@@ -228,6 +233,9 @@ final class ActivationDriver implements Scheduler.Tasks {
       return true;
     }
     if (!script.hasExcessReaders()) {
+      if (activation.hasQueryBeforeReload() && !log.needsHandlerSnapshot(maxReadBytes)) {
+        return true;
+      }
       log.requestHandlerSnapshot();
       deactivateObject(activation);
       return false;
@@ -378,6 +386,12 @@ final class ActivationDriver implements Scheduler.Tasks {
         && activation.registration.getActivations().isCheapToMove(activation)) {
       activation.registration.affinity.requestMove(activation);
     }
+  }
+
+  boolean canReleaseAsIdle(Activation activation) {
+    return activation.isLoaded()
+        && !CrashLoopDetector.isProbing(activation)
+        && getIdleDelayMillis(activation) != TimerWheel.NEVER;
   }
 
   /** Returns the time until the activation may be released as idle, or {@link TimerWheel#NEVER}. */

@@ -43,6 +43,13 @@ final class LogFetcher {
     final List<LogRequest> logs;
     final List<byte[]> prefix = new ArrayList<>();
     EventLoop.Cancellable timer = () -> {};
+    long prefixBytes;
+
+    /** The ID of the latest request when a segment last arrived. */
+    long progressRequestId;
+
+    /** Whether the rest of the answer is ignored. */
+    boolean isDiscarded;
 
     /** Whether the logs are in the queue again. The store is not asked until this request ends. */
     boolean isAbandoned;
@@ -54,6 +61,7 @@ final class LogFetcher {
   }
 
   private final ClusterRouter router;
+  private final WorkerMemory memory;
   private final int shardId;
   private final Receiver receiver;
   private final ArrayDeque<LogRequest> queue = new ArrayDeque<>();
@@ -65,6 +73,7 @@ final class LogFetcher {
     this.shardId = shardId;
     this.receiver = receiver;
     router = context.router();
+    memory = context.memory();
     rotation = context.workerName().hashCode();
   }
 
@@ -98,11 +107,10 @@ final class LogFetcher {
 
   void onMessage(ReplicaMessage message) {
     switch (message) {
-      case ReplicaMessage.LogPrefix prefix ->
-          getRequest(prefix.requestId()).prefix.add(prefix.segment());
+      case ReplicaMessage.LogPrefix prefix -> acceptPrefix(prefix);
       case ReplicaMessage.Logs logs -> acceptLogs(logs);
       case ReplicaMessage.Refusal refusal -> {
-        abandonRequest(getRequest(refusal.requestId()));
+        discardAnswer(getRequest(refusal.requestId()));
         schedule(REFUSAL_BACKOFF_NANOS, () -> requests.remove(refusal.requestId()));
       }
       case ReplicaMessage.ReadLogs _ -> throw new IllegalStateException("A store asked for logs");
@@ -157,6 +165,39 @@ final class LogFetcher {
     return requireNonNull(requests.get(requestId), "A store answered an unknown request");
   }
 
+  /** Keeps one copy of a large log: the earlier one, unless that has stalled. */
+  private void acceptPrefix(ReplicaMessage.LogPrefix prefix) {
+    Request request = getRequest(prefix.requestId());
+    if (request.isDiscarded) {
+      return;
+    }
+    request.prefix.add(prefix.segment());
+    request.prefixBytes += prefix.segment().length;
+    request.progressRequestId = lastRequestId;
+    if (!memory.isLarge(request.prefixBytes)) {
+      return;
+    }
+    if (request.logs.stream().noneMatch(receiver::isAwaited)) {
+      discardAnswer(request);
+      return;
+    }
+    for (Request other : requests.values()) {
+      // A large log ends its request.
+      if (!other.equals(request)
+          && memory.isLarge(other.prefixBytes)
+          && other.logs.getLast().equals(request.logs.getLast())) {
+        discardAnswer(other.progressRequestId < prefix.requestId() ? other : request);
+      }
+    }
+  }
+
+  private void discardAnswer(Request request) {
+    abandonRequest(request);
+    request.isDiscarded = true;
+    request.prefix.clear();
+    request.prefixBytes = 0;
+  }
+
   private void acceptLogs(ReplicaMessage.Logs logs) {
     Request request = getRequest(logs.requestId());
     List<ObjectImage> images = new ArrayList<>(logs.objects());
@@ -164,12 +205,15 @@ final class LogFetcher {
       request.prefix.addAll(images.getFirst().log());
       images.set(0, new ObjectImage(images.getFirst().header(), List.copyOf(request.prefix)));
       request.prefix.clear();
+      request.prefixBytes = 0;
     }
     if (logs.isLast()) {
       request.timer.cancel();
       requests.remove(logs.requestId());
     }
-    receiver.acceptImages(images);
+    if (!request.isDiscarded) {
+      receiver.acceptImages(images);
+    }
   }
 
   private void abandonRequest(Request request) {

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.protocol.codec.Segments;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.ReplicaMessage.LogRequest;
 import dev.leasehold.protocol.shard.WorkerMessage;
+import dev.leasehold.script.HeapGuard;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,6 +34,11 @@ final class LogLoader implements LogFetcher.Receiver {
   /** A large log holds up no small ones, and further threads would take cores from turns. */
   private static final int MAX_BACKGROUND_TASKS = 2;
 
+  private static final long RESERVATION_POLL_NANOS = 20_000_000;
+
+  /** After this time a load waits for no other, and is declined if the heap has no room. */
+  private static final long RESERVATION_TIMEOUT_NANOS = 5_000_000_000L;
+
   private final ExecutorContext context;
   private final TurnClock clock;
   private final Scheduler scheduler;
@@ -45,7 +52,7 @@ final class LogLoader implements LogFetcher.Receiver {
   private final ArrayDeque<List<PendingLog>> waitingFrames = new ArrayDeque<>();
   private int backgroundTaskCount;
 
-  /** While {@link #isDecoding}, the background task owns {@link #encoded} and {@link #decoded}. */
+  /** While {@link #isDecoding}, the background task owns the log and its failure. */
   private static final class PendingLog {
     final String objectId;
 
@@ -55,13 +62,16 @@ final class LogLoader implements LogFetcher.Receiver {
     /** The header at the replica that sent the log. */
     @Nullable ObjectHeader header;
 
-    List<byte[]> encoded = List.of();
+    final ArrayDeque<byte[]> encoded = new ArrayDeque<>(0);
+    @Nullable RuntimeException failure;
     @Nullable ObjectLog decoded;
 
     // Null until the grant.
     WorkerMessage.@Nullable GrantedObject grant;
     @Nullable Activation activation;
 
+    long reservedBytes;
+    boolean holdsCredit;
     long heapBytes;
     boolean isDecoding;
     boolean isRemoved;
@@ -97,8 +107,10 @@ final class LogLoader implements LogFetcher.Receiver {
     List<PendingLog> added = new ArrayList<>(preload.logs().size());
     for (LogRequest request : preload.logs()) {
       PendingLog previous = pendingLogs.get(request.objectId());
-      if (previous == null || previous.activation == null) {
+      if ((previous == null || previous.activation == null)
+          && context.memory().tryReserveLoad(request.logLength(), /* mayExceedBudget= */ false)) {
         added.add(replaceLog(request.objectId()));
+        added.getLast().reservedBytes = request.logLength();
         requestLog(added.getLast(), request);
       }
     }
@@ -119,6 +131,7 @@ final class LogLoader implements LogFetcher.Receiver {
         }
       }
       log.grant = granted;
+      log.holdsCredit = true;
       log.activation = activation;
       continueLoad(log);
     }
@@ -145,10 +158,12 @@ final class LogLoader implements LogFetcher.Receiver {
       if (log == null || log.request == null) {
         continue;
       }
-      if (log.grant == null || isGrantedLog(image.header(), log.grant.header())) {
+      if (log.grant == null && !memory.acceptsObjects()) {
+        removeLog(log);
+      } else if (log.grant == null || isGrantedLog(image.header(), log.grant.header())) {
         log.request = null;
         log.header = image.header();
-        log.encoded = image.log();
+        log.encoded.addAll(image.log());
         setHeapBytes(log, image.countLogBytes());
         frameBytes += log.heapBytes;
         arrived.add(log);
@@ -173,10 +188,16 @@ final class LogLoader implements LogFetcher.Receiver {
     if (log == null || !activation.equals(log.activation)) {
       return ObjectLog.createEmpty(activation.objectId);
     }
-    List<byte[]> encoded = log.encoded;
+    parseLog(log);
     ObjectLog decoded = log.decoded;
+    if (log.reservedBytes > 0) {
+      memory.keepLoadReservation(activation, log.reservedBytes);
+      log.reservedBytes = 0;
+    }
     removeLog(log);
-    decoded = decoded != null ? decoded : ObjectLog.load(activation.objectId, encoded);
+    if (decoded == null) {
+      throw requireNonNull(log.failure);
+    }
     String ambiguity =
         activation.quarantine == null ? decoded.getScript().findStateAmbiguity() : null;
     if (ambiguity != null) {
@@ -184,6 +205,10 @@ final class LogLoader implements LogFetcher.Receiver {
       throw new DecodingException(activation.objectId + " " + ambiguity);
     }
     return decoded;
+  }
+
+  void discardLogs() {
+    List.copyOf(pendingLogs.values()).forEach(this::removeLog);
   }
 
   void discardLog(Activation activation) {
@@ -213,9 +238,43 @@ final class LogLoader implements LogFetcher.Receiver {
 
   private void requestGrantedLog(PendingLog log, WorkerMessage.GrantedObject grant) {
     ObjectHeader header = grant.header();
-    requestLog(
-        log,
-        new LogRequest(header.objectId(), header.epoch(), header.version(), grant.logLength()));
+    log.request =
+        new LogRequest(header.objectId(), header.epoch(), header.version(), grant.logLength());
+    releaseReservation(log);
+    if (context.memory().isLarge(grant.logLength())) {
+      requestWhenReserved(log, log.request, context.getLoop().getNanoTime());
+    } else {
+      // The credit bounds these.
+      requestLog(log, log.request);
+    }
+  }
+
+  private void requestWhenReserved(PendingLog log, LogRequest request, long startNanos) {
+    boolean isOverdue = context.getLoop().getNanoTime() - startNanos > RESERVATION_TIMEOUT_NANOS;
+    if (context.memory().tryReserveLoad(request.logLength(), isOverdue)) {
+      log.reservedBytes = request.logLength();
+      requestLog(log, request);
+    } else if (isOverdue && log.activation != null) {
+      log.activation.registration.declineLease(log.activation);
+    } else {
+      context
+          .getLoop()
+          .schedule(
+              RESERVATION_POLL_NANOS,
+              () -> {
+                if (!log.isRemoved && isAwaited(request)) {
+                  // Small objects must not wait behind this one.
+                  returnCredit(log);
+                  requestWhenReserved(log, request, startNanos);
+                  fetcher.sendRequests();
+                }
+              });
+    }
+  }
+
+  private void releaseReservation(PendingLog log) {
+    context.memory().releaseLoad(log.reservedBytes);
+    log.reservedBytes = 0;
   }
 
   private void requestLog(PendingLog log, LogRequest request) {
@@ -233,7 +292,8 @@ final class LogLoader implements LogFetcher.Receiver {
     }
     if (log.isRemoved) {
       // The timer of its preload still refers to it.
-      log.encoded = List.of();
+      log.encoded.clear();
+      releaseReservation(log);
       log.decoded = null;
       log.activation = null;
       returnCredit(log);
@@ -253,7 +313,7 @@ final class LogLoader implements LogFetcher.Receiver {
         .execute(
             () -> {
               try {
-                logs.forEach(LogLoader::decodeLog);
+                logs.forEach(this::decodeLog);
               } finally {
                 context.getLoop().execute(() -> completeDecoding(logs));
               }
@@ -266,12 +326,28 @@ final class LogLoader implements LogFetcher.Receiver {
     return header.quarantine() == null && header.failureCount() <= 1;
   }
 
-  private static void decodeLog(PendingLog log) {
+  /** Sets {@code decoded} or {@code failure}, unless one is set. */
+  private void parseLog(PendingLog log) {
+    if (log.decoded == null && log.failure == null) {
+      try {
+        log.decoded =
+            ObjectLog.load(
+                log.objectId, Segments.drainQueue(log.encoded), context.memory()::requireHeap);
+      } catch (RuntimeException error) {
+        log.failure = error;
+      }
+    }
+  }
+
+  private void decodeLog(PendingLog log) {
+    parseLog(log);
     try {
-      ObjectLog decoded = ObjectLog.load(log.objectId, log.encoded);
-      decoded.getScript().decodeState();
-      log.decoded = decoded;
-      log.encoded = List.of();
+      if (log.decoded != null) {
+        log.decoded.getScript().decodeState();
+      }
+    } catch (HeapGuard.FullHeapException error) {
+      log.decoded = null;
+      log.failure = error;
     } catch (RuntimeException _) {
       // The executor repeats the failure, and quarantines the object.
     }
@@ -303,9 +379,9 @@ final class LogLoader implements LogFetcher.Receiver {
   }
 
   private void returnCredit(PendingLog log) {
-    if (log.grant != null) {
-      credit.returnObject(log.grant.logLength());
-      log.grant = null;
+    if (log.holdsCredit) {
+      credit.returnObject(requireNonNull(log.grant).logLength());
+      log.holdsCredit = false;
       scheduler.requestSlice();
     }
   }

@@ -1,12 +1,19 @@
 package dev.leasehold.worker.executor;
 
 import dev.leasehold.protocol.release.RuntimeTypes;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps objects that grow turn by turn from exhausting the worker's heap. As the heap fills, first
  * large objects may not grow, then no object may, and finally the worker accepts no more objects.
  * An object that may not grow keeps a margin, so one whose size only fluctuates is not affected.
+ *
+ * <p>Idle objects limit no other, because they are released when the memory is needed.
  *
  * <p>The runtime's own objects count, but may always grow: their inputs come from turns that are
  * already saved, so a refusal would lose data. Each bounds its own size.
@@ -21,9 +28,19 @@ final class MemoryBudget {
   private static final long MAX_UNPUBLISHED_BYTES = 256 << 10;
   private static final long PUBLISH_INTERVAL_NANOS = 100_000_000L;
 
+  private static final long MIN_IDLE_NANOS = 1_000_000_000L;
+
   private final WorkerMemory worker;
   private final TurnClock clock;
   private final long percentBytes;
+
+  private final Set<Activation> idleActivations = new LinkedHashSet<>();
+
+  /** The reserved bytes of each activation that has not completed a visit yet. */
+  private final Map<Activation, Long> loadReservations = new HashMap<>();
+
+  private long handledIdleReleaseCount;
+  private long lastIdleScanNanos;
   private long workerBytes;
   private long unpublishedBytes;
   private long publishedBytes;
@@ -33,12 +50,59 @@ final class MemoryBudget {
     this.worker = worker;
     this.clock = clock;
     percentBytes = worker.getHeapBytes() / 100;
+    lastIdleScanNanos = clock.getNanoTime();
     lastPublishNanos = clock.getNanoTime();
   }
 
   /** Sets the size of {@code activation}, which is 0 once it is discarded. */
   void setSize(Activation activation, long heapBytes) {
+    if (!idleActivations.isEmpty()
+        && (heapBytes != activation.getHeapBytes() || !isUnused(activation))
+        && idleActivations.remove(activation)) {
+      worker.addIdleBytes(-activation.getHeapBytes());
+    }
+    Long reservedBytes = loadReservations.isEmpty() ? null : loadReservations.remove(activation);
+    if (reservedBytes != null) {
+      worker.releaseLoad(reservedBytes);
+    }
     addBytes(activation.updateHeapBytes(heapBytes));
+  }
+
+  /** Keeps a result of {@link WorkerMemory#tryReserveLoad} until the next {@link #setSize}. */
+  void keepLoadReservation(Activation activation, long reservedBytes) {
+    loadReservations.put(activation, reservedBytes);
+  }
+
+  /**
+   * Returns whether {@link #updateIdleActivations} is due. One turn can add an eighth of the heap,
+   * so idle objects are counted from that far below the first limit.
+   */
+  boolean isIdleScanDue() {
+    return clock.getNanoTime() - lastIdleScanNanos >= MIN_IDLE_NANOS
+        && (!idleActivations.isEmpty()
+            || worker.getIdleReleaseCount() != handledIdleReleaseCount
+            || worker.addBytes(0)
+                > LARGE_OBJECT_PERCENT * percentBytes - worker.getHeapBytes() / 8);
+  }
+
+  /** Takes the activations without work, and returns those that must be released now. */
+  List<Activation> updateIdleActivations(List<Activation> candidates) {
+    lastIdleScanNanos = clock.getNanoTime();
+    long previousBytes = sumIdleBytes();
+    idleActivations.clear();
+    candidates.stream().filter(this::isUnused).forEach(idleActivations::add);
+    worker.addIdleBytes(sumIdleBytes() - previousBytes);
+    long previousCount = handledIdleReleaseCount;
+    handledIdleReleaseCount = worker.getIdleReleaseCount();
+    return previousCount == handledIdleReleaseCount ? List.of() : List.copyOf(idleActivations);
+  }
+
+  private boolean isUnused(Activation activation) {
+    return clock.getNanoTime() - activation.getLastUseNanos() >= MIN_IDLE_NANOS;
+  }
+
+  private long sumIdleBytes() {
+    return idleActivations.stream().mapToLong(Activation::getHeapBytes).sum();
   }
 
   void addBytes(long difference) {
@@ -49,7 +113,7 @@ final class MemoryBudget {
   /** Returns why {@code activation} may not grow to {@code heapBytes}, or null. */
   @Nullable String checkGrowth(Activation activation, long heapBytes) {
     int percent = heapBytes > LARGE_OBJECT_BYTES ? LARGE_OBJECT_PERCENT : ALL_OBJECTS_PERCENT;
-    if (workerBytes + heapBytes - activation.getHeapBytes() <= percent * percentBytes
+    if (hasRoom(heapBytes - activation.getHeapBytes(), percent)
         || activation.objectId.startsWith(RuntimeTypes.PREFIX)) {
       activation.liftHeapLimit();
       return null;
@@ -59,6 +123,17 @@ final class MemoryBudget {
         ? null
         : "%s cannot grow to about %d KiB of memory, because its worker's objects have reached the limit of %d%% of a %d MiB heap. Check for state that grows without end, or add workers"
             .formatted(activation.objectId, heapBytes >> 10, percent, worker.getHeapBytes() >> 20);
+  }
+
+  private boolean hasRoom(long growthBytes, int percent) {
+    if (workerBytes + growthBytes <= percent * percentBytes) {
+      return true;
+    }
+    if (worker.getIdleReleaseCount() == handledIdleReleaseCount) {
+      worker.requestIdleRelease();
+    }
+    return workerBytes + growthBytes <= NO_GRANTS_PERCENT * percentBytes
+        && worker.getNonIdleBytes() + growthBytes <= percent * percentBytes;
   }
 
   long getWorkerHeapBytes() {
@@ -72,6 +147,9 @@ final class MemoryBudget {
 
   /** Removes the objects of a stopped executor from the worker's account. */
   void close() {
+    updateIdleActivations(List.of());
+    loadReservations.values().forEach(worker::releaseLoad);
+    loadReservations.clear();
     worker.addBytes(-publishedBytes);
     publishedBytes = 0;
   }

@@ -12,6 +12,7 @@ import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Link;
 import dev.leasehold.worker.lease.RegistrationLease;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -207,6 +208,7 @@ public final class ObjectExecutor implements AutoCloseable {
       }
     }
     loop.execute(scheduler::stop);
+    loop.execute(() -> registrations.forEach(ShardRegistration::discardLogs));
     loop.execute(memory::close);
     context.router().close();
   }
@@ -268,10 +270,28 @@ public final class ObjectExecutor implements AutoCloseable {
         }
       }
     }
+    releaseIdleObjects();
     status =
         new ExecutorStatus(
             activeCount, tickingCount, admission.getQueuedInputCount(), loadPermille);
     scheduleUnlessClosed(STATUS_INTERVAL_NANOS, () -> publishStatus(nowNanos, busyNanos));
+  }
+
+  private void releaseIdleObjects() {
+    clock.refresh();
+    if (memory.isIdleScanDue()) {
+      List<Activation> candidates = new ArrayList<>();
+      forEachActivation(
+          activation -> {
+            if (driver.canReleaseAsIdle(activation)) {
+              candidates.add(activation);
+            }
+          });
+      for (Activation activation : memory.updateIdleActivations(candidates)) {
+        activation.requestDeactivation();
+        scheduler.wakeNow(activation);
+      }
+    }
   }
 
   private void evictUnusedEntries() {

@@ -253,13 +253,9 @@ final class TurnGroup {
     reset();
   }
 
-  /** The shard revokes the lease of a record whose version is not the next one. */
   private static void requestRevocation(Member member) {
     Activation activation = member.getActivation();
-    RecordBuffer record = new RecordBuffer();
-    record.epoch = activation.epoch;
-    activation.registration.appendRecord(activation.objectId, record);
-    activation.registration.completeGroup();
+    activation.registration.requestRevocation(activation);
     activation.registration.discardActivation(activation);
   }
 

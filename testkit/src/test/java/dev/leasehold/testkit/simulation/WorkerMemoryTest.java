@@ -1,0 +1,98 @@
+package dev.leasehold.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.worker.executor.ExecutorLimits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Large objects on workers whose simulated heap has 128 MiB. */
+class WorkerMemoryTest extends ScriptedClusterTestBase {
+  WorkerMemoryTest() {
+    super(
+        """
+        import { defineObject } from "leasehold";
+        export default defineObject({
+          init: () => ({ pages: [] }),
+          methods: {
+            grow(ctx, { pageCount }) {
+              for (let index = 0; index < pageCount; index++) ctx.state.pages.push("x".repeat(1e6));
+              return ctx.state.pages.length;
+            },
+            wait: (ctx) => ctx.sleep(600000),
+          },
+        });
+        """);
+    cluster =
+        new SimulatedCluster(
+            1, world, new SimulatedCluster.Options(3, 1, 1, 500_000, ExecutorLimits.DEFAULT));
+  }
+
+  @Test
+  void releasesIdleObjectsInsteadOfRefusingGrowth() {
+    // Each counts as 10 MB, and growth is limited from 47 MB.
+    for (int index = 0; index < 4; index++) {
+      assertThat(growBox(index, 5)).isEqualTo("5");
+    }
+    cluster.runFor(Duration.ofMillis(2200));
+
+    assertThat(growBox(4, 5)).isEqualTo("5");
+    cluster.runFor(Duration.ofMillis(1200));
+    assertThat(cluster.workers.get("worker-0").executor.getStatus().activeObjectCount())
+        .isLessThan(2);
+    assertThat(growBox(0, 0)).isEqualTo("5");
+  }
+
+  @Test
+  void readsAtMostAnEighthOfTheHeapAtOnceAfterFailover() {
+    for (int index = 0; index < 5; index++) {
+      assertThat(growBox(index, 4)).isEqualTo("4");
+      submitCall("box/" + index, "wait", "{}");
+    }
+    List<Long> loadingBytes = new ArrayList<>();
+    startWorker("worker-1").heapProbe = (_, addedBytes) -> !loadingBytes.add(addedBytes);
+    cluster.killNode("worker-0");
+
+    assertThat(IntStream.range(0, 5).mapToObj(index -> growBox(index, 0))).containsOnly("4");
+    assertThat(loadingBytes)
+        .anyMatch(bytes -> bytes > 8 << 20)
+        .allMatch(bytes -> bytes <= 16 << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void objectThatDoesNotFitMovesToAnotherWorker(boolean hasRoomForLog) {
+    assertThat(growBox(0, 4)).isEqualTo("4");
+    startWorker("worker-1").heapProbe =
+        (recentBytes, addedBytes) -> !hasRoomForLog || recentBytes > addedBytes;
+    cluster.killNode("worker-0");
+
+    var reply = submitCall("box/0", "grow", "{'pageCount':1}");
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(growBox(1, 0)).as("a small object").isEqualTo("0");
+    assertThat(reply).isNotDone();
+
+    startWorker("worker-2");
+    cluster.runUntil(
+        "the object has moved",
+        () -> cluster.workers.get("worker-2").executor.getStatus().activeObjectCount() == 1);
+    assertThat(awaitOutcome(reply)).isEqualTo("5");
+    assertThat(cluster.listObjects(ShardRequest.ObjectFilter.QUARANTINED)).isEmpty();
+  }
+
+  private SimulatedWorker startWorker(String name) {
+    cluster.startNode(name);
+    cluster.runFor(Duration.ofSeconds(1));
+    return cluster.workers.get(name);
+  }
+
+  private String growBox(int index, int pageCount) {
+    return callMethod("box/" + index, "grow", "{'pageCount':" + pageCount + "}");
+  }
+}
