@@ -57,7 +57,7 @@ class LocalDeliveryTest {
           } else if (step.abandon) {
             await Promise.race(step.abandon.map((part) => ctx.call(`box/${part.call}`, "run", part)));
             // A value that cannot be saved ends the handler, although a call is outstanding.
-            ctx.state.count = NaN;
+            ctx.state.alias = ctx.state.tags;
           } else if (step.pad) {
             ctx.emit("padded", "x".repeat(step.pad));
           }
@@ -163,6 +163,9 @@ class LocalDeliveryTest {
             cluster.waitFor(submitSteps(1, "{'abandon': [%s, %s]}".formatted(slowCall, localCall))))
         .isInstanceOf(ObjectReply.Failure.class);
     assertThat(cluster.getLocalMessageCount()).isEqualTo(2);
+    assertThat(cluster.listObjects(ShardRequest.ObjectFilter.OPEN_WORK))
+        .extracting(object -> object.header().objectId())
+        .containsExactly("box/9");
     moveBox(1, "worker-2");
 
     runSteps(1, "{'call': 3, 'steps': [{'sleep': 1000}, 'awaited']}, {'copy': 3}");

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Loads the product's classes again, with one source file changed. Defects therefore exist only in
  * tests.
  *
- * <p>All mutants share a parent with the modules that none of them changes, so the script engine
+ * <p>Mutants share a parent with two modules, unless they change one of those, so the script engine
  * warms up once. The parent's codec generator is itself changed, to define each codec with a lookup
  * from its record's class loader.
  */
@@ -38,7 +38,11 @@ final class MutantClassLoader extends ClassLoader {
 
   MutantClassLoader(Path sourceFile, Map<String, String> replacements, Path classDirectory)
       throws IOException {
-    this(getSharedParent(classDirectory), compileSource(sourceFile, replacements, classDirectory));
+    this(
+        SHARED_CLASSES.matcher(sourceFile.toString().replace('/', '.')).find()
+            ? MutantClassLoader.class.getClassLoader()
+            : getSharedParent(classDirectory),
+        compileSource(sourceFile, replacements, classDirectory));
   }
 
   private MutantClassLoader(ClassLoader parent, Map<String, byte[]> changedClasses) {

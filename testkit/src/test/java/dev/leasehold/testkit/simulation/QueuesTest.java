@@ -197,7 +197,8 @@ class QueuesTest extends ScriptedClusterTestBase {
     assertThat(cluster.listObjects(ShardRequest.ObjectFilter.ALL)).hasSizeLessThanOrEqualTo(2 + 4);
 
     cluster.isDiskSpaceLow = false;
-    cluster.runFor(Duration.ofSeconds(4));
+    // The notice expires within 4 s, and the stop of the publishers within a further 3 s.
+    cluster.runFor(Duration.ofSeconds(4 + 3));
     assertThat(
             callMethod("box/1", "post", "{'first':%d,'count':99,'length':2000}".formatted(count)))
         .isEqualTo("null");
