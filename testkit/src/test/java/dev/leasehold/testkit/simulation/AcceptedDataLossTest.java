@@ -27,6 +27,7 @@ class AcceptedDataLossTest extends ScriptedClusterTestBase {
           init: () => ({ received: [] }),
           methods: {
             post(ctx, { to, token }) { ctx.send(to, "receive", token); },
+            publish(ctx, length) { ctx.publish("news", "x".repeat(length)); },
             receive(ctx, token) { ctx.state.received.push(token); },
           },
           queries: { listReceived: (ctx) => ctx.state.received },
@@ -56,7 +57,24 @@ class AcceptedDataLossTest extends ScriptedClusterTestBase {
     assertThat(callMethod(RECEIVER, "listReceived", "{}")).isEqualTo(expectedTokens);
   }
 
-  private void restartWithAcceptedLoss() {
+  @Test
+  void feedReportsASegmentThatAnotherShardHasLostAsAGap() {
+    String feedId = "leasehold-feed/news";
+    int lostShardId = 1 - ObjectIds.getShardId(feedId, 2);
+    var survivor = new SimulatedBackup(cluster).takeBackup().get(lostShardId);
+    List<Boolean> isLost = IntStream.range(0, 4).mapToObj(slot -> ObjectIds.getShardId("leasehold-segment/leasehold-feed:news:" + slot, 2) == lostShardId).toList();
+    assertThat(isLost).contains(true, false);
+    isLost.forEach(_ -> callMethod(SENDER, "publish", "270000"));
+    cluster.waitUntilIdle();
+    recoverShard(lostShardId, survivor);
+
+    callMethod(feedId, "claim", "{'group':'all'}");
+    for (int offset = 0; offset < isLost.size(); offset++) {
+      assertThat(callMethod(feedId, "read", "{'from':%d,'to':%d}".formatted(offset, offset + 1))).startsWith(isLost.get(offset) ? "null" : "[");
+    }
+  }
+
+private void restartWithAcceptedLoss() {
     cluster.isDataLossAccepted = true;
     cluster.storeNames.forEach(cluster::killNode);
     cluster.storeNames.forEach(cluster::startNode);

@@ -196,10 +196,19 @@ export function acknowledge({ state }, request) {
 export function read(ctx, input) {
   const [worldRestoreId, { from, to, restoreId = Infinity }] = Array.isArray(input) ? input : [0, { ...input }];
   if (restoreId < worldRestoreId) refuse("stale_claim");
-  const { tail, tailOffset, segments } = ctx.state;
+  const { tail, tailOffset, segments, restores } = ctx.state;
   if (from >= tailOffset) return tail.slice(from - tailOffset, to - tailOffset);
   const index = findSegmentIndex(ctx.state, from);
-  return index < 0 ? null : ctx.call(getSegmentId(ctx.id, segments[index].slot), "read", { from, to });
+  if (index < 0) return null;
+  const entries = ctx.call(getSegmentId(ctx.id, segments[index].slot), "read", { from, to });
+  // After `node recover`, the segment's shard and the queue's may have gone back to different times.
+  return from < (restores?.at(-1)?.from ?? 0) ? entries.catch(convertLossToGap) : entries;
+}
+
+/** @param {{ code?: string, reason?: string }} error */
+function convertLossToGap(error) {
+  if (error.code === "not_found" || error.reason === "segment_changed") return null;
+  throw error;
 }
 
 /**
