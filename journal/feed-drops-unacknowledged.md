@@ -22,6 +22,7 @@ call while the lagging group has a recent claim. And sessions end by timers, whi
 
 **Cost.** Availability: an abandoned group now stops the methods, ticks and timers that lead to its feed, until it is deleted. The stopped
 roots are in the executor's memory, so after a failover or a release each publishes briefly again. Session hooks are not stopped.
-Nor are services while a consumer keeps claiming without progress, so their entries then have no bound.
+A consumer that claimed without acknowledging at first let services publish without bound. They now stop after a 16th of the limit per
+acknowledgement (`StalledConsumerTest`). If the stalled batch itself needs such a call, an operator must then acknowledge it or delete the group.
 
 **Test.** `QueuesTest.stopsPublishersInsteadOfDroppingEntriesWhileDiskSpaceIsLow`. The limit of 16 GiB uses the same code, and was not run.

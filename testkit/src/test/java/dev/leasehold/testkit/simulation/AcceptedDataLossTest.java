@@ -62,7 +62,13 @@ class AcceptedDataLossTest extends ScriptedClusterTestBase {
     String feedId = "leasehold-feed/news";
     int lostShardId = 1 - ObjectIds.getShardId(feedId, 2);
     var survivor = new SimulatedBackup(cluster).takeBackup().get(lostShardId);
-    List<Boolean> isLost = IntStream.range(0, 4).mapToObj(slot -> ObjectIds.getShardId("leasehold-segment/leasehold-feed:news:" + slot, 2) == lostShardId).toList();
+    List<Boolean> isLost =
+        IntStream.range(0, 4)
+            .mapToObj(
+                slot ->
+                    ObjectIds.getShardId("leasehold-segment/leasehold-feed:news:" + slot, 2)
+                        == lostShardId)
+            .toList();
     assertThat(isLost).contains(true, false);
     isLost.forEach(_ -> callMethod(SENDER, "publish", "270000"));
     cluster.waitUntilIdle();
@@ -70,11 +76,12 @@ class AcceptedDataLossTest extends ScriptedClusterTestBase {
 
     callMethod(feedId, "claim", "{'group':'all'}");
     for (int offset = 0; offset < isLost.size(); offset++) {
-      assertThat(callMethod(feedId, "read", "{'from':%d,'to':%d}".formatted(offset, offset + 1))).startsWith(isLost.get(offset) ? "null" : "[");
+      assertThat(callMethod(feedId, "read", "{'from':%d,'to':%d}".formatted(offset, offset + 1)))
+          .startsWith(isLost.get(offset) ? "null" : "[");
     }
   }
 
-private void restartWithAcceptedLoss() {
+  private void restartWithAcceptedLoss() {
     cluster.isDataLossAccepted = true;
     cluster.storeNames.forEach(cluster::killNode);
     cluster.storeNames.forEach(cluster::startNode);

@@ -15,6 +15,8 @@ const RETENTION_MIB = /** @type {{ queueRetentionMiB?: number }} */ (settings).q
 /** The highest retention. It also limits unacknowledged entries, and with them the list of segments in the state. */
 const MAX_QUEUE_LENGTH = 2 ** 34;
 const CLAIM_TIMEOUT_MS = 6000;
+/** Between two acknowledgements of its lagging group, services may grow a full feed by this part of its limit. */
+const STALLED_GROWTH_FRACTION = 1 / 16;
 const MAX_GROUP_COUNT = 1000;
 /** Keeps a turn within its limits on CPU time and messages, which would fail an append. */
 const MAX_DELETED_SEGMENTS_PER_TURN = 64;
@@ -33,6 +35,7 @@ const MAX_DELETED_SEGMENTS_PER_TURN = 64;
  * @property {number} [restoreId] Of the latest restore that was reported to a feed's group.
  * @property {number} [rewindOffset] Where a feed's group continues once its running claim has ended.
  * @property {Record<string, number>} [restoreCounts] How often the group has handled each restore, if more than once.
+ * @property {number} [stalledLength] The `segmentsLength` at which it first kept the feed full since its last acknowledgement.
  *
  * @typedef {object} State
  * @property {Segment[]} segments Oldest first.
@@ -182,9 +185,12 @@ function setExpiry(state, request, expiryMs) {
  * @param {ClaimScope & { from: number, to?: number }} request
  */
 export function acknowledge({ state }, request) {
-  const { claims } = getOrCreateGroup(state, request.group);
-  const claim = claims.get(String(request.from));
-  if (claim && !isStale(state, request) && (request.to ?? claim.to) === claim.to) claims.delete(String(request.from));
+  const group = getOrCreateGroup(state, request.group);
+  const claim = group.claims.get(String(request.from));
+  if (claim && !isStale(state, request) && (request.to ?? claim.to) === claim.to) {
+    group.claims.delete(String(request.from));
+    delete group.stalledLength;
+  }
 }
 
 /**
@@ -254,7 +260,7 @@ export function deleteExcessSegments(ctx) {
 
 /**
  * Names a group whose unacknowledged entries keep the queue above its limit. Returns null if there is none.
- * A second element follows the text if that group has a running consumer.
+ * A second element follows the text if that group has a running consumer that has not stalled.
  *
  * @param {Context<State>} ctx
  * @param {boolean} isDiskSpaceLow
@@ -268,7 +274,10 @@ export function describeExcessLag({ id, state }, isDiskSpaceLow) {
   const text = `Group ${JSON.stringify(lagging[0])} of ${id} has not acknowledged over ${maxLength / 2 ** 20} MiB${condition}`;
   // A batch that has failed is claimed again shortly after its claim has expired.
   const hasConsumer = lagging[1].claims.range().some(([, { expiryMs }]) => expiryMs > Date.now() - CLAIM_TIMEOUT_MS);
-  return hasConsumer ? [text, "hasConsumer"] : [text];
+  const growth = state.segmentsLength - (lagging[1].stalledLength ??= state.segmentsLength);
+  return hasConsumer && growth <= Math.max(2 * SEGMENT_LENGTH, maxLength * STALLED_GROWTH_FRACTION)
+    ? [text, "hasConsumer"]
+    : [text];
 }
 
 /**

@@ -1,0 +1,41 @@
+package dev.leasehold.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class StalledConsumerTest extends ScriptedClusterTestBase {
+  private static final String FEED = "leasehold-feed/news";
+
+  StalledConsumerTest() {
+    super(
+        Map.of(
+            "leasehold.json",
+            "{\"queueRetentionMiB\": 1}",
+            "scripts/box.js",
+            """
+        import { defineObject } from "leasehold";
+        export default defineObject({ methods: { post: (ctx) => ctx.publish("news", "x".repeat(270_000)) } });
+        """));
+  }
+
+  @Test
+  void stopsServicesUntilTheConsumerOfAFullFeedAcknowledges() {
+    cluster.isDiskSpaceLow = true;
+    assertThat(postUntilRefused()).isBetween(6, 12);
+
+    callMethod(FEED, "acknowledge", "{'group':'slow','from':0}");
+    assertThat(postUntilRefused()).as("entries after one acknowledgement").isBetween(2, 6);
+  }
+
+  private int postUntilRefused() {
+    int postCount = 0;
+    do {
+      callMethod(FEED, "claim", "{'group':'slow'}");
+      cluster.runFor(Duration.ofSeconds(1));
+    } while (callMethod("box/1", "post", "{}").equals("null") && ++postCount < 20);
+    return postCount;
+  }
+}
