@@ -1,5 +1,8 @@
 package dev.leasehold.admin.data;
 
+import java.util.concurrent.ExecutorService;
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.admin.client.AdminException;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.ShardRequest;
@@ -16,6 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells the shards about a running import, and renews its {@link ImportPhase} until it is closed.
+ * Workers renew it too while this process is connected, so it also outlasts a pause of the process.
  */
 public final class ImportSession implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ImportSession.class);
@@ -24,22 +28,19 @@ public final class ImportSession implements AutoCloseable {
   /** A renewal must reach another worker before the phase expires, if its first one is paused. */
   private static final Duration RENEWAL_TIMEOUT = Duration.ofSeconds(2);
 
-  /** A shard ends a phase that was not renewed for this long. */
-  private static final Duration PHASE_TIMEOUT = Duration.ofSeconds(6);
-
+  private static final int MAX_HOLDING_WORKER_COUNT = 3;
+  private static final Duration HOLD_TIMEOUT = Duration.ofDays(365);
   private static final int MAX_LISTED_ID_COUNT = 20;
 
   private final AdminClient adminClient;
   private final DataClient client;
   private final DataClient renewalClient;
   private final long importId = new SecureRandom().nextLong();
+  private final ShardRequest.RenewImportPhase renewal = new ShardRequest.RenewImportPhase(importId);
   private final ScheduledExecutorService renewals = Executors.newSingleThreadScheduledExecutor();
+  private final ExecutorService holds = Executors.newVirtualThreadPerTaskExecutor();
   private ImportPhase phase = ImportPhase.RESERVING;
-
-  /** When the latest successful request for the phase began. */
-  private long renewalNanos = System.nanoTime();
-
-  private boolean mayHaveExpired;
+  private boolean hasExpired;
 
   /**
    * When this returns, no object is created until an {@link Importer} has reserved its IDs or the
@@ -50,7 +51,17 @@ public final class ImportSession implements AutoCloseable {
     this.adminClient = adminClient;
     client = new DataClient(adminClient);
     renewalClient = new DataClient(adminClient, RENEWAL_TIMEOUT);
-    setPhase(ImportPhase.RESERVING);
+    DataClient holdClient = new DataClient(adminClient, HOLD_TIMEOUT);
+    int holdCount = Math.min(MAX_HOLDING_WORKER_COUNT, adminClient.getUrls().size());
+    for (int index = 0; index < holdCount; index++) {
+      holds.execute(() -> holdPhase(holdClient));
+    }
+    try {
+      setPhase(ImportPhase.RESERVING);
+    } catch (IOException | InterruptedException error) {
+      holds.shutdownNow();
+      throw error;
+    }
     renewals.scheduleWithFixedDelay(
         this::renewPhase, RENEWAL_INTERVAL_MILLIS, RENEWAL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
@@ -109,29 +120,50 @@ public final class ImportSession implements AutoCloseable {
    * destroyed IDs.
    */
   private synchronized void requireUnexpiredPhase(List<String> existingIds, boolean isExport)
-      throws IOException {
-    detectExpiry();
-    if (mayHaveExpired && (isExport || !existingIds.isEmpty())) {
+      throws IOException, InterruptedException {
+    renewOrRestartPhase(client);
+    if (hasExpired && (isExport || !existingIds.isEmpty())) {
       throw new IOException(
-          "the cluster did not hear from this command for %d s, so its hold on new objects may have expired, and calls may have created objects ahead of the import. Of the file's objects, %d exist, and another run leaves them unchanged: %s"
+          "this command was cut off from a shard, so its hold on new objects expired, and calls may have created objects ahead of the import. Of the file's objects, %d exist, and another run leaves them unchanged: %s"
               .formatted(
-                  PHASE_TIMEOUT.toSeconds(),
                   existingIds.size(),
                   existingIds.stream().sorted().limit(MAX_LISTED_ID_COUNT).toList()));
     }
   }
 
-  private void detectExpiry() {
-    mayHaveExpired |= System.nanoTime() - renewalNanos >= PHASE_TIMEOUT.toNanos();
+  private void holdPhase(DataClient holdClient) {
+    try {
+      while (!holds.isShutdown()) {
+        try {
+          holdClient.sendRequest(DataRoute.HOLD_IMPORT_PHASE, renewal);
+        } catch (IOException error) {
+          LOGGER.debug("A worker stopped renewing the import phase: {}", error.getMessage());
+          Thread.sleep(RENEWAL_INTERVAL_MILLIS);
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void renewOrRestartPhase(DataClient sender) throws IOException, InterruptedException {
+    if (phase != ImportPhase.ENDED) {
+      try {
+        sender.sendRequest(DataRoute.RENEW_IMPORT_PHASE, renewal);
+        return;
+      } catch (AdminException error) {
+        if (!error.getCode().equals(ErrorCode.REFUSED.getWireName())) {
+          throw error;
+        }
+        hasExpired = true;
+      }
+    }
+    sender.sendRequest(DataRoute.SET_IMPORT_PHASE, new ShardRequest.SetImportPhase(importId, phase));
   }
 
   private synchronized void renewPhase() {
-    long startNanos = System.nanoTime();
     try {
-      renewalClient.sendRequest(
-          DataRoute.SET_IMPORT_PHASE, new ShardRequest.SetImportPhase(importId, phase));
-      detectExpiry();
-      renewalNanos = startNanos;
+      renewOrRestartPhase(renewalClient);
     } catch (IOException error) {
       LOGGER.warn("Cannot set import phase {} on every shard: {}", phase, error.getMessage());
     } catch (InterruptedException _) {
@@ -142,6 +174,7 @@ public final class ImportSession implements AutoCloseable {
   @Override
   public synchronized void close() {
     renewals.shutdown();
+    holds.shutdownNow();
     phase = ImportPhase.ENDED;
     renewPhase();
   }

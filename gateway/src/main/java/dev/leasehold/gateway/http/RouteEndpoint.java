@@ -59,7 +59,7 @@ public final class RouteEndpoint {
                 () ->
                     serveRequest(
                         route,
-                        new RouteRequest(host, match.pathParameters(), query, body),
+                        new RouteRequest(host, match.pathParameters(), query, body, exchange.getConnection().getChannel()),
                         exchange)));
   }
 

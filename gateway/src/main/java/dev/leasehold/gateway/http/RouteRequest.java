@@ -1,5 +1,8 @@
 package dev.leasehold.gateway.http;
 
+import dev.leasehold.transport.netty.TcpKeepAlive;
+import java.time.Duration;
+import io.netty.channel.Channel;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -21,7 +24,8 @@ public record RouteRequest(
     String host,
     Map<String, String> pathParameters,
     Map<String, List<String>> queryParameters,
-    byte[] body) {
+    byte[] body,
+ Channel channel) {
   /** The body of an edit has script state, with keys and strings of any length and hash code. */
   private static final ObjectMapper MAPPER =
       new ObjectMapper(
@@ -33,6 +37,17 @@ public record RouteRequest(
                       .maxNameLength(Integer.MAX_VALUE)
                       .build())
               .build());
+
+  /**
+   * Runs {@code action} every {@code interval} until the client's process has closed the connection
+   * or ended, or its host has stopped answering {@link TcpKeepAlive}.
+   */
+  public void repeatUntilDisconnected(Duration interval, Runnable action) {
+    TcpKeepAlive.enableProbes(channel.config());
+    do {
+      action.run();
+    } while (!channel.closeFuture().awaitUninterruptibly(interval.toMillis()));
+  }
 
   /** Returns the path segment that matched <code>{name}</code> in the route's template. */
   public String getPathParameter(String name) {

@@ -158,6 +158,10 @@ public sealed interface ShardRequest {
   @Tag(20)
   record SetImportPhase(long importId, ImportPhase phase) implements ShardRequest {}
 
+  /** Answered with {@link ShardResponse.Done}, or with {@code REFUSED} if the phase has ended. */
+  @Tag(71)
+  record RenewImportPhase(long importId) implements ShardRequest {}
+
   /**
    * Sets or clears {@link ObjectFlags#IMPORT_RESERVED} of those that never existed. Answered with
    * {@link ShardResponse.Imported}.

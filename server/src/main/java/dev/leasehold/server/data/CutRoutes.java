@@ -141,12 +141,7 @@ final class CutRoutes {
 
   /** Does not wait for the shards, because each also frees an unused cut by itself. */
   private ShardResponse.Done releaseCut(long cutId) {
-    for (int shardId = 0; shardId < cluster.getShardCount(); shardId++) {
-      cluster
-          .getControl()
-          .getRouter()
-          .sendShardRequest(shardId, new ShardRequest.ReleaseCut(cutId), LEADER_TIMEOUT);
-    }
+    shards.notifyAllShards(new ShardRequest.ReleaseCut(cutId), LEADER_TIMEOUT);
     return new ShardResponse.Done();
   }
 

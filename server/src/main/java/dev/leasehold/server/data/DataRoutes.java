@@ -1,5 +1,7 @@
 package dev.leasehold.server.data;
 
+import java.util.function.BiFunction;
+import dev.leasehold.gateway.http.RouteRequest;
 import dev.leasehold.admin.data.DataClient;
 import dev.leasehold.admin.data.DataRoute;
 import dev.leasehold.gateway.ApiException;
@@ -47,6 +49,10 @@ public final class DataRoutes {
   }
 
   static <Q, R> void addBinaryRoute(Routes routes, DataRoute<Q, R> route, Function<Q, R> handler) {
+    addBinaryRoute(routes, route, (body, _) -> handler.apply(body));
+  }
+
+  static <Q, R> void addBinaryRoute(Routes routes, DataRoute<Q, R> route, BiFunction<Q, RouteRequest, R> handler) {
     routes.addAdmin(
         "POST",
         DataClient.PATH_PREFIX + route.name(),
@@ -59,7 +65,7 @@ public final class DataRoutes {
                 ErrorCode.INVALID_REQUEST, "invalid request body: " + error.getMessage(), error);
           }
           return new RouteResponse(
-              200, "application/octet-stream", route.responseCodec().encode(handler.apply(body)));
+              200, "application/octet-stream", route.responseCodec().encode(handler.apply(body, request)));
         });
   }
 }

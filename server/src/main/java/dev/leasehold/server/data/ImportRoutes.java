@@ -25,6 +25,8 @@ final class ImportRoutes {
   /** Short, so that a shard without a leader does not delay the next renewal on the others. */
   private static final Duration PHASE_TIMEOUT = Duration.ofSeconds(4);
 
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
+
   private final ClusterAccess cluster;
   private final ControlClient control;
   private final ShardRequests shards;
@@ -76,6 +78,21 @@ final class ImportRoutes {
         DataRoute.SET_IMPORT_PHASE,
         request -> {
           shards.sendToAllShards(request, PHASE_TIMEOUT);
+          return new ShardResponse.Done();
+        });
+    DataRoutes.addBinaryRoute(
+        routes,
+        DataRoute.RENEW_IMPORT_PHASE,
+        renewal -> {
+          shards.sendToAllShards(renewal, PHASE_TIMEOUT);
+          return new ShardResponse.Done();
+        });
+    DataRoutes.addBinaryRoute(
+        routes,
+        DataRoute.HOLD_IMPORT_PHASE,
+        (renewal, request) -> {
+          request.repeatUntilDisconnected(
+              RENEWAL_INTERVAL, () -> shards.notifyAllShards(renewal, RENEWAL_INTERVAL));
           return new ShardResponse.Done();
         });
   }

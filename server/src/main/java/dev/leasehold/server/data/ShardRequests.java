@@ -40,6 +40,13 @@ final class ShardRequests {
         timeout);
   }
 
+  /** Does not wait for the responses, and ignores failures. */
+  void notifyAllShards(ShardRequest request, Duration timeout) {
+    for (int shardId = 0; shardId < cluster.getShardCount(); shardId++) {
+      cluster.getControl().getRouter().sendShardRequest(shardId, request, timeout);
+    }
+  }
+
   /** Sends one request to each shard that has some of {@code values}. */
   <T> List<ShardResponse> sendByObjectId(
       List<T> values,

@@ -1,5 +1,8 @@
 package dev.leasehold.system;
 
+import java.net.URI;
+import dev.leasehold.admin.client.HttpClients;
+import dev.leasehold.testkit.chaos.PartitionProxy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -300,17 +303,24 @@ final class RepairClusterTest {
 
   @Test
   void importFailsIfAnObjectWasCreatedWhileItsPhaseHadExpired() throws Exception {
-    try (ImportSession session = new ImportSession(client)) {
-      // This lock stalls the renewals, and the call waits until the phase has expired.
-      synchronized (session) {
-        client.call("account/early", "getCallId", Map.of(), null);
-      }
+    try (PartitionProxy proxy = new PartitionProxy();
+        ImportSession session = new ImportSession(connectThrough(proxy))) {
+      // The worker sees what it would after a kill, and the call waits until the phase has expired.
+      proxy.refuseConnections("import", "worker");
+      client.call("account/early", "getCallId", Map.of(), null);
+      proxy.unblockAll();
       assertThatThrownBy(
               () ->
                   session.importSources(
                       createSources("{'id':'account/early','state':{}}", () -> {}), _ -> {}))
           .hasMessageContainingAll("expired", "account/early");
     }
+  }
+
+  private static AdminClient connectThrough(PartitionProxy proxy) {
+    int port = proxy.getPort("import", "worker", client.getUrls().getFirst().getPort());
+    return new AdminClient(
+        HttpClients.createBuilder(null).build(), List.of(URI.create("http://127.0.0.1:" + port)), client.getToken());
   }
 
   @Test
@@ -416,10 +426,6 @@ final class RepairClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "If an import stalls for 6 s during its check, a call creates an object ahead of its line",
-      withExceptions = AssertionError.class)
   void stalledImportStillCreatesTheObjectOfItsLine() throws Exception {
     try (ImportSession session = new ImportSession(client)) {
       // This lock stalls the renewals. The call may time out, but must not create the object.

@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.leader;
 
+import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ShardResponse;
@@ -88,6 +89,20 @@ final class ImportGate {
                 proposer.propose(new Command.Barrier(), callback);
               });
         });
+  }
+
+  /** Never begins a phase, so success proves that it has held since {@link #setPhase}. */
+  void renewPhase(long importId, Consumer<ShardResponse> callback) {
+    restartTimeout(importId);
+    // The barrier follows an expiry that was proposed already.
+    proposer.propose(
+        new Command.Barrier(),
+        response ->
+            callback.accept(
+                phases.containsKey(importId)
+                    ? response
+                    : new ShardResponse.Failure(
+                        ErrorCode.REFUSED, "The import phase has ended on shard " + term.shardId)));
   }
 
   private void restartTimeout(long importId) {

@@ -109,6 +109,8 @@ final class RequestHandler {
               callback);
       case ShardRequest.SetImportPhase set ->
           placement.getImportGate().setPhase(set.importId(), set.phase(), callback);
+      case ShardRequest.RenewImportPhase renew ->
+          placement.getImportGate().renewPhase(renew.importId(), callback);
       case ShardRequest.ReserveIds reserve ->
           proposeForObjects(
               reserve.objectIds(),
