@@ -13,12 +13,16 @@ It skips only the check of removed types. `dev` had the same bug. It was left ou
 timer loop blocks every save that renames its method. `deploy --force` works beside `dev`, so `dev` now makes the check too. It also
 reads the active release before it reports that the scripts match it, because that command may have replaced it.
 
-No deployment checks queued messages. The store does not decode them, so that needs a scan of each shard's backlog by a worker.
+No deployment checked queued messages either, which then became dead letters. A deployment that removes a method now makes each
+leader take a checkpoint, and search its messages and outboxes in pages, off the sequencer. Shards are searched twice, because a
+message can move from an outbox to a shard that was searched earlier.
 
 ## Cost
 
-Such a rollback needs `handlers cancel` first, or `--force`. Such a save under `dev` needs `deploy --force`.
+Such a rollback needs `handlers cancel` first, or `--force`. Such a save under `dev` needs `deploy --force`. So does
+the removal of a method that the world keeps sending. The search reads the whole backlog.
 
 ## Test
 
-`RepairClusterTest.rollbackRefusesToRemoveMethodOfPendingTimer` and `DevClusterTest`. `deployRefusesToRemoveMethodOfQueuedMessage` is expected to fail.
+`RepairClusterTest.rollbackRefusesToRemoveMethodOfPendingTimer` and `deployRefusesToRemoveMethodOfQueuedMessage`,
+`MessageSearchTest` and `DevClusterTest`.

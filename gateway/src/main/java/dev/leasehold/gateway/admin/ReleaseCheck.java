@@ -77,7 +77,7 @@ final class ReleaseCheck {
     }
     boolean checksAll = checks == DeploymentOptions.Checks.ALL;
     Set<String> problems = new LinkedHashSet<>();
-    // Handlers come first, because one that ends meanwhile can leave a timer.
+    // Handlers come first, because one that ends meanwhile can leave a message or timer.
     if (!removed.methods().isEmpty()) {
       findHandlerConflict(handlers.fetchWorldRows())
           .ifPresent(
@@ -85,6 +85,7 @@ final class ReleaseCheck {
                   problems.add(conflict + ". Keep the method until such handlers have ended"));
     }
     boolean checksTypes = checks != DeploymentOptions.Checks.MIGRATIONS_AND_METHODS;
+    checkQueuedRequests(checksTypes).ifPresent(problems::add);
     running.listTypes().stream()
         .filter(type -> checksTypes || next.manifest().findType(type.name()) != null)
         .forEach(type -> checkRemovals(type).ifPresent(problems::add));
@@ -201,6 +202,19 @@ final class ReleaseCheck {
                 removed.findPossibleUse(
                     cluster.fetchRelease(code.release()).sources(), code.typeName()))
         .map(use -> "%s code of release %d that %s".formatted(subject, code.release(), use));
+  }
+
+  private Optional<String> checkQueuedRequests(boolean checksTypes) {
+    List<String> methods =
+        removed.methods().stream()
+            .filter(method -> checksTypes || next.manifest().findType(method.typeName()) != null)
+            .map(String::valueOf)
+            .toList();
+    return QueuedRequests.findRequest(cluster, methods)
+        .map(
+            request ->
+                "method %s.%s would be removed, but a queued message from %s to %s names it"
+                    .formatted(ObjectIds.getType(request.target()), request.method(), request.sender(), request.target()));
   }
 
   private Optional<String> checkRemovals(TypeManifest current) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What began a chain of messages: one method of an object that a client called, or the object's
  * ticks and timers. Backpressure acts here, because blocking a relay could deadlock on a cycle.
  *
- * <p>The root is the only part of a message's payload that a shard reads. The payload's first byte
+ * <p>The root is the only part of a message's payload that a shard reads, apart from a request's method during a deployment. The payload's first byte
  * tells a request from a continuation (a response or exchange message), and whether a root follows.
  * Without one, the root is the schedule of the sender, or of a response's target.
  *
@@ -73,6 +73,11 @@ public record ChainRoot(String objectId, int methodHash) {
     } catch (DecodingException _) {
       return new ChainRoot(sender, SCHEDULE);
     }
+  }
+
+  /** Returns the method that follows {@link #readPrefix} in a request, and null for other payloads. */
+  public static @Nullable String readRequestMethod(ByteReader payload) {
+    return payload.readByte() == REQUEST ? payload.readString() : null;
   }
 
   private static boolean isResponse(int firstPayloadByte) {

@@ -110,4 +110,10 @@ public sealed interface ShardResponse {
 
   @Tag(30)
   record ForwardedControlResponse(byte[] body) implements ShardResponse {}
+
+  record QueuedRequest(String sender, String target, String method) {}
+
+  /** The search continues after {@code lastKey}, unless that is empty. It ends with a match. */
+  @Tag(72)
+  record MessageSearchPage(@Nullable QueuedRequest match, byte[] lastKey) implements ShardResponse {}
 }

@@ -212,20 +212,18 @@ final class RepairClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "A deployment removes a method that a queued message names, which then becomes a dead letter",
-      withExceptions = AssertionError.class)
   void deployRefusesToRemoveMethodOfQueuedMessage() throws Exception {
     Path world = deployWithMethod("unusedMethod() {}");
     deployWithMethod("relay: (ctx, target) => target && ctx.send(target, 'relay', false)");
     // Messages to absent objects wait while an import checks its file.
     try (ImportSession _ = new ImportSession(client)) {
       client.call("account/sender", "relay", "account/absent", null);
-      runCommand("deploy", world, "--dry-run").requireFailure();
+      assertThat(runCommand("deploy", world, "--dry-run").requireFailure())
+          .contains("account.relay", "queued message from account/sender to account/absent");
     } finally {
       client.waitUntilIdle(Duration.ofSeconds(60));
     }
+    runCommand("deploy", world, "--dry-run").requireSuccess();
   }
 
   private static Path deployWithMethod(String method) throws Exception {

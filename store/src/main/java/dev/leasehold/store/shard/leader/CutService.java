@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.leader;
 
+import dev.leasehold.store.shard.state.MessageSearch;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
@@ -163,6 +164,23 @@ final class CutService {
         callback,
         view ->
             RuntimeRecordReader.readPage(view, term.shardCount, request.afterKey(), PAGE_BYTES));
+  }
+
+  void findQueuedRequest(ShardRequest.FindQueuedRequest request, Consumer<ShardResponse> callback) {
+    long cutId = request.cutId();
+    if (request.afterKey().length == 0) {
+      cuts.computeIfAbsent(cutId, _ -> new Cut()).isHolding = false;
+      captureCut(cutId);
+    }
+    readCut(
+        cutId,
+        response -> {
+          callback.accept(response);
+          if (response instanceof ShardResponse.MessageSearchPage page && page.lastKey().length == 0) {
+            releaseCut(cutId);
+          }
+        },
+        view -> new MessageSearch(view, request.methods()).searchPage(request.afterKey()));
   }
 
   private void readCut(

@@ -259,7 +259,7 @@ public final class Outbox {
     return output.toByteArray();
   }
 
-  private static Entry decodeValue(byte[] value) {
+  static Entry decodeValue(byte[] value) {
     ByteReader input = new ByteReader(value);
     long firstSequence = input.readLong();
     return ChunkParser.measureChunk(

@@ -123,6 +123,13 @@ public final class RecentMessagePages {
         Root.CODEC.encode(new Root(root.lastPosition(), spillWriter.getTotals(), root.lastPage())));
   }
 
+  /** Visits the messages of one entry with the prefix {@link StorageKeys#RECENT_MESSAGES}. */
+  static void readEntry(byte[] key, byte[] value, MessageVisitor visitor) {
+    readRows(
+        key.length == KEY.length ? Root.CODEC.decode(value).lastPage() : Page.CODEC.decode(value).rows(),
+        visitor);
+  }
+
   private static void scanPages(StorageView view, BiPredicate<byte[], byte[]> visitor) {
     view.scan(encodeKey(0), StorageKeys.getEndKey(StorageKeys.RECENT_MESSAGES), visitor);
   }
