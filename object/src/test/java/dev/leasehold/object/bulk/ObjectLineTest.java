@@ -79,6 +79,13 @@ final class ObjectLineTest {
   }
 
   @Test
+  void keepsNegativeZero() {
+    var script = ObjectLog.createEmpty("orc/1").getScript();
+    script.setStateJson(parseLine("{\"id\":\"orc/1\",\"state\":{\"a\":[-0,-0.0,0]}}").state(), 1);
+    assertThat(script.getStateJson()).asString(UTF_8).isEqualTo("{\"a\":[-0.0,-0.0,0]}");
+  }
+
+  @Test
   void keepsTickingFlagWhileTheTypeHasNoTick() {
     assertThat(isImportedAsTicking(",\"ticking\":true", 0, ObjectHistory.NONE)).isTrue();
   }

@@ -21,7 +21,13 @@ public class StateJsonWriter extends JsonWriter {
   private static final byte[] TRUE = "true".getBytes(UTF_8);
   private static final byte[] FALSE = "false".getBytes(UTF_8);
 
+  /** Has a fraction, because Jackson and other parsers read {@code -0} as the integer 0. */
+  private static final byte[] NEGATIVE_ZERO = "-0.0".getBytes(UTF_8);
+
   private int depth;
+
+  /** Is false for arguments and results, which follow {@code JSON.stringify}. */
+  private boolean keepsNegativeZero;
 
   protected StateJsonWriter(byte[] initialBuffer, int maxBytes) {
     super(initialBuffer, maxBytes);
@@ -33,6 +39,7 @@ public class StateJsonWriter extends JsonWriter {
 
   public static byte[] toJson(Object value, int maxBytes) {
     StateJsonWriter writer = new StateJsonWriter(new byte[64], maxBytes);
+    writer.keepsNegativeZero = true;
     writer.writeValue(value);
     return writer.toByteArray();
   }
@@ -64,6 +71,8 @@ public class StateJsonWriter extends JsonWriter {
   private void writeDouble(double number) {
     if (!Double.isFinite(number)) {
       throw new InvalidValueException("is " + number + ", which is not a JSON value");
+    } else if (keepsNegativeZero && Double.compare(number, -0.0) == 0) {
+      writeBytes(NEGATIVE_ZERO);
     } else if (number == Math.rint(number) && Math.abs(number) <= 0x1p53) {
       writeInteger((long) number);
     } else {
