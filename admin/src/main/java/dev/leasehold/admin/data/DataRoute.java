@@ -54,12 +54,16 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
       defineRoute("reserve-ids", ShardRequest.ReserveIds.class, ShardResponse.Imported.class);
   public static final DataRoute<ShardRequest.SetImportPhase, ShardResponse.Done> SET_IMPORT_PHASE =
       defineRoute("set-import-phase", ShardRequest.SetImportPhase.class, ShardResponse.Done.class);
-  public static final DataRoute<ShardRequest.RenewImportPhase, ShardResponse.Done> RENEW_IMPORT_PHASE =
-      defineRoute("renew-import-phase", ShardRequest.RenewImportPhase.class, ShardResponse.Done.class);
+  public static final DataRoute<ShardRequest.RenewImportPhase, ShardResponse.Done>
+      RENEW_IMPORT_PHASE =
+          defineRoute(
+              "renew-import-phase", ShardRequest.RenewImportPhase.class, ShardResponse.Done.class);
 
   /** Is never answered: the worker renews the phase until the request's connection closes. */
-  public static final DataRoute<ShardRequest.RenewImportPhase, ShardResponse.Done> HOLD_IMPORT_PHASE =
-      defineRoute("hold-import-phase", ShardRequest.RenewImportPhase.class, ShardResponse.Done.class);
+  public static final DataRoute<ShardRequest.RenewImportPhase, ShardResponse.Done>
+      HOLD_IMPORT_PHASE =
+          defineRoute(
+              "hold-import-phase", ShardRequest.RenewImportPhase.class, ShardResponse.Done.class);
 
   public static final DataRoute<ShardResponse.Done, Cut> TAKE_CUT =
       defineRoute("take-cut", ShardResponse.Done.class, Cut.class);

@@ -1,15 +1,15 @@
 package dev.leasehold.admin.data;
 
-import java.util.concurrent.ExecutorService;
-import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.admin.client.AdminException;
 import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.admin.client.AdminException;
+import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.ShardRequest;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -158,7 +158,8 @@ public final class ImportSession implements AutoCloseable {
         hasExpired = true;
       }
     }
-    sender.sendRequest(DataRoute.SET_IMPORT_PHASE, new ShardRequest.SetImportPhase(importId, phase));
+    sender.sendRequest(
+        DataRoute.SET_IMPORT_PHASE, new ShardRequest.SetImportPhase(importId, phase));
   }
 
   private synchronized void renewPhase() {

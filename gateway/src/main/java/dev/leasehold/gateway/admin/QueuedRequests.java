@@ -25,7 +25,8 @@ final class QueuedRequests {
         .findFirst();
   }
 
-  private static Optional<QueuedRequest> searchShard(ClusterAccess cluster, int shardId, List<String> methods) {
+  private static Optional<QueuedRequest> searchShard(
+      ClusterAccess cluster, int shardId, List<String> methods) {
     long cutId = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
     MessageSearchPage page = new MessageSearchPage(null, new byte[0]);
     do {

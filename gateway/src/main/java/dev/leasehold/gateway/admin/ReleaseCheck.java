@@ -214,7 +214,11 @@ final class ReleaseCheck {
         .map(
             request ->
                 "method %s.%s would be removed, but a queued message from %s to %s names it"
-                    .formatted(ObjectIds.getType(request.target()), request.method(), request.sender(), request.target()));
+                    .formatted(
+                        ObjectIds.getType(request.target()),
+                        request.method(),
+                        request.sender(),
+                        request.target()));
   }
 
   private Optional<String> checkRemovals(TypeManifest current) {

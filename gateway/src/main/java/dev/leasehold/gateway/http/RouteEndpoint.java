@@ -59,7 +59,12 @@ public final class RouteEndpoint {
                 () ->
                     serveRequest(
                         route,
-                        new RouteRequest(host, match.pathParameters(), query, body, exchange.getConnection().getChannel()),
+                        new RouteRequest(
+                            host,
+                            match.pathParameters(),
+                            query,
+                            body,
+                            exchange.getConnection().getChannel()),
                         exchange)));
   }
 

@@ -1,8 +1,5 @@
 package dev.leasehold.gateway.http;
 
-import dev.leasehold.transport.netty.TcpKeepAlive;
-import java.time.Duration;
-import io.netty.channel.Channel;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -10,7 +7,10 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.JsonText;
+import dev.leasehold.transport.netty.TcpKeepAlive;
+import io.netty.channel.Channel;
 import java.nio.charset.CharacterCodingException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ public record RouteRequest(
     Map<String, String> pathParameters,
     Map<String, List<String>> queryParameters,
     byte[] body,
- Channel channel) {
+    Channel channel) {
   /** The body of an edit has script state, with keys and strings of any length and hash code. */
   private static final ObjectMapper MAPPER =
       new ObjectMapper(

@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
  * What began a chain of messages: one method of an object that a client called, or the object's
  * ticks and timers. Backpressure acts here, because blocking a relay could deadlock on a cycle.
  *
- * <p>The root is the only part of a message's payload that a shard reads, apart from a request's method during a deployment. The payload's first byte
- * tells a request from a continuation (a response or exchange message), and whether a root follows.
- * Without one, the root is the schedule of the sender, or of a response's target.
+ * <p>The root is the only part of a message's payload that a shard reads, apart from a request's
+ * method during a deployment. The payload's first byte tells a request from a continuation (a
+ * response or exchange message), and whether a root follows. Without one, the root is the schedule
+ * of the sender, or of a response's target.
  *
  * @param objectId in encoded form, empty for the object that encoded it
  * @param methodHash {@link #SCHEDULE}, or {@link #hashMethod} of the client's method
@@ -75,7 +76,9 @@ public record ChainRoot(String objectId, int methodHash) {
     }
   }
 
-  /** Returns the method that follows {@link #readPrefix} in a request, and null for other payloads. */
+  /**
+   * Returns the method that follows {@link #readPrefix} in a request, and null for other payloads.
+   */
   public static @Nullable String readRequestMethod(ByteReader payload) {
     return payload.readByte() == REQUEST ? payload.readString() : null;
   }

@@ -210,10 +210,11 @@ public sealed interface ShardRequest {
 
   /**
    * Searches one page of the unconsumed messages, outboxes included, for a call or send of one of
-   * {@code methods}, which have the form {@code type.method}. An empty {@code afterKey} captures the
-   * shard's state as {@code cutId}, and the last page frees it. Answered with {@link
+   * {@code methods}, which have the form {@code type.method}. An empty {@code afterKey} captures
+   * the shard's state as {@code cutId}, and the last page frees it. Answered with {@link
    * ShardResponse.MessageSearchPage}.
    */
   @Tag(72)
-  record FindQueuedRequest(long cutId, List<String> methods, byte[] afterKey) implements ShardRequest {}
+  record FindQueuedRequest(long cutId, List<String> methods, byte[] afterKey)
+      implements ShardRequest {}
 }

@@ -115,5 +115,6 @@ public sealed interface ShardResponse {
 
   /** The search continues after {@code lastKey}, unless that is empty. It ends with a match. */
   @Tag(72)
-  record MessageSearchPage(@Nullable QueuedRequest match, byte[] lastKey) implements ShardResponse {}
+  record MessageSearchPage(@Nullable QueuedRequest match, byte[] lastKey)
+      implements ShardResponse {}
 }

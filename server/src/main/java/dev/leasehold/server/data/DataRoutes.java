@@ -1,12 +1,11 @@
 package dev.leasehold.server.data;
 
-import java.util.function.BiFunction;
-import dev.leasehold.gateway.http.RouteRequest;
 import dev.leasehold.admin.data.DataClient;
 import dev.leasehold.admin.data.DataRoute;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.admin.ClusterAccess;
 import dev.leasehold.gateway.admin.ObjectCaller;
+import dev.leasehold.gateway.http.RouteRequest;
 import dev.leasehold.gateway.http.RouteResponse;
 import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.protocol.ErrorCode;
@@ -14,6 +13,7 @@ import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.GatewayMessage;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -52,7 +52,8 @@ public final class DataRoutes {
     addBinaryRoute(routes, route, (body, _) -> handler.apply(body));
   }
 
-  static <Q, R> void addBinaryRoute(Routes routes, DataRoute<Q, R> route, BiFunction<Q, RouteRequest, R> handler) {
+  static <Q, R> void addBinaryRoute(
+      Routes routes, DataRoute<Q, R> route, BiFunction<Q, RouteRequest, R> handler) {
     routes.addAdmin(
         "POST",
         DataClient.PATH_PREFIX + route.name(),
@@ -65,7 +66,9 @@ public final class DataRoutes {
                 ErrorCode.INVALID_REQUEST, "invalid request body: " + error.getMessage(), error);
           }
           return new RouteResponse(
-              200, "application/octet-stream", route.responseCodec().encode(handler.apply(body, request)));
+              200,
+              "application/octet-stream",
+              route.responseCodec().encode(handler.apply(body, request)));
         });
   }
 }

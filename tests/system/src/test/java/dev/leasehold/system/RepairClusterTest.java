@@ -1,8 +1,5 @@
 package dev.leasehold.system;
 
-import java.net.URI;
-import dev.leasehold.admin.client.HttpClients;
-import dev.leasehold.testkit.chaos.PartitionProxy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,13 +7,16 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.admin.client.HttpClients;
 import dev.leasehold.admin.cluster.ClusterSize;
 import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.admin.data.ImportSession;
 import dev.leasehold.admin.data.ImportSource;
+import dev.leasehold.testkit.chaos.PartitionProxy;
 import dev.leasehold.transport.machine.Polling;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -318,7 +318,9 @@ final class RepairClusterTest {
   private static AdminClient connectThrough(PartitionProxy proxy) {
     int port = proxy.getPort("import", "worker", client.getUrls().getFirst().getPort());
     return new AdminClient(
-        HttpClients.createBuilder(null).build(), List.of(URI.create("http://127.0.0.1:" + port)), client.getToken());
+        HttpClients.createBuilder(null).build(),
+        List.of(URI.create("http://127.0.0.1:" + port)),
+        client.getToken());
   }
 
   @Test

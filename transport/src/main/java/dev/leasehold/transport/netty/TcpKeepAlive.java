@@ -13,7 +13,9 @@ public final class TcpKeepAlive {
 
   private TcpKeepAlive() {}
 
-  /** Closes an idle connection after 30 s of silence. Each transport ignores the other's options. */
+  /**
+   * Closes an idle connection after 30 s of silence. Each transport ignores the other's options.
+   */
   public static void enableProbes(ChannelConfig config) {
     config.setOption(EpollChannelOption.TCP_KEEPIDLE, INTERVAL_SECONDS);
     config.setOption(EpollChannelOption.TCP_KEEPINTVL, INTERVAL_SECONDS);

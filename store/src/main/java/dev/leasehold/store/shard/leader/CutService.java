@@ -1,11 +1,11 @@
 package dev.leasehold.store.shard.leader;
 
-import dev.leasehold.store.shard.state.MessageSearch;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.shard.state.MessageSearch;
 import dev.leasehold.store.shard.state.ObjectLogs;
 import dev.leasehold.store.shard.state.RuntimeRecordReader;
 import dev.leasehold.store.shard.state.StorageKeys;
@@ -176,7 +176,8 @@ final class CutService {
         cutId,
         response -> {
           callback.accept(response);
-          if (response instanceof ShardResponse.MessageSearchPage page && page.lastKey().length == 0) {
+          if (response instanceof ShardResponse.MessageSearchPage page
+              && page.lastKey().length == 0) {
             releaseCut(cutId);
           }
         },

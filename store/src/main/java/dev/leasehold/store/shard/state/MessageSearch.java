@@ -70,7 +70,9 @@ public final class MessageSearch {
       case StorageKeys.RECENT_MESSAGES ->
           RecentMessagePages.readEntry(key, value, (batch, index, _) -> checkMessage(batch, index));
       case StorageKeys.METADATA ->
-          ShardMetadata.decode(value).outboxes().forEach(outbox -> outbox.recentChunks().forEach(this::checkChunk));
+          ShardMetadata.decode(value)
+              .outboxes()
+              .forEach(outbox -> outbox.recentChunks().forEach(this::checkChunk));
       default -> checkChunk(Outbox.decodeValue(value).chunk());
     }
     return match == null && scannedBytes < PAGE_BYTES;

@@ -126,7 +126,9 @@ public final class RecentMessagePages {
   /** Visits the messages of one entry with the prefix {@link StorageKeys#RECENT_MESSAGES}. */
   static void readEntry(byte[] key, byte[] value, MessageVisitor visitor) {
     readRows(
-        key.length == KEY.length ? Root.CODEC.decode(value).lastPage() : Page.CODEC.decode(value).rows(),
+        key.length == KEY.length
+            ? Root.CODEC.decode(value).lastPage()
+            : Page.CODEC.decode(value).rows(),
         visitor);
   }
 

@@ -1,10 +1,10 @@
 package dev.leasehold.store.shard.state;
 
-import dev.leasehold.protocol.shard.ObjectFlags;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.shard.ChainRoot;
+import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ShardResponse.MessageSearchPage;
 import dev.leasehold.protocol.shard.ShardResponse.QueuedRequest;
 import dev.leasehold.protocol.shard.TurnInput;
@@ -25,11 +25,13 @@ class MessageSearchTest {
 
   @ParameterizedTest
   @CsvSource({"0, 0, 1", "0, 0, 2", "0, 100000000, 2", "1, 0, 2", "1, 100000000, 1"})
-  void findsRequestBehindAFullPage(int targetShardId, long maxRecentBytes, int targetCount) throws IOException {
+  void findsRequestBehindAFullPage(int targetShardId, long maxRecentBytes, int targetCount)
+      throws IOException {
     String target = ReplicaPair.findObjectId("box", targetShardId);
     List<String> targets = Collections.nCopies(targetCount, target);
     try (TestStorage storage = new TestStorage(directory)) {
-      ShardState state = new ShardState(storage.createView(), ReplicaPair.SHARD_COUNT, maxRecentBytes);
+      ShardState state =
+          new ShardState(storage.createView(), ReplicaPair.SHARD_COUNT, maxRecentBytes);
       ReplicaPair.applyCommand(state, ShardObserver.NONE, new Command.Register("worker"));
       ReplicaPair.applyCommand(state, ShardObserver.NONE, new Command.Acquire(1, List.of(SENDER)));
       for (int count = 0; count < 10; count++) {
@@ -42,7 +44,8 @@ class MessageSearchTest {
       state.close();
 
       try (StorageView view = storage.createView()) {
-        assertThat(findRequest(view, "box.removed")).isEqualTo(new QueuedRequest(SENDER, target, "removed"));
+        assertThat(findRequest(view, "box.removed"))
+            .isEqualTo(new QueuedRequest(SENDER, target, "removed"));
         assertThat(findRequest(view, "sender.removed")).isNull();
       }
     }
@@ -65,9 +68,23 @@ class MessageSearchTest {
     payload.writeRaw(new byte[1 << 20], 0, 1 << 20);
     StoredObject sender = state.objects.load(SENDER);
     TurnRecord record =
-        new TurnRecord(SENDER, sender.getEpoch(), sender.getVersion() + 1, 1, TurnInput.NONE, ObjectFlags.EXISTS, 0, StorageKeys.EMPTY,
-            List.of(new TurnRecord.OutgoingMessage(targets, payload.toByteArray())), List.of(), List.of(), null);
+        new TurnRecord(
+            SENDER,
+            sender.getEpoch(),
+            sender.getVersion() + 1,
+            1,
+            TurnInput.NONE,
+            ObjectFlags.EXISTS,
+            0,
+            StorageKeys.EMPTY,
+            List.of(new TurnRecord.OutgoingMessage(targets, payload.toByteArray())),
+            List.of(),
+            List.of(),
+            null);
     long batchNumber = state.registrations.get(1).lastBatchNumber + 1;
-    ReplicaPair.applyCommand(state, ShardObserver.NONE, new Command.Batch(1, batchNumber, false, 0, ReplicaPair.encodeRecords(List.of(record))));
+    ReplicaPair.applyCommand(
+        state,
+        ShardObserver.NONE,
+        new Command.Batch(1, batchNumber, false, 0, ReplicaPair.encodeRecords(List.of(record))));
   }
 }
