@@ -1,5 +1,7 @@
 package dev.leasehold.script.graal;
 
+import java.util.Map;
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -24,6 +26,15 @@ public final class Cleanup {
     private List<Object> recoveringPromises = List.of();
 
     private int nextPruningSize;
+    private @Nullable Map<Object, Cleanup> loopClosings;
+
+    /** Returns the cleanup of each running {@code for await} loop; see {@link AsyncLoopNodes}. */
+    Map<Object, Cleanup> getLoopClosings() {
+      if (loopClosings == null) {
+        loopClosings = new HashMap<>(2);
+      }
+      return loopClosings;
+    }
 
     /** {@code promise} is the result of {@code then} with a callback that handles a rejection. */
     void addRecoveringPromise(Object promise) {

@@ -219,15 +219,21 @@ public final class CleanupTracker {
     hasUnwound = true;
   }
 
-  /**
-   * Counts the closing of an iterator as a {@code finally} that {@code error} has reached.
-   * Unwinding ends in the iterator's own cleanup. Requires a traced step.
-   */
-  Cleanup beginIteratorClosing(Object error) {
-    Cleanup closing = new Cleanup(0, stepNumber, 0);
-    StepTrace.Segment segment = requireNonNull(trace).current;
-    errorEntries.add(new ErrorEntry(closing, error, segment, segment.cleanupDepth + 1));
-    return closing;
+  /** Returns null outside a step. */
+  Cleanup.@Nullable Counts getCounts() {
+    return counts;
+  }
+
+  /** Returns false in a rerun of format 3, whose segments and blocks must keep their numbers. */
+  boolean tracksIteratorClosing() {
+    return unwinding == null || unwinding.closesIterators;
+  }
+
+  /** An iteration of a loop that began in this step counts as a {@code try} block. */
+  void beginLoopBody(Cleanup closing) {
+    if (closing.setupStep == stepNumber && tracksIteratorClosing()) {
+      tries.beginTry(closing, false);
+    }
   }
 
   boolean closesIterators() {
@@ -381,9 +387,7 @@ public final class CleanupTracker {
   public void enterCleanup(Cleanup cleanup, @Nullable Object completion) {
     cleanup.entryStep = stepNumber;
     boolean isFromEarlierStep = cleanup.setupStep != stepNumber;
-    if (unwinding != null
-        && !(isFromEarlierStep
-            && (cleanup.isFinally() || unwinding.caughtValues.containsKey(cleanup.catchNumber)))) {
+    if (skipsCleanup(cleanup)) {
       throwIfUnwinding();
     }
     Object error = cleanup.isFinally() ? findError(completion) : cleanup.caughtValue;
@@ -411,6 +415,13 @@ public final class CleanupTracker {
         errorEntries.add(new ErrorEntry(cleanup, error, segment, segment.cleanupDepth));
       }
     }
+  }
+
+  boolean skipsCleanup(Cleanup cleanup) {
+    return unwinding != null
+        && !(cleanup.setupStep != stepNumber
+            && (cleanup.isFinally() || unwinding.caughtValues.containsKey(cleanup.catchNumber)))
+        && findUnwindingError() != null;
   }
 
   /** Returns the error in {@code completion}, as in {@link #enterCleanup}, or null. */

@@ -104,11 +104,12 @@ class ScriptNodeFactory extends NodeFactory {
       JSReadFrameSlotNode asyncContext,
       JSReadFrameSlotNode asyncResult) {
     AsyncLoopNodes nodes = realm.cleanups.loopNodes;
-    JavaScriptNode body = nodes.new LoopBody(loop);
+    Object nodeId = new Object();
+    JavaScriptNode body = nodes.new LoopBody(loop, nodeId);
     return nodes
     .new ClosingScope(
         super.createAsyncIteratorCloseWrapper(
-            context, stateSlot, body, iterator, asyncContext, asyncResult));
+            context, stateSlot, body, iterator, asyncContext, asyncResult), nodeId);
   }
 
   @Override

@@ -50,6 +50,13 @@ class RefundTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "payInSameTurn, 100",
+    "refundInIteratorReturn, 100",
+    "refundInAwaitingIteratorReturn, 100",
+    "refundInIteratorReturnAfterBreak, 100",
+    "refuseInAsyncLoop, 100",
+    "refuseInAsyncLoopOfFirstTurn, 100",
+    "refuseInLaterIteration, 100",
+    "refundAroundLoopWhoseGeneratorChanges, 100",
     "releaseAfterUndoneIncrease, 100",
     "returnSlotAfterUndonePayment, 100",
     "refundInNextTurn, 100",
@@ -173,10 +180,6 @@ class RefundTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "A refused for await body keeps its changes if the generator's try began in that turn and its finally awaits",
-      withExceptions = AssertionError.class)
   void undoesRefusedBodyOfAsyncLoop() {
     assertThat(runCase("refuseInAsyncLoop", "balance").call("getTotal")).isEqualTo("100");
   }
@@ -225,10 +228,6 @@ class RefundTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "A refused for await body undoes the changes of a custom iterator's return(), with no dead letter",
-      withExceptions = AssertionError.class)
   void savesOrReportsRefundInIteratorReturn() {
     TestObject object = runCase("refundInIteratorReturn", "balance");
     assertThat(object.call("getTotal").equals("100") || !object.unhandledFailures.isEmpty())

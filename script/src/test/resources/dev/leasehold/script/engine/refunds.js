@@ -84,6 +84,14 @@ async function refundUnless(ctx, add, deliver) {
 }
 const invalidateState = (ctx) => void (ctx.state.invalid = NaN);
 
+async function* listAmounts(ctx) {
+  try {
+    yield 10;
+    yield 20;
+  } finally {
+    await wait(ctx);
+  }
+}
 async function* readAmounts(ctx) {
   await wait(ctx);
   try {
@@ -92,6 +100,13 @@ async function* readAmounts(ctx) {
     await wait(ctx);
   }
 }
+
+const createIterable = (ctx, close) => ({
+  [Symbol.asyncIterator]: () => ({
+    next: () => wait(ctx).then(() => ({ done: false, value: 1 })),
+    return: async () => ({ done: true, value: await close() }),
+  }),
+});
 
 const CASES = {
   async payInSameTurn(ctx, add) {
@@ -362,6 +377,47 @@ const CASES = {
     };
     add(-30);
     for await (const amount of { [Symbol.asyncIterator]: () => iterator }) refuse("no", add(amount));
+  },
+  async refundInAwaitingIteratorReturn(ctx, add) {
+    add(-30);
+    for await (const amount of createIterable(ctx, () => wait(ctx).then(() => add(30)))) {
+      await wait(ctx);
+      refuse("no", add(amount));
+    }
+  },
+  async refundInIteratorReturnAfterBreak(ctx, add) {
+    add(-30);
+    for await (const amount of createIterable(ctx, () => add(30))) {
+      add(amount);
+      break;
+    }
+    refuse("no");
+  },
+  async refuseInAsyncLoopOfFirstTurn(ctx, add) {
+    for await (const amount of listAmounts(ctx)) refuse("no", add(amount));
+  },
+  async refuseInLaterIteration(ctx, add) {
+    for await (const amount of listAmounts(ctx)) {
+      if (amount === 10) {
+        await wait(ctx);
+        continue;
+      }
+      refuse("no", add(amount));
+    }
+  },
+  refundAroundLoopWhoseGeneratorChanges(ctx, add) {
+    async function* addAndListAmounts() {
+      await wait(ctx);
+      add(5);
+      yield* listAmounts(ctx);
+    }
+    add(-30);
+    return runWithCatch(
+      async () => {
+        for await (const amount of addAndListAmounts()) refuse("no", add(amount));
+      },
+      () => add(30),
+    );
   },
   revokeUndonePrizeUnderFlag: (ctx, add) => CASES.refundUndonePaymentUnderFlag(ctx, (amount) => add(-amount)),
   refundUndoneDebtUnderFlag: (ctx, add) =>
